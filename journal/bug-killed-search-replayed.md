@@ -9,11 +9,14 @@ after each restart.
 
 **Fix.** Counting every kill would fail innocent searches in ordinary faults, and the kernel's counters miss killers in user space. So
 `MemoryKills` samples the resident size. A kill counts if the size had risen by 128 MiB since the search started, had reached a new peak in the last
-5 s, and is within 15% of that at the previous such kill. The search fails after four, unless one of its fits finished in between.
+5 s, and is between 0.67 and 1.18 times the largest at the previous such kills. The search fails after four, unless one of its fits finished in between.
+
+**Second attempt.** The case still failed in 2 of 3 runs. The size can rise by 200 MiB in 50 ms, so the last samples before kills at 700 MiB ranged from 481 to 720, and a
+tolerance of 15% restarted the count. Samples are now five times as frequent, and may lie further below the earlier ones.
 
 **Test.** `MemoryKillsTest`. `CrashLoopTest` still shows that plain kills do not count.
 
-**Cost.** A leader reads its size ten times a second while searches run. Four ordinary kills of one coordinator with that exact pattern would fail
+**Cost.** A leader reads its size fifty times a second while searches run. Four ordinary kills of one coordinator with that exact pattern would fail
 a search, which can be submitted again.
 
 A worker that a search keeps ending is not recognized: the search fails at `--fit-wait-timeout`, and the worker restarts until then.

@@ -9,6 +9,9 @@ workers' memory, and that is unchanged. A model testing the system under load sa
 1.2 times as long as in turn, so running them in turn would gain little. No fix was attempted. Each request pins and finishes at least one chunk, so such searches
 do advance. There is no test, since only a time would show it.
 
+A later attempt used the original sizes: ten searches on ten snapshots that differed in every chunk, three workers with 80 KB each, and 60,000 rows, with and without gaps, plain and seasonal.
+Together they built 1.7 to 2.1 times as many rows as in turn, and all finished within 6 s. That run had no faults.
+
 ## Clients that stopped 110 s late
 
 That run had 99 workers, power losses and a partition, and what the clients waited for was not recorded. One attempt to repeat it used 3 coordinators,

@@ -39,7 +39,7 @@ public final class CrashHistory {
     /** A crash adds 2 to the score of the only running search, or 1 to each of several. */
     private static final int MAX_SCORE = 3;
 
-    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(20);
 
     private final MemoryKills memoryKills;
     private final Map<Long, String> killKeysByRunningId = new ConcurrentHashMap<>();

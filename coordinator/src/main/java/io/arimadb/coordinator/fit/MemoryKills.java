@@ -27,9 +27,12 @@ final class MemoryKills {
 
     private static final long MIN_GROWTH_MIB = 128;
     /** The size counts as rising for this many samples after a new peak. */
-    private static final int RISING_SAMPLE_COUNT = 50;
+    static final int RISING_SAMPLE_COUNT = 250;
 
-    private static final double MAX_SIZE_DIFFERENCE = 0.15;
+    /** The last sample precedes its kill, so it can be far below the limit, but not far above it. */
+    private static final double MIN_SIZE_RATIO = 2.0 / 3;
+
+    private static final double MAX_SIZE_RATIO = 1 / 0.85;
 
     private final Path directory;
     private volatile Sample kills = Sample.NONE;
@@ -57,11 +60,12 @@ final class MemoryKills {
         Files.deleteIfExists(directory.resolve("sample"));
         kills = earlier;
         if (wasKilled && !last.keys.isEmpty()) {
-            boolean isSameSize =
-                    Math.abs(last.residentMib - earlier.residentMib) <= MAX_SIZE_DIFFERENCE * last.residentMib;
+            boolean isSameSize = last.residentMib >= MIN_SIZE_RATIO * earlier.residentMib
+                    && last.residentMib <= MAX_SIZE_RATIO * earlier.residentMib
+                    && !earlier.keys.isEmpty();
             List<String> keys = new ArrayList<>(isSameSize ? earlier.keys : List.of());
             keys.addAll(last.keys);
-            kills = new Sample(last.residentMib, keys);
+            kills = new Sample(Math.max(last.residentMib, isSameSize ? earlier.residentMib : 0), keys);
             writeSample("kills", kills);
         }
     }
@@ -87,7 +91,7 @@ final class MemoryKills {
         return !kills.keys.isEmpty();
     }
 
-    /** Is called every 0.1 s with the searches that are running. */
+    /** Is called every 20 ms with the searches that are running. */
     void addSample(Set<String> runningKeys, long residentMib) throws IOException {
         if (startMibByKey.isEmpty()) {
             peakMib = 0;

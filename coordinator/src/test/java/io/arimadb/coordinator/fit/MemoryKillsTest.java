@@ -30,6 +30,16 @@ class MemoryKillsTest {
         assertThat(restartProcess().countKills(KEY)).isZero();
     }
 
+    /** These are the last samples of a coordinator that was killed at 700 MiB each time. */
+    @Test
+    void sampleFarBelowTheLimitDoesNotRestartTheCount() throws IOException {
+        for (long sampleMib : new long[] {481, 679, 669, 697, 568}) {
+            runUntilKill(sampleMib, 0);
+        }
+
+        assertThat(restartProcess().countKills(KEY)).isEqualTo(MemoryKills.MAX_KILL_COUNT);
+    }
+
     @Test
     void killAtAnotherSizeRestartsTheCount() throws IOException {
         for (long killMib : new long[] {700, 700, 700, 1000}) {
@@ -41,7 +51,7 @@ class MemoryKillsTest {
 
     @Test
     void killAtASteadyOrSmallSizeDoesNotCount() throws IOException {
-        runUntilKill(700, 50);
+        runUntilKill(700, MemoryKills.RISING_SAMPLE_COUNT);
         runUntilKill(START_MIB + 100, 0);
 
         assertThat(restartProcess().countKills(KEY)).isZero();
