@@ -11,5 +11,8 @@ Sibling: `cluster start` without `cluster.json` replaced the password, and could
 password and refuses that. The systemd unit also gets `OOMPolicy=continue`, so that a killed query process does not stop its
 coordinator; that setting has no test.
 
+A model reading the launcher found another: a process whose pid file could not be written, as on a full disk, kept running where
+`cluster stop` could not find it. It is now killed (`PidFileTest`).
+
 **Tests.** `ClusterCommandTest.clusterIsClosedToOtherAccountsAndStopsAfterRenaming` and
 `ClusterConfigurationTest.lostConfigurationKeepsPasswordAndNodes`.

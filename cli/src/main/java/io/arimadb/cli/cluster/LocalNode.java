@@ -89,7 +89,7 @@ public final class LocalNode {
             builder.environment().put("CLASSPATH", commands.settings().getClassPath());
             Process process = builder.start();
             child = process;
-            Files.writeString(getPidFile(), process.pid() + "\n");
+            writePidFile(process);
             PrivateFiles.restrictAccess(getLogFile());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -145,6 +145,16 @@ public final class LocalNode {
 
     private String getDataDirectoryOption() {
         return "--data-dir=" + getDataDirectory();
+    }
+
+    /** Kills {@code process} on failure, since no later command could find it. */
+    private void writePidFile(Process process) throws IOException {
+        try {
+            Files.writeString(getPidFile(), process.pid() + "\n");
+        } catch (IOException e) {
+            kill();
+            throw e;
+        }
     }
 
     private Path getPidFile() {
