@@ -30,7 +30,7 @@ could exceed 1e-15 of SSE, and the rows confirm the end.
 | A limit of 1e-15, and at most 25 steps in doubles | 20 | 28 | 102 |
 | No evaluation in doubles at a nested minimum whose residuals are too small for them | 20 | 28 | 97 |
 
-Eight other twice-integrated series take 37 to 61. The orders with MA terms still take a pass for each step, 56 of them for `(5,0,1)` here.
+Those are on one chunk. The case's chunks add the passes that confirm the end, which omit that evaluation too: 99 in all, close to the limit. Eight other twice-integrated series take 37 to 61. The orders with MA terms still take a pass for each step, 56 of them for `(5,0,1)` here.
 
 **Test.** `longCycleTakesFewPasses` and `twoMissingDifferencesTakeFewPasses`, which took 176 and 125 passes before.
 

@@ -66,6 +66,20 @@ class PeriodicSeriesTest {
         }
     }
 
+    /** The residuals are so small that the last bit of the mean changes SSE measurably. */
+    @Test
+    void cycleWithoutNoiseGetsTheSameMeanOnAnyChunks() {
+        for (int seed = 1; seed <= 6; seed++) {
+            double[] cycle = new Random(seed).doubles(3, -1000, 1000).toArray();
+            double[] values = IntStream.range(0, 20_000)
+                    .mapToDouble(row -> cycle[row % cycle.length])
+                    .toArray();
+
+            assertThat(fitChunked(values, "(5,0,0)", FitOptions.DEFAULT, 5).coefficients())
+                    .isEqualTo(fitSequential(values, "(5,0,0)").coefficients());
+        }
+    }
+
     @Test
     void longCycleTakesFewPasses() {
         for (int seed = 1; seed <= 6; seed++) {

@@ -88,9 +88,10 @@ public final class Estimator {
     public FittedModel fitOrder(ChunkedSeries series, Order order, FitListener listener) {
         listener.onPhase(FitPhase.SUMMARIZING);
         SummaryLevels levels = summarizeSeries(series, order);
-        ChunkedSeries reference = isPathSettled(series, order) ? series : ReferenceSeries.of(series);
+        // The zero start needs no summary.
+        ChunkedSeries reference = options.initialValues() == InitialValues.ZERO ? series : ReferenceSeries.of(series);
         if (reference instanceof ReferenceSeries) {
-            return fitFromReference(series, reference, order, levels, listener);
+            return fitFromReference(series, reference, order, listener);
         }
         explorePlan(series, order);
         Supplier<Minimization> minimization =
@@ -100,14 +101,16 @@ public final class Estimator {
         getMemo(minimizations, order).get(() -> dropDerivatives(minimization.get()));
         if (dependsOnRounding(order, levels, minimization.get())
                 && ReferenceSeries.of(series) instanceof ReferenceSeries rechunked) {
-            return fitFromReference(series, rechunked, order, levels, listener);
+            return fitFromReference(series, rechunked, order, listener);
         }
         return createModel(series, order, levels, minimization.get());
     }
 
     /** Follows the path on {@code reference}, and iterates from its end on {@code series}. */
     private FittedModel fitFromReference(
-            ChunkedSeries series, ChunkedSeries reference, Order order, SummaryLevels levels, FitListener listener) {
+            ChunkedSeries series, ChunkedSeries reference, Order order, FitListener listener) {
+        // The coordinate of the mean refers to the summary's moments, whose last bits depend on the chunks.
+        SummaryLevels levels = summarizeSeries(reference, order);
         Estimator estimator = referenceEstimator.get();
         estimator.explorePlan(reference, order);
         listener.onPhase(FitPhase.ITERATING);
@@ -148,24 +151,8 @@ public final class Estimator {
                 reference, order, levels, findMinimization(reference, order).continueWith(iteration, levels));
     }
 
-    /**
-     * Returns whether the series' own chunks may choose the minimum. The zero start needs no summary. The reference of a long series
-     * is expensive, so it is skipped where the summary alone gives the minima of the order and of all that it contains.
-     */
-    private boolean isPathSettled(ChunkedSeries series, Order order) {
-        if (options.initialValues() == InitialValues.ZERO) {
-            return true;
-        }
-        if (ReferenceSeries.isShort(series)) {
-            return false;
-        }
-        Plan plan = explorePlan(series, order);
-        return plan.starts().candidates().getFirst().isMinimum()
-                && plan.passCounts().isEmpty();
-    }
-
-    private Plan explorePlan(ChunkedSeries series, Order order) {
-        return startingRule.callWhileExploring(series, order, () -> findPlan(series, order));
+    private void explorePlan(ChunkedSeries series, Order order) {
+        startingRule.callWhileExploring(series, order, () -> findPlan(series, order));
     }
 
     private SummaryLevels summarizeSeries(ChunkedSeries series, Order order) {

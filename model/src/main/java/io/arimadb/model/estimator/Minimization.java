@@ -37,11 +37,8 @@ record Minimization(Outcome outcome, Start start, Result end, int passCount) {
         Minimization lowest = null;
         int passCount = 0;
         for (Start start : starts.candidates()) {
-            boolean needsCompensation = start.equals(nested)
-                    && RoundingCheck.predictsFailure(
-                            levels.getTransform(), iteration.rowCount(), start.point(), start.sumOfSquares());
-            Result end = needsCompensation
-                    ? iteration.minimizeCompensated(levels.getTransform(), start.point(), RowIteration.MAX_STEP_COUNT)
+            Result end = start.equals(nested)
+                    ? iterateFromKnownPoint(start, iteration, levels)
                     : iterateFrom(start, iteration, levels, RowIteration.MAX_STEP_COUNT);
             passCount += end.passCount();
             double sumOfSquares = end.sumOfSquares().value();
@@ -74,7 +71,9 @@ record Minimization(Outcome outcome, Start start, Result end, int passCount) {
                 // Only a minimum of the summary is independent of the rounding errors on the rows.
                 boolean isSummaryMinimum = start.isMinimum() && end.stepCount() == 0;
                 Start next = isSummaryMinimum ? start : toRowStart();
-                Result nextEnd = iterateFrom(next, iteration, levels, RowIteration.MAX_STEP_COUNT);
+                Result nextEnd = isSummaryMinimum
+                        ? iterateFrom(next, iteration, levels, RowIteration.MAX_STEP_COUNT)
+                        : iterateFromKnownPoint(next, iteration, levels);
                 if (nextEnd.isStalled()) {
                     yield evaluateRidge(toRowStart(), iteration, levels, passCount + nextEnd.passCount());
                 }
@@ -104,6 +103,14 @@ record Minimization(Outcome outcome, Start start, Result end, int passCount) {
         boolean isReproduced = Math.abs(end.sumOfSquares().value() / point.sumOfSquares() - 1) < MAX_RELATIVE_ERROR;
         return new Minimization(
                 isReproduced ? Outcome.RIDGE : Outcome.FAILED, point, end, earlierPassCount + end.passCount());
+    }
+
+    /** The SSE of an earlier minimum can show in advance that doubles are too coarse there. */
+    private static Result iterateFromKnownPoint(Start start, RowIteration iteration, SummaryLevels levels) {
+        return RoundingCheck.predictsFailure(
+                        levels.getTransform(), iteration.rowCount(), start.point(), start.sumOfSquares())
+                ? iteration.minimizeCompensated(levels.getTransform(), start.point(), RowIteration.MAX_STEP_COUNT)
+                : iterateFrom(start, iteration, levels, RowIteration.MAX_STEP_COUNT);
     }
 
     private static Result iterateFrom(Start start, RowIteration iteration, SummaryLevels levels, int maxStepCount) {

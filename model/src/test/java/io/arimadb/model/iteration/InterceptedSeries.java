@@ -7,6 +7,7 @@ import io.arimadb.model.series.TaskResult;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A series whose tasks go to {@code taskRunner}, which can observe them or inject a fault. */
 public record InterceptedSeries(ChunkedSeries delegate, BiFunction<ChunkTask, List<double[]>, TaskResult> taskRunner)
@@ -29,6 +30,12 @@ public record InterceptedSeries(ChunkedSeries delegate, BiFunction<ChunkTask, Li
     @Override
     public int getChunkRowCount(int chunkIndex) {
         return delegate.getChunkRowCount(chunkIndex);
+    }
+
+    /** A long series' own chunks are its reference chunks, so that the passes of a fit's path are intercepted too. */
+    @Override
+    public int[] listDefaultChunkRowCounts() {
+        return IntStream.range(0, getChunkCount()).map(this::getChunkRowCount).toArray();
     }
 
     @Override

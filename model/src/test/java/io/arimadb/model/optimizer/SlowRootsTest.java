@@ -39,7 +39,8 @@ class SlowRootsTest {
     void oneEvaluationInDoublesConfirmsTheMinimum(SeriesSpec.Shape shape, long seed, String text, int passCount) {
         LocalSeries series = generateSeries(shape, seed);
         Order order = Order.parse(text);
-        FittedModel model = Estimator.fit(series, order, FitOptions.DEFAULT, FitListener.NONE);
+        FittedModel model = Estimator.fit(
+                new InterceptedSeries(series, series::runTask), order, FitOptions.DEFAULT, FitListener.NONE);
         // The last case also has a root at -0.93, so its states take a pass.
         assertThat(model.passCount()).isEqualTo(passCount);
         assertRelativelyClose(text, model.coefficients(), minimizeWithCompensation(series, model), 1e-7);
@@ -53,7 +54,11 @@ class SlowRootsTest {
     void startInACurvedValleyNeedsNoStepOnTheRows(long seed, String text) {
         LocalSeries series = generateSeries(SeriesSpec.Shape.ARIMA, seed);
 
-        FittedModel model = Estimator.fit(series, Order.parse(text), FitOptions.DEFAULT, FitListener.NONE);
+        FittedModel model = Estimator.fit(
+                new InterceptedSeries(series, series::runTask),
+                Order.parse(text),
+                FitOptions.DEFAULT,
+                FitListener.NONE);
 
         assertThat(model.iterationCount()).isZero();
         assertRelativelyClose(text, model.coefficients(), minimizeWithCompensation(series, model), 1e-7);
