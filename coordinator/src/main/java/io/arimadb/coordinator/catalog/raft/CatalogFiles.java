@@ -85,6 +85,10 @@ record CatalogFiles(Path directory) {
         return getGroupDirectory().resolve("current");
     }
 
+    Path getTermFile() {
+        return getSegmentDirectory().resolve("raft-meta");
+    }
+
     Path getSnapshotDirectory() {
         return getGroupDirectory().resolve("sm");
     }

@@ -85,8 +85,12 @@ final class LocalRaftServer implements AutoCloseable {
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(toPeerId(config.coordinatorId()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, members))
-                .setProperties(RaftSettings.createProperties(
-                        files.getRaftDirectory(), transport.getElectionTimeout().getMaxTimeout()))
+                .setProperties(new CandidateTimeout(
+                        RaftSettings.createProperties(files.getRaftDirectory()),
+                        () -> findInfo()
+                                .filter(DivisionInfo::isAlive)
+                                .filter(DivisionInfo::isCandidate)
+                                .isPresent()))
                 .setParameters(transport.createParameters())
                 .setStateMachine(
                         new RaftStateMachine(files, syncer, clientCommitIndex::accumulate, stateListener, roleListener))
@@ -110,12 +114,6 @@ final class LocalRaftServer implements AutoCloseable {
         if (!isRunning(current) || getStateMachine(current).hasLogFailed() || hasElectionFailed(current)) {
             files.checkWritable();
             restart(current, () -> LOGGER.warn("Restarting the catalog's Raft server after a failure"));
-        } else if (transport.getElectionTimeout().updateTimeout(current.getInfo())) {
-            restart(
-                    current,
-                    () -> LOGGER.info(
-                            "The longest election timeout is now {} ms",
-                            transport.getElectionTimeout().getMaxTimeout().toMillis()));
         } else if (current.getInfo().isLeader()) {
             getStateMachine(current).replaceUnreadableFiles(current.getRaftLog(), transport.takeSuspectFiles());
         }

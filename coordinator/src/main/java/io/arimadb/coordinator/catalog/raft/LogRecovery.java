@@ -62,6 +62,29 @@ final class LogRecovery {
         return syncer;
     }
 
+    /** Ratis takes a failed {@code stat} of the term file for its absence, and would vote again in terms in which it has voted. */
+    static void checkLoadedTerm(CatalogFiles files, long loadedTerm) throws IOException {
+        long storedTerm = readTerm(files).orElse(0L);
+        if (loadedTerm != storedTerm) {
+            throw new IOException("cannot read %s: it has term %d, but term %d was loaded"
+                    .formatted(files.getTermFile(), storedTerm, loadedTerm));
+        }
+    }
+
+    /** Returns nothing if the term file is absent, and -1 if it is damaged. */
+    private static Optional<Long> readTerm(CatalogFiles files) throws IOException {
+        Properties metadata = new Properties();
+        try {
+            metadata.load(new ByteArrayInputStream(Files.readAllBytes(files.getTermFile())));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IllegalArgumentException _) {
+            metadata.clear();
+        }
+        Long term = Longs.tryParse(metadata.getProperty("term", ""));
+        return Optional.of(term == null || !metadata.containsKey("votedFor") ? -1 : term);
+    }
+
     private void recordLoss(StoredLog log, String reason) throws IOException {
         String loss = "the readable log ends at index %d, but %s"
                 .formatted(log.getLastEntry().getIndex(), reason);
@@ -80,19 +103,8 @@ final class LogRecovery {
      * higher term is a safe substitute, and terms grow more slowly than the clock's milliseconds. It costs one election.
      */
     private void repairTermFile(TermIndex lastEntry) throws IOException {
-        Path file = files.getSegmentDirectory().resolve("raft-meta");
-        Properties metadata = new Properties();
-        try {
-            metadata.load(new ByteArrayInputStream(Files.readAllBytes(file)));
-        } catch (NoSuchFileException _) {
-            if (lastEntry.getIndex() < 0) {
-                return;
-            }
-        } catch (IllegalArgumentException _) {
-            metadata.clear();
-        }
-        Long term = Longs.tryParse(metadata.getProperty("term", ""));
-        if (term == null || term < lastEntry.getTerm() || !metadata.containsKey("votedFor")) {
+        Path file = files.getTermFile();
+        if (readTerm(files).map(term -> term < lastEntry.getTerm()).orElse(lastEntry.getIndex() >= 0)) {
             Path temporaryFile = Files.writeString(
                     file.resolveSibling("raft-meta.tmp"),
                     "term=%s%nvotedFor=%s%n"

@@ -31,7 +31,6 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     private final Admission admission;
     private final SnapshotReceiver snapshotReceiver;
     private final Function<CatalogPosition, CompletableFuture<?>> positionWatcher;
-    private final MessageSerializer serializer = new MessageSerializer();
 
     /** {@code positionWatcher} returns a future of the local state that includes a position. */
     RaftEndpoint(
@@ -51,13 +50,9 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     public void requestVote(RatisMessage message, StreamObserver<RatisMessage> observer) {
         respondFromRatis(message, observer, content -> {
             RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
-            // A pre-vote changes nothing, so it need not wait for the disk.
-            return handleMessage(!request.getPreVote(), division -> {
-                admission.checkCandidate(request);
-                RequestVoteReplyProto reply = division.getRaftServer().requestVote(request);
-                node.syncVote(request);
-                return reply;
-            });
+            return request.getPreVote()
+                    ? handleVote(request)
+                    : node.getTransport().runVote(() -> handleVote(request));
         });
     }
 
@@ -131,12 +126,22 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
                         .build();
     }
 
+    private MessageLite handleVote(RequestVoteRequestProto request) throws IOException {
+        // A pre-vote changes nothing, so it need not wait for the disk.
+        return handleMessage(!request.getPreVote(), division -> {
+            admission.checkCandidate(request);
+            RequestVoteReplyProto reply = division.getRaftServer().requestVote(request);
+            node.syncVote(request);
+            return reply;
+        });
+    }
+
     private MessageLite handleMessage(
             boolean changesState, CheckedFunction<RaftServer.Division, MessageLite, IOException> handler)
             throws IOException {
         RaftServer.Division division = node.getDivision();
         return changesState
-                ? serializer.handleExclusively(division.getRaftServer(), _ -> handler.apply(division))
+                ? node.getSerializer().handleExclusively(division.getRaftServer(), _ -> handler.apply(division))
                 : handler.apply(division);
     }
 

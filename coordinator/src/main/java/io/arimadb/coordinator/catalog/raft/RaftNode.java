@@ -73,6 +73,7 @@ final class RaftNode implements AutoCloseable {
     private final DiskHistoryStore history;
     private final Admission admission;
     private final RaftTransport transport;
+    private final MessageSerializer serializer = new MessageSerializer();
     private final ExecutorService handlerThreads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("raft-rpc-", 0).factory());
     private final ClientId clientId = ClientId.randomId();
@@ -157,6 +158,10 @@ final class RaftNode implements AutoCloseable {
 
     RaftTransport getTransport() {
         return transport;
+    }
+
+    MessageSerializer getSerializer() {
+        return serializer;
     }
 
     LocalRaftServer getServer() {

@@ -22,13 +22,14 @@ final class RaftSettings {
 
     static final SizeInBytes SEGMENT_BYTES =
             SizeInBytes.valueOf(Integer.getInteger("arimadb.logSegmentBytes", 1 << 20));
-    /** {@link ElectionTimeout} extends it for slow disks. */
     static final Duration MAX_ELECTION_TIMEOUT = Duration.ofSeconds(1);
 
     static final Duration MIN_ELECTION_TIMEOUT =
             MAX_ELECTION_TIMEOUT.multipliedBy(3).dividedBy(5);
     static final Duration HEARTBEAT_INTERVAL = MIN_ELECTION_TIMEOUT.dividedBy(2);
     static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    /** A voter needs up to three fsyncs. */
+    static final Duration VOTE_TIMEOUT = REQUEST_TIMEOUT.multipliedBy(2);
 
     /** The slowest link over which a large request still arrives in time. */
     private static final long MIN_BYTES_PER_SECOND = 64 << 10;
@@ -39,7 +40,7 @@ final class RaftSettings {
         return Duration.ofMillis(byteCount * 1000L / MIN_BYTES_PER_SECOND);
     }
 
-    static RaftProperties createProperties(Path storageDirectory, Duration maxElectionTimeout) {
+    static RaftProperties createProperties(Path storageDirectory) {
         RaftProperties properties = new RaftProperties();
         // Given only one directory, Ratis takes a failure to list it for a new one, and erases it. The second never
         // exists.
@@ -49,14 +50,14 @@ final class RaftSettings {
                         storageDirectory.toFile(),
                         storageDirectory.resolve("unused").toFile()));
         RaftConfigKeys.Rpc.setType(properties, new RaftTransport.Type());
-        configureElections(properties, maxElectionTimeout);
+        configureElections(properties);
         configureLog(properties);
         return properties;
     }
 
-    private static void configureElections(RaftProperties properties, Duration maxTimeout) {
+    private static void configureElections(RaftProperties properties) {
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toTimeDuration(MIN_ELECTION_TIMEOUT));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(maxTimeout));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(MAX_ELECTION_TIMEOUT));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(Duration.ofMillis(50)));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(Duration.ofMillis(200)));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, toTimeDuration(Duration.ofMillis(100)));

@@ -105,6 +105,8 @@ final class RaftStateMachine extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
+        LogRecovery.checkLoadedTerm(
+                files, raftStorage.getMetadataFile().getMetadata().getTerm());
         storage.init(raftStorage);
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
     }
@@ -199,6 +201,10 @@ final class RaftStateMachine extends BaseStateMachine {
     @Override
     public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
         hasLogFailed = true;
+    }
+
+    synchronized boolean isWritingSnapshot() {
+        return pendingSnapshot != null && !pendingSnapshot.isDone();
     }
 
     boolean hasLogFailed() {

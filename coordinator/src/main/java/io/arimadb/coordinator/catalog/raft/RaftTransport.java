@@ -20,11 +20,13 @@ import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -46,6 +48,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.function.CheckedSupplier;
 
 /**
  * Sends Ratis's messages over the cluster's own gRPC transport, which gives them its TLS, keepalive and fast reconnect,
@@ -57,7 +60,10 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final DiskHistoryStore history;
     private final RaftNode node;
     private final Map<RaftPeerId, FollowerLink> links = new ConcurrentHashMap<>();
-    private final ElectionTimeout electionTimeout = new ElectionTimeout(System::nanoTime);
+    /** The peers that have answered the latest pre-vote. */
+    private final Set<Integer> responsivePeerIds = ConcurrentHashMap.newKeySet();
+
+    private final AtomicInteger pendingVoteCount = new AtomicInteger();
     private final AtomicLongMap<Integer> attemptCounts = AtomicLongMap.create();
     private final Set<SuspectFile> suspectFiles = ConcurrentHashMap.newKeySet();
 
@@ -98,8 +104,14 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         return link == null ? Long.MAX_VALUE : link.getLastSentTransactionId(state);
     }
 
-    ElectionTimeout getElectionTimeout() {
-        return electionTimeout;
+    /** Holds back this coordinator's campaigns during {@code vote}. Ratis's timer does not cover the last fsync of a vote. */
+    <T> T runVote(CheckedSupplier<T, IOException> vote) throws IOException {
+        pendingVoteCount.incrementAndGet();
+        try {
+            return vote.get();
+        } finally {
+            pendingVoteCount.decrementAndGet();
+        }
     }
 
     /** Returns the kinds of file that could not be sent since the last call. */
@@ -126,17 +138,31 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         checkPermission(request.getServerRequest(), () -> node.getAdmission().checkCandidate(request));
+        int peerId = getRecipientId(request.getServerRequest());
+        if (request.getPreVote()) {
+            if (pendingVoteCount.get() > 0) {
+                throw new IOException("this coordinator is handling the vote request of another");
+            }
+            responsivePeerIds.remove(peerId);
+        }
         Stopwatch delay = Stopwatch.createStarted();
         ListenableFuture<RatisMessage> reply =
-                createStub(request.getServerRequest(), request).requestVote(wrapRequest(request));
-        if (!request.getPreVote()) {
-            runOnSuccess(reply, () -> electionTimeout.recordVote(delay.elapsed()));
-        }
+                peers.createStub(peerId, RaftSettings.VOTE_TIMEOUT).requestVote(wrapRequest(request));
         // The candidate's own vote must be durable only before it counts the others.
         node.syncVote(request);
+        byte[] content = waitForReply(reply, () -> {
+            if (delay.elapsed().compareTo(RaftSettings.MAX_ELECTION_TIMEOUT) > 0
+                    && !responsivePeerIds.contains(peerId)) {
+                reply.cancel(true);
+            }
+        });
+        if (request.getPreVote()) {
+            responsivePeerIds.add(peerId);
+            node.getServer().findDivision().ifPresent(CandidateTimeout::extendTimeout);
+        }
         // Ratis would ignore the vote of an empty log, which Admission allows only for a new or recovered catalog.
         return RequestVoteReplyProto.newBuilder()
-                .mergeFrom(waitForReply(reply, () -> {}))
+                .mergeFrom(content)
                 .clearLastEntry()
                 .build();
     }
@@ -299,6 +325,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                 delayListener.run();
             } catch (ExecutionException e) {
                 throw new IOException(e.getCause());
+            } catch (CancellationException e) {
+                throw new IOException("the peer gave no answer in time", e);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException();

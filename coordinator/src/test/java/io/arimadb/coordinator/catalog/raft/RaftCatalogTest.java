@@ -13,13 +13,16 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.OpenTransaction;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -181,6 +184,55 @@ class RaftCatalogTest extends RaftCatalogTestBase {
         assertUserExists("acknowledged", 0);
     }
 
+    /** The voters answer pre-votes at once, and votes only after three election timeouts, as on a slow disk. */
+    @Test
+    void candidateWaitsForASlowVoteInsteadOfStartingNewTerms() throws IOException {
+        startCluster(3);
+        int leaderId = cluster.waitForLeader();
+        RaftNode first = cluster.getCatalog((leaderId + 1) % 3).getNode();
+        RaftNode second = cluster.getCatalog((leaderId + 2) % 3).getNode();
+        Callable<Long> latestTerm =
+                () -> Math.max(first.getStatus().getTerm(), second.getStatus().getTerm());
+        cluster.setIsolated((leaderId + 1) % 3, true);
+        cluster.stopNodes(leaderId);
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() ->
+                        first.getLeaderId().isEmpty() && second.getLeaderId().isEmpty());
+        long initialTerm = RpcCalls.call(latestTerm::call);
+
+        long laterTermCount = first.getSerializer()
+                .handleExclusively(
+                        first.getDivision().getRaftServer(),
+                        _ -> second.getSerializer()
+                                .handleExclusively(second.getDivision().getRaftServer(), _ -> {
+                                    cluster.setIsolated((leaderId + 1) % 3, false);
+                                    long term = await().atMost(CatalogCluster.TIMEOUT)
+                                            .until(latestTerm, current -> current > initialTerm);
+                                    Uninterruptibles.sleepUninterruptibly(
+                                            RaftSettings.MAX_ELECTION_TIMEOUT.multipliedBy(3));
+                                    return RpcCalls.call(latestTerm::call) - term;
+                                }));
+
+        // The voter may have begun one campaign before the request arrived.
+        assertThat(laterTermCount).isLessThanOrEqualTo(1);
+        createUser((leaderId + 1) % 3, "acknowledged");
+    }
+
+    @Test
+    void serverRefusesToStartWithAnEarlierTermThanItsFileHas() throws IOException {
+        startCluster(1);
+        RaftServer.Division division = cluster.getCatalog(0).getDivision();
+        cluster.stopNodes(0);
+        CatalogFiles files = CatalogFiles.inDataDirectory(cluster.getDataDirectory(0));
+        // The storage keeps the term that it has loaded, as it keeps term 0 after a failed stat.
+        Files.writeString(files.getTermFile(), "term=1000\nvotedFor=1\n");
+        RaftStateMachine machine = new RaftStateMachine(files, new LogSyncer(files, -1), _ -> {}, _ -> {}, () -> {});
+
+        assertThatThrownBy(() ->
+                        machine.initialize(division.getRaftServer(), CatalogFiles.GROUP_ID, division.getRaftStorage()))
+                .hasMessageContaining("it has term 1000");
+    }
+
     @Test
     void oversizedRecordIsRefused() throws IOException {
         startCluster(1);
@@ -193,23 +245,17 @@ class RaftCatalogTest extends RaftCatalogTestBase {
     @Test
     void fewLargeRecordsAreReplacedBySnapshot() throws IOException {
         startCluster(1);
+        RaftStateMachine machine =
+                LocalRaftServer.getStateMachine(cluster.getCatalog(0).getDivision());
         String verifier = "v".repeat(1 << 20);
         for (long index = 0; index < 4 * RaftSettings.SNAPSHOT_INTERVAL_BYTES / verifier.length(); index++) {
             // All but the first are refused, so the log grows and the state does not.
             CatalogCommand command =
                     CatalogCommands.createUser(UserIdentity.FIRST_ADMINISTRATOR, User.create("large", verifier, false));
             var _ = catchThrowable(() -> cluster.getCatalog(0).execute(command));
+            // The log's size would otherwise depend on the scheduling of the snapshot's writer.
+            await().atMost(CatalogCluster.TIMEOUT).pollDelay(Duration.ZERO).until(() -> !machine.isWritingSnapshot());
         }
-        // A finished snapshot is published with the next record.
-        await().atMost(CatalogCluster.TIMEOUT).until(() -> {
-            cluster.getCatalog(0).execute(CatalogCommands.abortTransaction(0));
-            return CatalogFiles.listFiles(CatalogFiles.inDataDirectory(cluster.getDataDirectory(0))
-                                    .getSegmentDirectory())
-                            .stream()
-                            .mapToLong(file -> file.toFile().length())
-                            .sum()
-                    < 2 * RaftSettings.SNAPSHOT_INTERVAL_BYTES;
-        });
         cluster.stopNodes(0);
 
         assertThat(cluster.listFiles(0, "snapshot.")).isNotEmpty();

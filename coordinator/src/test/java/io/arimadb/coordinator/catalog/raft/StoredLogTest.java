@@ -68,8 +68,7 @@ class StoredLogTest {
                         unreadable.toFile(),
                         LogSegmentPath.matchLogSegment(unreadable).getStartEnd(),
                         RaftServerConfigKeys.Log.Appender.BUFFER_BYTE_LIMIT_DEFAULT,
-                        RaftServerConfigKeys.Log.corruptionPolicy(
-                                RaftSettings.createProperties(directory, RaftSettings.MAX_ELECTION_TIMEOUT)),
+                        RaftServerConfigKeys.Log.corruptionPolicy(RaftSettings.createProperties(directory)),
                         null,
                         _ -> {}))
                 .isInstanceOf(IOException.class);
@@ -95,7 +94,7 @@ class StoredLogTest {
         assertThatThrownBy(() -> StorageImplUtils.initRaftStorage(
                         CatalogFiles.GROUP_ID.getUuid().toString(),
                         RaftStorage.StartupOption.RECOVER,
-                        RaftSettings.createProperties(unlisted, RaftSettings.MAX_ELECTION_TIMEOUT)))
+                        RaftSettings.createProperties(unlisted)))
                 .isInstanceOf(IOException.class);
         assertThat(unlisted).doesNotExist();
     }
