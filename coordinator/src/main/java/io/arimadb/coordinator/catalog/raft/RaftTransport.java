@@ -256,13 +256,13 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         checkPermission(header, () -> node.checkFollower(getRecipientId(header)));
         FollowerLink link = requireNonNull(links.get(RaftPeerId.valueOf(header.getReplyId())));
         if (link.isAwaitingReply()) {
+            // Its reply does not count as a response: a leader whose entries are refused must step down.
             var _ = waitForReply(
                     sendEntries(toKeepalive(AppendEntriesRequestProto.newBuilder()
                             .setServerRequest(header)
                             .setLeaderTerm(term)
                             .build())),
                     () -> {});
-            link.recordKeepalive();
         }
         link.recordRequest(lastIndex);
         return link;
