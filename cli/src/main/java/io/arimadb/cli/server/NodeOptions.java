@@ -5,11 +5,14 @@ import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.common.Blocking;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.TlsFiles;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -107,6 +110,15 @@ final class NodeOptions {
                 throw new InvalidInputException(
                         "--tls-dir lacks a readable %s; create it with 'arimadb certs create'", file);
             }
+        }
+        try {
+            for (X509Certificate certificate : files.readNodeCertificates()) {
+                certificate.checkValidity();
+            }
+        } catch (IOException | GeneralSecurityException e) {
+            throw new InvalidInputException(
+                    "%s is not a valid certificate at this time (%s); check the clock, or give all nodes new files from 'arimadb certs create'",
+                    files.getNodeCertificate(), e.getMessage());
         }
         return files;
     }
