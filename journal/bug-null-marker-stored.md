@@ -7,3 +7,6 @@ Case: `loader_null_marker_stored`. Found by a model testing the loader.
 
 `RowEncoder` now also compares the parsed cell with the parsed markers. With `--null`, each number is parsed twice.
 Test: `EqualNumbersTest.comparesNullMarkerAsNumber`.
+
+A model testing the fix found that a `bigint` marker above 2^53 also matched its neighbours (`loader_valid_files_refused`). Such a marker is
+compared as text only. Seen once and left: `--null=-99.999` means -99999 in a file with decimal commas, so it misses `-99,999`.

@@ -8,3 +8,5 @@ other, so two columns were exchanged, or the second export's rows were all exclu
 An excluded row is now invalid if it has no reading and repeats two column names, or has labels up to the last column and no value. Subtotals
 and repetitions of the first header are still skipped. A row of units needs `--data-line`, as it does without `--where`.
 Test: `RowSelectionTest.whereDoesNotHideAnotherHeader`.
+
+The first version refused an equal header after a byte-order mark, as a model testing the fix found (`loader_valid_files_refused`).

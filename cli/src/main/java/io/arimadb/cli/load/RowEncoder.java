@@ -325,7 +325,12 @@ final class RowEncoder {
                 || (nullNumbers.length > 0
                         && field.type.isNumeric()
                         && field.source != periodColumn
-                        && Doubles.contains(nullNumbers, separator.parseOrNaN(cell)));
+                        && isNullNumber(separator.parseOrNaN(cell), field.type));
+    }
+
+    /** From 2^53 on, different integers round to one double. */
+    private boolean isNullNumber(double value, ColumnType type) {
+        return Doubles.contains(nullNumbers, value) && (type.isFloatingPoint() || Math.abs(value) < 0x1p53);
     }
 
     private void encodeCell(String cell, Field field, DecimalSeparator separator, EncodedPart part) {

@@ -148,7 +148,11 @@ final class RowLayout {
 
     /** Returns whether --where excludes a row without a reading that repeats two column names, or has only labels. */
     boolean isExcludedHeader(Row row) {
-        if (!isExcluded(row)) {
+        // The reader drops a repeated header, except one that starts with a byte-order mark.
+        if (!isExcluded(row)
+                || (row.getCell(0).startsWith("\uFEFF")
+                        && IntStream.range(1, fileColumnNames.size())
+                                .allMatch(column -> row.getCell(column).equals(fileColumnNames.get(column))))) {
             return false;
         }
         long nameCount = row.cells().stream().filter(headerLabels::contains).count();

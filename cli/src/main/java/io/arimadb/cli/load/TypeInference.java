@@ -30,6 +30,8 @@ final class TypeInference {
     /** What spreadsheets and meters write around a number: (12), '12, ="12", <12, 12-, 12*. */
     private static final CharMatcher DECORATION = CharMatcher.anyOf("()'\"=<>~-* ");
 
+    private static final CharMatcher LETTERS = CharMatcher.forPredicate(Character::isLetter);
+
     private TypeInference() {}
 
     static ColumnType inferType(SourceFile file, int column) {
@@ -85,9 +87,14 @@ final class TypeInference {
         for (Row row : file.sample()) {
             String text = row.getCell(column);
             double value = DecimalSeparator.POINT.parseOrNaN(text);
+            if (Double.isNaN(value) || value == Math.rint(value)) {
+                continue;
+            }
+            List<String> labels =
+                    row.cells().stream().filter(LETTERS::matchesAnyOf).toList();
             String otherText = textsByTimeAndValue.putIfAbsent(
-                    List.of(row.getCell(timeColumn), row.getCell(secondColumn), value), text);
-            if (!Double.isNaN(value) && otherText != null && !otherText.equals(text)) {
+                    List.of(row.getCell(timeColumn), row.getCell(secondColumn), labels, value), text);
+            if (otherText != null && !otherText.equals(text)) {
                 return Optional.of(text);
             }
         }

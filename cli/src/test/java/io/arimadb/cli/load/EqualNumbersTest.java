@@ -49,6 +49,24 @@ class EqualNumbersTest {
                 .containsExactly("1|1.1|5", "2|1.1|6");
     }
 
+    @ParameterizedTest
+    @CsvSource({"N, 0, S, 0.0", "N, 0.5, S, 0.50", "1, 0, 2, 0.0"})
+    void acceptsEqualReadingsOfTwoSeries(String zone, String reading, String otherZone, String otherReading)
+            throws Exception {
+        Path file = writeFile("ts,zone,mw\n1,%s,%s\n1,%s,%s".formatted(zone, reading, otherZone, otherReading));
+        assertThat(loadIntoNewTable(file, "--time-column=ts", "--last-row=reading")
+                        .rows())
+                .hasSize(2);
+    }
+
+    @Test
+    void keepsIntegerThatRoundsToNullMarker() throws Exception {
+        Path file = writeFile("ts,v\n1,9223372036854775807\n2,9223372036854775806");
+        assertThat(loadIntoNewTable(file, "--column-type=v=bigint", "--null=9223372036854775807")
+                        .rows())
+                .containsExactly("1|NULL", "2|9223372036854775806");
+    }
+
     private Path writeFile(String content) throws IOException {
         return Files.writeString(directory.resolve("data.csv"), content);
     }

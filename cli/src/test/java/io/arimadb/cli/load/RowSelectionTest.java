@@ -47,7 +47,8 @@ class RowSelectionTest {
     @Test
     void whereSkipsEqualHeadersSubtotalsAndLabelsThatNameColumns() throws Exception {
         String header = "ts,zone,unit,mw";
-        Path file = writeFile(header, List.of("1,N,MW,9", "1,zone,MW,8", "Total,,MW,17", header, "2,N,MW,7"));
+        Path file = writeFile(
+                header, List.of("1,N,MW,9", "1,zone,MW,8", "Total,,MW,17", header, "\uFEFF" + header, "2,N,MW,7"));
         assertThat(loadIntoNewTable(file, "--where=zone=N").rows()).containsExactly("1|N|MW|9", "2|N|MW|7");
     }
 

@@ -52,6 +52,15 @@ class ReplacedSeriesTest {
         assertThat(countRows("dotted_append")).isEqualTo(20);
     }
 
+    @Test
+    @ExpectedToFail("journal/bug-dotted-identifiers.md")
+    void refusesEqualIdentifiersBeyondTheSample() throws Exception {
+        Path file = writeFile(formatRows("1.1", 0, 1, 2000) + formatRows("1.10", 0, 1, 2000));
+        assertThat(Arimadb.runCommand(cluster.getClientEnvironment(), "load --table dotted_grouped", file)
+                        .stderr())
+                .contains("identifiers could become equal");
+    }
+
     @ParameterizedTest
     @CsvSource({"mixed_files, a, 4, true", "mixed_times, a, 12, false", "mixed_series, b, 12, false"})
     void refusesLongerIntervalBesideMoreRowsOfShorterOne(
