@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Texts that differ, but have the same numeric value. */
 class EqualNumbersTest {
@@ -65,6 +66,14 @@ class EqualNumbersTest {
         assertThat(loadIntoNewTable(file, "--column-type=v=bigint", "--null=9223372036854775807")
                         .rows())
                 .containsExactly("1|NULL", "2|9223372036854775806");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-null-marker-stored.md", withExceptions = AssertionError.class)
+    void matchesMarkerOfThreeDecimalsInOtherConvention() throws Exception {
+        assertThat(loadIntoNewTable(writeFile("ts;mw\n1;20,25\n2;-99,999"), "--null=-99.999")
+                        .rows())
+                .containsExactly("1|20.25", "2|NULL");
     }
 
     private Path writeFile(String content) throws IOException {

@@ -11,9 +11,11 @@ import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The grids of a timestamptz whose times follow a local calendar. */
 class ZonedGridTest {
@@ -74,6 +76,13 @@ class ZonedGridTest {
                         .isEqualTo(schedule.applyAsLong(timeCount - 1 + step));
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-jitter-near-midnight.md", withExceptions = AssertionError.class)
+    void continuesWeekdaysThatJitterAcrossMidnight() {
+        continuesTheLocalCalendar(
+                300, 300, i -> getWeekdayTime(i, 1).withHour(23).withMinute(59));
     }
 
     private static LocalDateTime getWeekdayTime(int index, int timesPerDay) {

@@ -86,6 +86,19 @@ class NumericArithmeticTest {
         matchesPostgres("SELECT (%s)::float8::text FROM meter_totals ORDER BY ts".formatted(expression));
     }
 
+    @Test
+    @ExpectedToFail(value = "journal/bug-range-frame-errors.md", withExceptions = AssertionError.class)
+    void rangeFrameRefusesNullOffset() {
+        String query = "SELECT count(*) OVER (ORDER BY balance RANGE NULL PRECEDING) FROM meter_totals";
+        assertThat(servers.compareQuery(query).actual().rows()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-range-frame-errors.md", withExceptions = AssertionError.class)
+    void rangeFrameAcceptsSubqueryAsKey() {
+        rangeFrameHasDecimalBounds("(SELECT balance) RANGE BETWEEN 0.1 PRECEDING AND 0.1 FOLLOWING");
+    }
+
     /** PostgreSQL rounds a quotient too, so the reference is an equal expression whose quotient is exact. */
     @ParameterizedTest
     @CsvSource({"balance / 12 * 3, balance / 4", "balance / 60 * 30, balance / 2", "balance / 3 + (3 - balance) / 3, 1"
