@@ -10,6 +10,7 @@ public enum ErrorCode {
     /** The rows cannot be fitted: too few, constant, duplicated, not finite or with gaps. */
     INVALID_SERIES("22000", Category.USER),
     NUMERIC_VALUE_OUT_OF_RANGE("22003", Category.USER),
+    NULL_VALUE_NOT_ALLOWED("22004", Category.USER),
     INVALID_DATETIME_FORMAT("22007", Category.USER),
     DATETIME_FIELD_OVERFLOW("22008", Category.USER),
     DIVISION_BY_ZERO("22012", Category.USER),

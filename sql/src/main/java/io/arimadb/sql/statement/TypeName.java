@@ -1,6 +1,8 @@
 package io.arimadb.sql.statement;
 
+import io.arimadb.sql.token.Tokenizer;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A type as it is written.
@@ -8,8 +10,14 @@ import java.util.List;
  * @param name the words of the name, without modifiers
  * @param hasModifiers whether a length, precision or scale was given that {@code name} does not express
  */
-record TypeName(String name, boolean hasModifiers) {
+public record TypeName(String name, boolean hasModifiers) {
     private static final int MAX_REAL_PRECISION = 24;
+
+    /** Returns the type name in {@code text}, or empty if other tokens follow it. */
+    public static Optional<TypeName> parseTypeName(String text) {
+        TokenCursor cursor = new TokenCursor(text, Tokenizer.tokenize(text));
+        return Optional.of(readTypeName(cursor)).filter(_ -> cursor.isAtEnd());
+    }
 
     static TypeName readTypeName(TokenCursor cursor) {
         if (cursor.acceptWords("pg_catalog")) {

@@ -130,9 +130,12 @@ public enum PgType {
         return Optional.ofNullable(TYPES_BY_OID.get(oid));
     }
 
-    /** Looks up a lower-case name or alias without modifiers, such as {@code int8} or {@code double precision}. */
+    /** Looks up a lower-case name or alias without modifiers, such as {@code int8[]} or {@code double precision}. */
     public static Optional<PgType> findByName(String name) {
-        return Optional.ofNullable(TYPES_BY_NAME.get(name));
+        return name.endsWith("[]")
+                ? Optional.ofNullable(TYPES_BY_NAME.get(name.substring(0, name.length() - 2)))
+                        .flatMap(PgType::findArrayType)
+                : Optional.ofNullable(TYPES_BY_NAME.get(name));
     }
 
     public int getOid() {

@@ -29,31 +29,49 @@ CREATE MACRO parse_identifier(x) AS
 CREATE MACRO postgres_parse_ident(qualified_name) AS list_transform(
     regexp_extract_all(qualified_name, '(?:"[^"]*")+|[^".\s]+'), lambda part: parse_identifier(part));
 CREATE MACRO list_relation_names() AS TABLE
-    SELECT relation_id, relation_name FROM arimadb_scan('relations')
-    UNION ALL VALUES (1247::UINTEGER, 'pg_type'), (1255::UINTEGER, 'pg_proc'), (1259::UINTEGER, 'pg_class'),
-        (2615::UINTEGER, 'pg_namespace'), (3079::UINTEGER, 'pg_extension');
+    SELECT *, schema_name = 'pg_catalog' OR list_contains(postgres_current_schemas(false), 'public') AS is_visible
+    FROM (SELECT relation_id, relation_name, 'public' AS schema_name FROM arimadb_scan('relations')
+        UNION ALL SELECT *, 'pg_catalog' FROM (VALUES (1247::UINTEGER, 'pg_type'), (1255::UINTEGER, 'pg_proc'),
+            (1259::UINTEGER, 'pg_class'), (2615::UINTEGER, 'pg_namespace'), (3079::UINTEGER, 'pg_extension')));
 CREATE MACRO postgres_to_regclass(requested) AS (
     SELECT min(relation_id) FROM list_relation_names()
-    WHERE relation_name = parse_identifier(regexp_replace(requested, '^"?(public|pg_catalog)"?\.', '', 'i')));
+    WHERE list_contains(
+        [[CASE WHEN is_visible THEN relation_name END], [schema_name, relation_name], [postgres_current_database(), schema_name, relation_name]],
+        postgres_parse_ident(requested)));
 CREATE MACRO get_relation_id(requested) AS coalesce(
     TRY_CAST(requested AS UINTEGER),
     postgres_to_regclass(requested::VARCHAR),
     error('relation "' || requested || '" does not exist'));
+CREATE MACRO format_unknown_oid(requested) AS if(requested = 0, '-', requested::VARCHAR);
 CREATE MACRO postgres_cast_regclass
     (requested VARCHAR) AS get_relation_id(requested),
-    (requested) AS (SELECT java_quote_identifier(min(relation_name)) FROM list_relation_names() WHERE relation_id = requested);
+    (requested) AS coalesce(
+        (SELECT min(if(is_visible, '', schema_name || '.') || java_quote_identifier(relation_name))
+            FROM list_relation_names() WHERE relation_id = requested),
+        format_unknown_oid(requested));
+-- The filters of psql's \df name the type trigger.
+CREATE MACRO list_type_names() AS TABLE
+    SELECT type_id, sql_name FROM arimadb_scan('types') UNION ALL SELECT 2279::UINTEGER, 'trigger';
+CREATE MACRO find_type_name(requested) AS (SELECT min(sql_name) FROM list_type_names() WHERE type_id = requested);
 CREATE MACRO postgres_format_type(requested, modifier) AS
-    (SELECT sql_name FROM arimadb_scan('types') WHERE type_id = requested);
+    coalesce(find_type_name(requested), CASE WHEN requested = 0 THEN '-' WHEN requested <> 0 THEN '???' END);
 CREATE MACRO postgres_to_regtype(requested) AS
-    (SELECT min(type_id) FROM arimadb_scan('types') WHERE parse_identifier(requested) IN (type_name, sql_name));
+    (SELECT min(type_id) FROM list_type_names() WHERE sql_name = java_normalize_type_name(requested));
 CREATE MACRO postgres_cast_regtype
-    (requested VARCHAR) AS postgres_to_regtype(requested),
-    (requested) AS postgres_format_type(requested, NULL);
+    (requested VARCHAR) AS coalesce(
+        TRY_CAST(requested AS UINTEGER),
+        postgres_to_regtype(requested),
+        error('arimadb UNDEFINED_OBJECT: type "' || requested || '" does not exist or is not supported')),
+    (requested) AS coalesce(find_type_name(requested), format_unknown_oid(requested));
 CREATE MACRO postgres_cast_regnamespace
-    (requested VARCHAR) AS (SELECT namespace_id FROM namespaces WHERE namespace_name = requested),
-    (requested) AS (SELECT namespace_name FROM namespaces WHERE namespace_id = requested);
+    (requested VARCHAR) AS coalesce(
+        TRY_CAST(requested AS UINTEGER),
+        (SELECT namespace_id FROM namespaces WHERE [namespace_name] = postgres_parse_ident(requested)),
+        error('arimadb UNDEFINED_SCHEMA: schema "' || requested || '" does not exist')),
+    (requested) AS coalesce((SELECT namespace_name FROM namespaces WHERE namespace_id = requested), format_unknown_oid(requested));
 CREATE MACRO postgres_cast_regproc(requested) AS regexp_replace(requested::VARCHAR, '^pg_catalog\.', '');
-CREATE MACRO postgres_pg_get_userbyid(requested) AS (SELECT min(user_name) FROM arimadb_scan('users') WHERE user_id = requested);
+CREATE MACRO postgres_pg_get_userbyid(requested) AS coalesce(
+    (SELECT min(user_name) FROM arimadb_scan('users') WHERE user_id = requested), 'unknown (OID=' || requested || ')');
 CREATE MACRO postgres_pg_get_function_arguments(requested) AS
     (SELECT function_parameters FROM arimadb_scan('functions') WHERE function_id = requested);
 CREATE MACRO postgres_pg_get_function_result(requested) AS 'SETOF record';

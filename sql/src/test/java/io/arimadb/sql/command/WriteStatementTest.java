@@ -22,6 +22,15 @@ class WriteStatementTest extends SqlTestBase {
     private static final String ALL_TYPES =
             "(a timestamptz, b timestamp, c date, d smallint, e int, f int8, g real, h float, i boolean, j varchar(9), k numeric(9, 3))";
 
+    @Test
+    void acceptsArraysOfTypeAliases() throws SQLException {
+        execute("CREATE TABLE t (ts int, a float8[], b float[], c int[], d int4[])");
+        execute("INSERT INTO t VALUES (1, '{0.5}'::float8[], '{1e3}', '{2}'::int[], '{}')");
+
+        assertThat(queryRows("TABLE t")).containsExactly("1|{0.5}|{1000}|{2}|{}");
+        assertSqlError("0A000", () -> execute("CREATE TABLE u (ts int, a int8[])"));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"text", "csv", "binary"})
     void storesAndCopiesEveryColumnType(String format) throws Exception {

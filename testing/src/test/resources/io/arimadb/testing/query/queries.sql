@@ -258,3 +258,30 @@ SELECT 'readings'::regclass::text AS table_name, 'pg_class'::regclass::text AS c
 SELECT has_function_privilege(0, 'EXECUTE') IS NOT FALSE AS is_allowed;
 SELECT (SELECT d * 2) AS doubled, sum((SELECT i)) AS total FROM (VALUES (1, interval '1 day'), (2, '25 hours')) v(i, d) GROUP BY d ORDER BY d;
 SELECT to_regclass('PUBLIC.readings') IS NULL AS is_missing, 1::pg_catalog.int4;
+
+-- Expressions that differ only in equal intervals, across a clock change.
+SELECT sum((at - at) + interval '1 day')::text, sum((at - at) + interval '24 hours')::text FROM zoned;
+SELECT max(at + (at - at + '1 day')), max(at + (at - at + '24 hours')) FROM zoned WHERE value = 3;
+SELECT max(at + CASE WHEN value > 0 THEN interval '1 day' END) OVER w, max(at + CASE WHEN value > 0 THEN interval '24 hours' END) OVER w FROM zoned WINDOW w AS (ORDER BY at) ORDER BY at;
+SELECT value FROM zoned WHERE at + CASE WHEN value > 0 THEN interval '1 day' END > '2020-04-05 23:30' AND at + CASE WHEN value > 0 THEN interval '24 hours' END <= '2020-04-05 23:30';
+SELECT value FROM zoned WHERE at + (ARRAY[at - at, '1 day'])[2] > '2020-04-05 23:30' AND at + (ARRAY[at - at, '24 hours'])[2] <= '2020-04-05 23:30';
+
+-- Names of relations, types and schemas.
+SELECT 'pg_catalog.readings'::regclass;
+SELECT 'public.pg_class'::regclass;
+SELECT pg_table_size('pg_catalog.readings');
+SELECT to_regclass('pg_catalog.readings')::text, to_regclass('"PUBLIC".readings')::text, to_regclass('a.b.c.readings' || NULL)::text, to_regclass('readings')::text;
+SELECT ' public . readings '::regclass::text, '"pg_catalog".PG_CLASS'::regclass::text, 99999999::regclass::text, 0::regclass::text, NULL::oid::regclass::text;
+SELECT t::regtype::text, to_regtype(t)::text FROM unnest(ARRAY['int', 'pg_catalog.int4', 'VARCHAR(3)', 'float8[]', 'float(4)', '_text', 'char', '"char"', 'timestamp(3) with time zone', 'pg_catalog.trigger', NULL]) t ORDER BY 1;
+SELECT 'missing'::regtype;
+SELECT to_regtype('missing')::text, to_regtype('public.int4')::text, 99999999::regtype::text, format_type(99999999, NULL), format_type(NULL, NULL);
+SELECT 'missing'::regnamespace;
+SELECT 'PUBLIC'::regnamespace::text, '"public"'::regnamespace::text, 99999999::regnamespace::text, pg_get_userbyid(99999999)::text;
+
+-- Offsets of window frames.
+SELECT count(*) OVER (ORDER BY site RANGE NULL PRECEDING) FROM readings;
+SELECT count(*) OVER (ORDER BY site GROUPS BETWEEN 1 PRECEDING AND NULL FOLLOWING) FROM readings;
+SELECT count(*) OVER (ORDER BY site ROWS NULL PRECEDING) FROM readings;
+SELECT count(*) OVER (ORDER BY site * 0.5 RANGE NULL PRECEDING) FROM readings;
+SELECT count(*) OVER (ORDER BY at RANGE (SELECT at - at FROM zoned WHERE value > 9) PRECEDING) FROM zoned;
+SELECT count(*) OVER (ORDER BY site RANGE (SELECT 1) PRECEDING) FROM readings ORDER BY ts;

@@ -139,6 +139,13 @@ final class NumericFunctions {
         return step;
     }
 
+    public static boolean checkFrameOffset(boolean isNull) {
+        if (isNull) {
+            throw new ArimadbException(ErrorCode.NULL_VALUE_NOT_ALLOWED, "a frame offset must not be null");
+        }
+        return true;
+    }
+
     public static List<Long> generateIntegers(long start, long stop, long step) {
         BigInteger wideStep = BigInteger.valueOf(step);
         return Lists.transform(

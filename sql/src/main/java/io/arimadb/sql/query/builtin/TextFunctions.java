@@ -11,7 +11,9 @@ import com.google.common.math.LongMath;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.statement.TypeName;
 import io.arimadb.sql.token.SqlQuoting;
+import io.arimadb.sql.type.PgType;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Locale;
@@ -87,6 +89,17 @@ final class TextFunctions {
         return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
                 ? name
                 : SqlQuoting.quoteIdentifier(name);
+    }
+
+    /** Returns the spelling of {@code format_type} for any name of a known type. */
+    public static @Nullable String normalizeTypeName(String text) {
+        return PgType.findByName(text)
+                .map(PgType::getSqlName)
+                .or(() -> TypeName.parseTypeName(text)
+                        .map(type -> PgType.findByName(type.name())
+                                .map(PgType::getSqlName)
+                                .orElse(type.name())))
+                .orElse(null);
     }
 
     public static String quoteLiteral(String text) {

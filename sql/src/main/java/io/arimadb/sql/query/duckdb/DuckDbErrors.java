@@ -35,6 +35,10 @@ final class DuckDbErrors {
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "a string_agg delimiter that is not constant is not supported"),
             new Rule(
+                    "Serialization Error: Cannot copy BoundSubquery|Binder Error: ORDER BY window expressions cannot be volatile",
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "a subquery, catalog function or volatile function in this position, such as the key of a RANGE frame, is not supported; compute it in the FROM clause"),
+            new Rule(
                     "Binder Error: subqueries in lambda",
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "a subquery as this argument is not supported"),
@@ -62,7 +66,7 @@ final class DuckDbErrors {
             new Rule("Conversion Error: (.*)", ErrorCode.INVALID_TEXT_REPRESENTATION, "$1"),
             new Rule("Out of Range Error: (.*)", ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "$1"),
             new Rule(
-                    "Invalid Input Error: (relation \"(?:pg_|information_schema\\.).*) does not exist",
+                    "Invalid Input Error: (relation \"(?:(?:pg_catalog\\.)?pg_(?!catalog\\.)|information_schema\\.).*) does not exist",
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "the oid of system $1 is not supported"),
             new Rule("Invalid Input Error: (relation .* does not exist)", ErrorCode.UNDEFINED_TABLE, "$1"),

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.pgcatalog.PgCatalog;
@@ -20,6 +21,22 @@ final class ExpressionTranslator {
     private ExpressionTranslator() {}
 
     static Expr translateExpression(Node node, Scope scope) {
+        Expr value = translateNode(node, scope);
+        return value.type().hasIntervals() && !node.hasClass("COLUMN_REF") ? tagIntervals(value) : value;
+    }
+
+    /**
+     * DuckDB merges expressions that differ only in equal constants, such as 1 day and 24 hours. The tag keeps them
+     * distinct, unless the whole expression is folded to a constant, whose parent is then tagged or packs it.
+     */
+    private static Expr tagIntervals(Expr value) {
+        return Expr.of(
+                "list_value({'value': %s, 'tag': '%s'})[1]['value']"
+                        .formatted(value.sql(), Hashing.farmHashFingerprint64().hashUnencodedChars(value.sql())),
+                value.type());
+    }
+
+    private static Expr translateNode(Node node, Scope scope) {
         return switch (node.getText("class")) {
             case "CONSTANT" -> Literals.translateLiteral(node.getNode("literal"));
             case "PARAMETER" -> Literals.translateParameter(node, scope.environment());
@@ -47,10 +64,14 @@ final class ExpressionTranslator {
         };
     }
 
-    /** As {@link #translateExpression}, but a cast such as {@code 't'::regclass} gives the object's name, and not its oid. */
+    /** As {@link #translateExpression}, but {@code 't'::regclass} or {@code to_regclass('t')} gives the object's name, and not its oid. */
     static Expr translateForDisplay(Node node, Scope scope) {
         Expr value = translateExpression(node, scope);
-        String macroName = node.hasClass("CAST") ? "cast_" + TypeNames.getName(node.getNode("type_expr")) : "";
+        String macroName = node.hasClass("CAST")
+                ? "cast_" + TypeNames.getName(node.getNode("type_expr"))
+                : node.getFunctionName().startsWith("to_reg")
+                        ? node.getFunctionName().replace("to_", "cast_")
+                        : "";
         return PgCatalog.hasFunction(macroName) && value.type().isNumber()
                 ? CallTranslator.callCatalogMacro(macroName, List.of(value), scope)
                 : value;

@@ -70,15 +70,17 @@ final class WindowTranslator {
                                                         ordering),
                                         window)
                         : bound -> bound;
-                bounds.add((hasRangeOffset
-                                ? translateRangeOffset(
-                                        keys.getFirst(),
-                                        offset,
-                                        isSubtracted,
-                                        side.equals("start")
-                                                != orders.getFirst().hasType("DESCENDING"),
-                                        makeMonotonic)
-                                : ExpressionTranslator.castToRowCount(offset, mode))
+                bounds.add(checkOffsetNotNull(
+                                offset,
+                                hasRangeOffset
+                                        ? translateRangeOffset(
+                                                keys.getFirst(),
+                                                offset,
+                                                isSubtracted,
+                                                side.equals("start")
+                                                        != orders.getFirst().hasType("DESCENDING"),
+                                                makeMonotonic)
+                                        : ExpressionTranslator.castToRowCount(offset, mode))
                         + direction);
             } else {
                 bounds.add(kind.startsWith("UNBOUNDED") ? "UNBOUNDED" + direction : "CURRENT ROW");
@@ -92,6 +94,13 @@ final class WindowTranslator {
                         bounds.getFirst(),
                         bounds.getLast(),
                         exclusion.equals("NO OTHER") ? "" : " EXCLUDE " + exclusion);
+    }
+
+    /** DuckDB reads a NULL offset of a RANGE or GROUPS frame as the current row. */
+    private static String checkOffsetNotNull(Expr offset, String offsetSql) {
+        return offset.literal() != null
+                ? offsetSql
+                : "CASE WHEN java_check_frame_offset(%s IS NULL) THEN %s END".formatted(offset.sql(), offsetSql);
     }
 
     /** Appends the direction and the position of NULLs that {@code order} gives. */

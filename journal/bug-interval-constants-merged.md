@@ -1,0 +1,28 @@
+# Expressions with `1 day` and `24 hours` shared one value
+
+No script. A model fixing SQL noticed a different sum across a clock change, and another one reduced it.
+
+## Symptom
+
+In one query, `sum(gap + interval '24 hours')` returned the value of `sum(gap + interval '1 day')`. Windows over
+`ts + CASE WHEN ... THEN interval '1 day' END` and its twin in hours were merged too, and a `WHERE` that compared both with a time lost rows.
+The same held for `1 month` and `30 days`.
+
+## Cause
+
+DuckDB folds each literal to a constant, to which those intervals are equal, and merges equal aggregates, windows and filter operands.
+No setting disables that. [Packing](query-translation.md) protected only an interval that is a direct argument of a Java function, and not
+one in an operator, `CASE` or array that DuckDB evaluates itself.
+
+## Fix
+
+`ExpressionTranslator.tagIntervals` passes every computed interval through a struct with a hash of its SQL text. Equal text still
+gives equal expressions, as GROUP BY needs.
+
+## Test
+
+"Expressions that differ only in equal intervals" in `queries.sql` of `DifferentialQueryTest`.
+
+## Cost
+
+A list and a struct for each row and each operator whose result is an interval. Not timed.

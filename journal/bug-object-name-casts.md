@@ -1,0 +1,12 @@
+# Casts to `regclass`, `regtype` and `regnamespace` misread names
+
+No script. A model fixing SQL found the first symptom, and the others came from comparing its siblings with PostgreSQL 15.
+
+`'pg_catalog.t'::regclass` and `pg_table_size('pg_catalog.t')` found `public.t`, and `'t'::regclass` ignored `search_path`, because the
+schema was removed unread. `'int'::regtype`, `'PUBLIC'::regnamespace`, an unknown type or schema and an unknown oid were NULL.
+`to_regclass` and `to_regtype` printed an oid instead of a name.
+
+The macros of `catalog_functions.sql` now compare all parts of a name, read a type name with the parser of CREATE TABLE, and raise
+42704 or 3F000. Test: "Names of relations, types and schemas" in `queries.sql` of `DifferentialQueryTest`.
+
+`regproc` still checks no name, and `format_type` prints no modifier, since no column has one.
