@@ -1,23 +1,25 @@
 # The feeders 1.1 and 1.10 became one series
 
-Case: `loader_dotted_identifiers_merge`. Found by a model testing the loader. Partly fixed.
+Cases: `loader_dotted_identifiers_merge`, `loader_grouped_dotted_identifiers`. Found by a model testing the loader. The loss of readings is fixed.
 
 The column was inferred as `double precision`, so loading 1.10 with `--replace --series-columns feeder` deleted all 480 rows of 1.1. The guard
-for identifiers knew only cells of digits.
+for identifiers knew only cells of digits. Three checks now apply to a floating-point column, and `--column-type` resolves each:
 
-A floating-point column now refuses a fraction with a final zero if `--series-columns` names it, or if the first 1,000 rows have an equal
-number with another text at the same time. `--column-type` resolves both. Tests: `ReplacedSeriesTest` and `EqualNumbersTest`.
+| Check | Test |
+|---|---|
+| `RowEncoder` refuses a fraction with a final zero in one of the `--series-columns` | `ReplacedSeriesTest.refusesIdentifierWithFinalZeroUnlessItIsText` |
+| `Replacement` deletes a stored row with a fraction in such a column only if the files have an identical row | `ReplacedSeriesTest.refusesToDeleteReadingsByFractionThatMayHaveLostItsFinalZero` |
+| If times repeat, `MergedIdentifierCheck` refuses one fraction in two texts, anywhere in the load's files, in a column with few values | `EqualNumbersTest.refusesEqualIdentifiersInFileSortedBySeries`, `ReplacedSeriesTest.refusesEqualIdentifiersInTwoFiles` |
+
+Cost: correcting a series such as 1.5 in a floating-point column needs `--column-type`, and two tests of `LoadCommandTest` now pass it. Files
+whose column has final zeros, fractions of different lengths and few values are read once more.
+
+Failed attempts: refusing every fraction in a series column also refused new series and unchanged repetitions. Comparing the first 1,000 rows missed a
+file sorted by feeder, and at first refused the readings 0 and 0.0 of two zones (`loader_valid_files_refused`). Comparing only the rows of `KeySample`
+was rejected, as it would miss a feeder with few rows.
 
 ## Open
 
-If 1.10 is loaded without `--series-columns`, and not beside 1.1, it is stored as 1.1. A later replacing load of 1.1 then deletes it
-(`ReplacedSeriesTest.keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns`). The first file is byte for byte that of a constant price of 1.10,
-and the second load is a correction of the stored series 1.1, so neither load can tell.
-
-Failed attempt: refusing every fraction in a series column closed this order too, but refused the identifiers 1.5 and 2.5, which load rightly.
-Three tests of `LoadCommandTest` failed.
-
-A model testing the fix found that a file sorted by feeder still merges the two (`loader_grouped_dotted_identifiers`;
-`ReplacedSeriesTest.refusesEqualIdentifiersBeyondTheSample`). A fix is left to try: compare the rows of `KeySample`, which covers the whole file.
-It also found that the first version refused the readings 0 and 0.0 of two zones (`loader_valid_files_refused`). Integers, and rows with
-different labels, are no longer compared.
+If 1.10 is loaded without `--series-columns`, and not beside 1.1, it is stored as 1.1. Rows of 1.1 that another command appends join that series, and
+rows with identical readings replace it (`ReplacedSeriesTest.keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns`). The first file is byte for
+byte that of a constant price of 1.10, and the second load is the repetition of the stored rows, so neither load can tell.

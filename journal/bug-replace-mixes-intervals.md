@@ -9,5 +9,9 @@ Two times of a series are now also consecutive if they are one step of their own
 hourly rows inside a quarter-hourly file count as scattered corrections. Each key is sorted once more.
 Test: `ReplacedSeriesTest.refusesLongerIntervalBesideMoreRowsOfShorterOne`.
 
-Cost, found by a model testing the fix (`loader_valid_files_refused`): a file of four corrections with two similar spacings counts as regular
-beside another file too, and needs `--replace-times`.
+A model testing the fix found that four corrections with two similar spacings counted as regular beside another file (`loader_valid_files_refused`).
+A file of under nine times now has a step of its own only if all its spacings are similar, or most are equal
+(`ReplacedSeriesTest.acceptsScatteredCorrectionsBesideRegularFile`). A series of four to eight evenly spaced times beside a finer series is now refused too.
+
+No rule can tell a few hourly rows among the same series' quarter hours from corrections at full hours: the files are identical. Such a load
+replaces exactly the rows at its times.

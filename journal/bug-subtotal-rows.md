@@ -7,3 +7,7 @@ cell's format was accepted by itself.
 decides is exempt. Test: `AmbiguousInputTest.refusesSubtotalRow`.
 
 Cost: a file that changes from monthly to daily readings must write whole dates. No option skips subtotals within a file.
+
+A model reading the code found the same for `2024-01-01 - 2024-01-31`. A range of a week or more among single dates is now refused, and so is a range of
+dates among times of day. Among other ranges of dates it is stored at its start, since billing periods have any lengths; its time then repeats, which
+`load` reports and a fit refuses.

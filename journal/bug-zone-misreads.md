@@ -15,5 +15,12 @@ so `CST` would have meant -07:00.
 Cost: a file with another continent's abbreviations cannot be converted by `--time-zone` while it is loaded. Intervals with a numeric
 offset after only their end need `--time-zone` if any zone changes to that offset within one of them.
 
-Remaining guesses: without `--time-zone`, `EST` and `AST` are American. An interval that starts in the repeated hour starts at its
-second occurrence, unless its length or the column's usual length shows otherwise.
+A model reading the code found three more, each confirmed by a test in `ZoneSuffixTest`:
+
+| Cell | Cause | Fix |
+|---|---|---|
+| `AST` without `--time-zone` | The JDK has no abbreviation for Arabia, so the name seemed unambiguous | It needs a region, and means +03:00 with an Arabian one |
+| `2024-01-31+01:00` beside a period or a time of day | The date was parsed as a local time | Refused unless `--time-zone` has that offset on the date. `Z` still marks a plain date |
+| `01:30 - 04:10 EST` in autumn | The start was taken as the second occurrence | Refused if the length is neither the usual one nor a divisor of an hour |
+
+`EST` stays -05:00, its only meaning in the time zone database and in PostgreSQL.

@@ -1,11 +1,13 @@
 package io.arimadb.cli.load;
 
+import com.google.common.base.CharMatcher;
 import io.arimadb.cli.load.file.FilePart;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.common.Blocking;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -30,6 +32,7 @@ final class CellForms {
     static final int MAX_FORM_COUNT = 1 << 14;
 
     private static final int MAX_CELL_LENGTH = 128;
+    private static final CharMatcher NOT_ZERO = CharMatcher.isNot('0');
     private static final long HASH_FACTOR = 0x9E3779B97F4A7C15L;
 
     private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
@@ -52,6 +55,7 @@ final class CellForms {
     /** The latest rows, which are not examined until it is known that they are not the footer. */
     private final Deque<Row> tail = new ArrayDeque<>();
 
+    private final BitSet finalZeroColumns = new BitSet();
     private int minCellCount = Integer.MAX_VALUE;
 
     private CellForms(RowLayout layout, LoadOptions options) {
@@ -82,6 +86,11 @@ final class CellForms {
         return columns.get(column).values();
     }
 
+    /** Returns whether {@code column} has a fraction such as 1.10. */
+    boolean hasFinalZero(int column) {
+        return finalZeroColumns.get(column);
+    }
+
     /** Returns the fewest cells, empty ones included, of a row that has all columns. */
     int getMinCellCount() {
         return minCellCount;
@@ -104,6 +113,7 @@ final class CellForms {
                 }
             });
         }
+        finalZeroColumns.or(next.finalZeroColumns);
         minCellCount = Math.min(minCellCount, next.minCellCount);
         next.tail.forEach(this::addRow);
     }
@@ -140,6 +150,9 @@ final class CellForms {
             if (text.length() <= MAX_CELL_LENGTH && !options.isMissing(text)) {
                 addCell(row, column, hashForm(text, row.numericCells().test(column)));
                 addCell(row, column, hashClockTimes(text));
+                if (!finalZeroColumns.get(column) && isFractionWithFinalZero(text)) {
+                    finalZeroColumns.set(column);
+                }
             }
         }
     }
@@ -154,6 +167,14 @@ final class CellForms {
                             row.getCell(column),
                             row.numericCells().test(column)));
         }
+    }
+
+    private static boolean isFractionWithFinalZero(String text) {
+        if (!text.endsWith("0")) {
+            return false;
+        }
+        int separatorIndex = Math.max(text.lastIndexOf('.'), text.lastIndexOf(','));
+        return separatorIndex >= 0 && NOT_ZERO.lastIndexIn(text) > separatorIndex;
     }
 
     /** Returns 0 for text without a digit. */

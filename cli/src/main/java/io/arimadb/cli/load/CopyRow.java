@@ -76,6 +76,13 @@ record CopyRow(TableSchema schema, List<@Nullable ByteBuffer> fields) {
         return hasher.hash().asLong();
     }
 
+    /** Returns whether a floating-point {@code column} holds a number that is no integer. */
+    boolean hasFraction(int column) {
+        ByteBuffer field = fields.get(column);
+        double value = field == null ? 0 : field.limit() == Float.BYTES ? field.getFloat(0) : field.getDouble(0);
+        return Double.isFinite(value) && value != Math.rint(value);
+    }
+
     String formatField(int column) {
         ByteBuffer field = fields.get(column);
         PgType type = ColumnTypes.toPgType(schema.columns().get(column).type());

@@ -8,6 +8,6 @@ import java.time.LocalDateTime;
  *
  * @param localTime the row's time; for a period, its start if periods are numbered by the clock
  * @param isRepeat whether a suffix marks the second occurrence of that time
- * @param hasReading false for a placeholder, whose numeric cells are all missing
+ * @param hasReading false for a placeholder, whose readings are all missing
  */
 record DeferredRow(Row row, LocalDateTime localTime, boolean isRepeat, boolean hasReading) {}

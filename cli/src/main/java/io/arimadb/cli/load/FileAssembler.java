@@ -1,6 +1,9 @@
 package io.arimadb.cli.load;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.Row;
@@ -13,8 +16,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -99,9 +104,11 @@ final class FileAssembler {
     }
 
     private void checkPeriodLengths(Optional<Row> totalRow) {
-        if (encoder.getKeyParser() != null) {
+        KeyParser parser = encoder.getKeyParser();
+        if (parser != null) {
             FormatDetector.checkPeriodLengths(
                     encoder.getFile(),
+                    parser.getTimeParser().format(),
                     encoder.getTimeColumn(),
                     totalRow.map(Row::number).orElse(0L));
         }
@@ -111,7 +118,8 @@ final class FileAssembler {
         EncodedPart part = new EncodedPart(encoder.getFieldCount());
         if (!deferredRows.isEmpty()) {
             KeyParser parser = requireNonNull(encoder.getKeyParser());
-            Function<Row, String> seriesFunction = findSeriesFunction();
+            markPlaceholders();
+            Function<Row, String> seriesFunction = findSeriesFunction(parser);
             ClockChangeResolver resolver = new ClockChangeResolver(
                     encoder.getFile(),
                     parser,
@@ -131,7 +139,26 @@ final class FileAssembler {
         return part;
     }
 
-    private Function<Row, String> findSeriesFunction() {
+    /** A number that identifies a series is no reading. */
+    private void markPlaceholders() {
+        List<Set<String>> labels = IntStream.range(
+                        0, encoder.getFile().columnNames().size())
+                .mapToObj(keySample::findLabels)
+                .toList();
+        deferredRows.replaceAll(row -> {
+            Set<Integer> labelColumns = IntStream.range(0, labels.size())
+                    .filter(column -> labels.get(column).contains(row.row().getCell(column)))
+                    .boxed()
+                    .collect(toSet());
+            return new DeferredRow(
+                    row.row(),
+                    row.localTime(),
+                    row.isRepeat(),
+                    row.hasReading() && encoder.hasReading(row.row(), labelColumns));
+        });
+    }
+
+    private Function<Row, String> findSeriesFunction(KeyParser parser) {
         KeySample sample = keySample;
         if (keySample.getGroups().isEmpty()) {
             sample = new KeySample();
@@ -143,7 +170,20 @@ final class FileAssembler {
                 .filter(RepeatedTimes::isMajority)
                 .flatMap(repeats ->
                         repeats.findSeriesColumn(encoder.getFile().columnNames().size()));
-        return row -> column.map(row::getCell).orElse("");
+        Function<Row, String> function = row -> column.map(row::getCell).orElse("");
+        boolean hasExcessRows = deferredRows.stream()
+                .collect(groupingBy(row -> List.of(function.apply(row.row()), row.localTime()), counting()))
+                .values()
+                .stream()
+                .anyMatch(count -> count > 2);
+        return hasExcessRows
+                ? RepeatedHourSeries.findSeriesFunction(
+                                deferredRows,
+                                keySample,
+                                parser.getTimeParser().getZone().getRules(),
+                                encoder.getFile().columnNames().size())
+                        .orElse(function)
+                : function;
     }
 
     /** Returns whether the sampled times increase in one series and decrease in another. */

@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 final class FormatDetector {
     private static final Pattern HUNDREDS = Pattern.compile("-?[1-9]\\d{2}");
     private static final Pattern UNGROUPED_INTEGER = Pattern.compile("-?[1-9]\\d{0,2}");
+    /** The days from the first to the last date of a week. */
+    private static final int MIN_SUBTOTAL_DAYS = 6;
 
     private FormatDetector() {}
 
@@ -45,8 +47,8 @@ final class FormatDetector {
                         .toList());
     }
 
-    /** Refuses a month or quarter among shorter periods. --last-row decides the row {@code exemptRowNumber}. */
-    static void checkPeriodLengths(SourceFile file, int timeColumn, long exemptRowNumber) {
+    /** Refuses a month, a quarter or a range of days among shorter periods. --last-row decides the row {@code exemptRowNumber}. */
+    static void checkPeriodLengths(SourceFile file, DateFormat format, int timeColumn, long exemptRowNumber) {
         List<String> values = file.forms().getCells(timeColumn).stream()
                 .filter(cell -> cell.rowNumber() != exemptRowNumber)
                 .map(CellForms.Cell::text)
@@ -54,12 +56,38 @@ final class FormatDetector {
                 .toList();
         if (!values.isEmpty()
                 && DateFormats.countMonths(values.getFirst()) > DateFormats.countMonths(values.getLast())) {
-            throw file.createValueError(
-                    timeColumn,
-                    values.getFirst(),
-                    "the period is longer than that of \"%s\", so the row may be a subtotal; remove such rows, or write their first days if they are readings"
-                            .formatted(values.getLast()));
+            throw createSubtotalError(file, timeColumn, values.getFirst(), values.getLast());
         }
+        if (format.ranges() == TimeRanges.Kind.NONE) {
+            return;
+        }
+        Function<String, Long> dayCounter = value -> TimeRanges.countDays(value, format.order());
+        values.stream().max(Comparator.comparing(dayCounter)).ifPresent(longest -> {
+            long dayCount = dayCounter.apply(longest);
+            // A range may stand for a weekend among single dates, and ranges of days may have any lengths.
+            int minDayCount = longest.contains(":") ? MIN_SUBTOTAL_DAYS : 1;
+            values.stream()
+                    .filter(value -> dayCounter.apply(value) == 0
+                            && DateFormats.countMonths(value) == 0
+                            && (value.contains(":")
+                                    ? dayCount >= minDayCount
+                                    : dayCount >= MIN_SUBTOTAL_DAYS
+                                            && TimeRanges.removeSeparatedEnd(value)
+                                                    .equals(value)))
+                    .findFirst()
+                    .ifPresent(value -> {
+                        throw createSubtotalError(file, timeColumn, longest, value);
+                    });
+        });
+    }
+
+    private static InvalidInputException createSubtotalError(
+            SourceFile file, int timeColumn, String value, String shorterValue) {
+        return file.createValueError(
+                timeColumn,
+                value,
+                "the period is longer than that of \"%s\", so the row may be a subtotal; remove such rows, or write their first days if they are readings"
+                        .formatted(shorterValue));
     }
 
     static TimeRanges.Kind detectRanges(SourceFile file, int column) {

@@ -130,15 +130,22 @@ final class KeyOrder {
         long firstStep = keys[1] - keys[0];
         long middleStep = keys[2] - keys[1];
         long lastStep = keys[3] - keys[2];
-        if (isOneDay(firstStep - middleStep) && isOneDay(lastStep - firstStep)) {
+        if (isWithinDay(firstStep) && isOneDay(firstStep - middleStep) && isOneDay(lastStep - firstStep)) {
             addEarlyRow(rows[2]);
         }
         if (windowKeyCount == WINDOW_SIZE
                 && lastStep == middleStep
+                && isWithinDay(middleStep)
                 && (middleStep < 0 ? isOneDay(firstStep - middleStep) : firstStep - middleStep == MICROS_PER_DAY)) {
             earlyFirstRow = rows[0];
         }
-        earlyLastRow = firstStep == middleStep && isOneDay(middleStep - lastStep) ? rows[3] : null;
+        earlyLastRow =
+                firstStep == middleStep && isWithinDay(middleStep) && isOneDay(middleStep - lastStep) ? rows[3] : null;
+    }
+
+    /** Longer steps, such as months, differ by a day as they are. */
+    private static boolean isWithinDay(long step) {
+        return Math.abs(step) < MICROS_PER_DAY - MICROS_PER_HOUR;
     }
 
     /** A local day with a clock change has 23 to 25 hours. */

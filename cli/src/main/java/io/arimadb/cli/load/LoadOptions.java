@@ -235,15 +235,7 @@ final class LoadOptions {
         return timeOfDayColumn != null ? timeOfDayColumn : getPeriodColumn();
     }
 
-    /** Returns the value of each --null marker, or NaN. {@code separator} decides a marker such as 9,999. */
-    double[] parseNullNumbers(DecimalSeparator separator) {
-        return nullMarkers.stream()
-                .mapToDouble(
-                        marker -> (separator.accepts(marker) ? separator : separator.getOpposite()).parseOrNaN(marker))
-                .toArray();
-    }
-
-    /** Returns whether a cell of a column that does not hold text is NULL, whatever the file's decimal separator. */
+    /** Returns whether a cell is NULL as far as its text shows. {@link NullMarkers} decides for a numeric column. */
     boolean isMissing(String cell) {
         boolean isStandardMarker = switch (cell.length()) {
             case 0 -> true;

@@ -1,5 +1,7 @@
 package io.arimadb.cli.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.arimadb.cli.client.ProgressBars;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.common.Blocking;
@@ -7,15 +9,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +48,7 @@ final class ParallelEncoder {
     /**
      * Shows a progress bar named {@code taskName}. Of several invalid rows in a file, reports the first.
      *
-     * @throws io.arimadb.cli.client.InvalidInputException also after the last row, if {@link TimeColumnCheck} fails
+     * @throws io.arimadb.cli.client.InvalidInputException also after the last row, if a check of repeated times fails
      */
     static void encodeFiles(String taskName, List<RowEncoder> encoders, Sink sink)
             throws IOException, SQLException, InterruptedException {
@@ -80,21 +86,31 @@ final class ParallelEncoder {
                     progress.stepBy(result.byteCount);
                 }
             }
-            boolean hasReportedRepeats = false;
-            for (RowEncoder encoder : encoders) {
-                KeySample sample = samplesByColumns.remove(encoder.getFile().columnNames());
-                if (sample != null) {
-                    hasReportedRepeats |= TimeColumnCheck.checkTimeColumn(encoder, sample);
-                }
-            }
-            if (!hasReportedRepeats) {
-                duplicates
-                        .findDuplicateKey()
-                        .ifPresent(key -> TimeColumnCheck.reportDuplicateKey(encoders.getFirst(), key));
-            }
+            checkRepeatedTimes(
+                    encoders,
+                    encoder -> requireNonNull(
+                            samplesByColumns.get(encoder.getFile().columnNames())),
+                    duplicates.findDuplicateKey());
         } finally {
             pipeline.readers.shutdownNow();
             pipeline.parsers.shutdownNow();
+        }
+    }
+
+    private static void checkRepeatedTimes(
+            List<RowEncoder> encoders, Function<RowEncoder, KeySample> sampleFunction, OptionalLong duplicateKey) {
+        if (duplicateKey.isPresent()) {
+            MergedIdentifierCheck.checkFiles(encoders, sampleFunction);
+        }
+        Set<List<String>> checkedColumns = new HashSet<>();
+        boolean hasReportedRepeats = false;
+        for (RowEncoder encoder : encoders) {
+            if (checkedColumns.add(encoder.getFile().columnNames())) {
+                hasReportedRepeats |= TimeColumnCheck.checkTimeColumn(encoder, sampleFunction.apply(encoder));
+            }
+        }
+        if (!hasReportedRepeats) {
+            duplicateKey.ifPresent(key -> TimeColumnCheck.reportDuplicateKey(encoders.getFirst(), key));
         }
     }
 

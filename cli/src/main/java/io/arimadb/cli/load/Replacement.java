@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -66,6 +67,14 @@ final class Replacement {
     /** The columns in which --replace requires a stored row to equal its replacement. */
     private final List<Integer> labelColumns;
 
+    /** The floating-point {@link #seriesColumns} that --column-type does not confirm. A stored 1.1 may have been 1.10. */
+    private final List<Integer> unconfirmedColumns;
+
+    private final List<Integer> allColumns;
+    private final LongStream.Builder unsortedFractionRowHashes = LongStream.builder();
+    /** Of the files' rows that have a fraction in {@link #unconfirmedColumns}. */
+    private final SortedKeys fractionRowHashes;
+
     private final List<Integer> absentColumns;
     private final Map<InputFile, LongSummaryStatistics> extentsByFile = new HashMap<>();
     private final Map<List<@Nullable ByteBuffer>, Series> seriesByIdentifier = new HashMap<>();
@@ -85,6 +94,10 @@ final class Replacement {
         this.options = options;
         seriesColumns = options.findSeriesColumns(table, schema);
         labelColumns = seriesColumns.isEmpty() ? listPossibleLabels(schema) : seriesColumns;
+        allColumns = IntStream.range(0, schema.columns().size()).boxed().toList();
+        unconfirmedColumns = seriesColumns.stream()
+                .filter(column -> encoders.stream().anyMatch(encoder -> encoder.isUnconfirmedIdentifier(column)))
+                .toList();
         absentColumns = IntStream.range(0, schema.columns().size())
                 .filter(column ->
                         encoders.stream().anyMatch(encoder -> encoder.getSourceColumn(column) == ColumnMapping.ABSENT))
@@ -97,10 +110,11 @@ final class Replacement {
                     options.seriesColumns);
         }
         ParallelEncoder.encodeFiles("Checking", encoders, this::addRows);
+        fractionRowHashes = new SortedKeys(unsortedFractionRowHashes.build());
         labelHashes = new SortedKeys(unsortedLabelHashes.build());
         keys = new SortedKeys(unsortedKeysByFile.entrySet().stream().flatMapToLong(entry -> {
             SortedKeys fileKeys = new SortedKeys(entry.getValue().build());
-            maxStepsByFile.put(entry.getKey(), fileKeys.findMaxStep());
+            maxStepsByFile.put(entry.getKey(), fileKeys.findEvidentMaxStep());
             return fileKeys.streamKeys();
         }));
         maxStep = keys.findMaxStep();
@@ -122,9 +136,33 @@ final class Replacement {
     /**
      * Returns whether the files replace a stored row in {@link #findRanges}. Call it once for each.
      *
-     * @throws InvalidInputException if --replace would lose data, or mix two intervals
+     * @throws InvalidInputException if --replace would lose data or mix two intervals, or the series of {@code row} is uncertain
      */
     boolean isReplaced(CopyRow row) {
+        if (!isMatched(row)) {
+            return false;
+        }
+        Optional<Integer> column = findFractionColumn(row);
+        if (column.isPresent() && !fractionRowHashes.matchOccurrence(row.hashKeyAndFields(allColumns))) {
+            String name = getColumnName(column.get());
+            throw new InvalidInputException(
+                    "the files would change %s, but the column \"%s\" holds numbers, so that row may be of a series that was written %s0. If no two identifiers are equal as numbers, pass %s; otherwise use a table in which the column is text",
+                    describeRow(row),
+                    name,
+                    row.formatField(column.get()),
+                    formatOption(
+                            "--column-type",
+                            name + "="
+                                    + schema.columns().get(column.get()).type().getSqlName()));
+        }
+        return true;
+    }
+
+    private Optional<Integer> findFractionColumn(CopyRow row) {
+        return unconfirmedColumns.stream().filter(row::hasFraction).findFirst();
+    }
+
+    private boolean isMatched(CopyRow row) {
         long key = row.getKey();
         Series series = seriesByIdentifier.get(row.selectFields(seriesColumns));
         if (series == null) {
@@ -209,8 +247,12 @@ final class Replacement {
                         .computeIfAbsent(file, _ -> LongStream.builder())
                         .add(row.getKey());
                 unsortedLabelHashes.add(row.hashKeyAndFields(labelColumns));
-                rowCount++;
             }
+            boolean hasFraction = findFractionColumn(row).isPresent();
+            if (hasFraction) {
+                unsortedFractionRowHashes.add(row.hashKeyAndFields(allColumns));
+            }
+            rowCount += hasFraction || !options.replacesRange ? 1 : 0;
         }
         long byteCount = rowCount * BYTES_PER_ROW + (long) seriesByIdentifier.size() * BYTES_PER_SERIES;
         if (byteCount > Runtime.getRuntime().maxMemory() || rowCount > Integer.MAX_VALUE / 2) {

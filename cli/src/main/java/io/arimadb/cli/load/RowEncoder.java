@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.DoubleMath;
-import com.google.common.primitives.Doubles;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.FilePart;
@@ -29,6 +28,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -40,7 +40,8 @@ final class RowEncoder {
 
     private final SourceFile file;
     private final DecimalSeparator decimalSeparator;
-    private final double[] nullNumbers;
+    private final NullMarkers nullMarkers;
+    private final boolean hasSeriesColumns;
     private final List<Field> fields = new ArrayList<>();
     private final Field keyField;
     private final int periodColumn;
@@ -91,7 +92,8 @@ final class RowEncoder {
                         .filter(field -> field.type.isNumeric() && field.source != ColumnMapping.ABSENT)
                         .map(Field::source)
                         .toList());
-        nullNumbers = file.options().parseNullNumbers(decimalSeparator);
+        nullMarkers = new NullMarkers(file.options(), decimalSeparator);
+        hasSeriesColumns = !seriesColumns.isEmpty();
         fields.stream()
                 .filter(field -> field.source != ColumnMapping.ABSENT && field.source != periodColumn)
                 .forEach(this::checkForms);
@@ -127,6 +129,43 @@ final class RowEncoder {
         return fields.size();
     }
 
+    /** Returns whether --series-columns names a floating-point column that --column-type does not confirm. */
+    boolean isUnconfirmedIdentifier(int tableColumn) {
+        return fields.get(tableColumn).isIdentifier
+                && fields.get(tableColumn).type.isFloatingPoint();
+    }
+
+    /** Returns whether a floating-point column may identify a series, as no option says which columns do. */
+    boolean mayMergeIdentifiers(int tableColumn) {
+        Field field = fields.get(tableColumn);
+        return !hasSeriesColumns && field.source != ColumnMapping.ABSENT && mayHoldIdentifiers(field);
+    }
+
+    /** Returns a cell with a decimal point and no group separators, if it is a number but no integer. */
+    Optional<String> findFraction(Row row, int tableColumn) {
+        Field field = fields.get(tableColumn);
+        String cell = file.getValue(row, field.source);
+        DecimalSeparator separator = getSeparator(row, field);
+        double value = separator.parseOrNaN(cell);
+        return Double.isNaN(value) || value == Math.rint(value) || isMissing(cell, field, separator)
+                ? Optional.empty()
+                : Optional.of(separator.normalizeNumber(cell));
+    }
+
+    /** Returns false if {@code row} has numeric cells outside the file's {@code labelColumns}, and all are missing. */
+    boolean hasReading(Row row, Set<Integer> labelColumns) {
+        List<Field> readings = fields.stream()
+                .filter(field -> field.type.isNumeric()
+                        && field.source != ColumnMapping.ABSENT
+                        && field.source != periodColumn
+                        && !labelColumns.contains(field.source))
+                .toList();
+        return readings.isEmpty()
+                || readings.stream()
+                        .anyMatch(
+                                field -> !isMissing(file.getValue(row, field.source), field, getSeparator(row, field)));
+    }
+
     EncodedPart encodePart(FilePart filePart) {
         EncodedPart part = new EncodedPart(fields.size());
         KeyParser.Receiver receiver = new KeyParser.Receiver() {
@@ -137,7 +176,7 @@ final class RowEncoder {
 
             @Override
             public void deferRow(Row row, LocalDateTime localTime, boolean isRepeat) {
-                part.deferredRows.add(new DeferredRow(row, localTime, isRepeat, hasReading(row)));
+                part.deferredRows.add(new DeferredRow(row, localTime, isRepeat, hasReading(row, Set.of())));
                 ZoneId zone = requireNonNull(keyParser).getTimeParser().getZone();
                 part.keyOrder.addToWindow(
                         row, DateTimes.toEpochMicros(localTime.atZone(zone).toInstant()));
@@ -200,13 +239,15 @@ final class RowEncoder {
                     CellForms.MAX_FORM_COUNT,
                     field.type.getSqlName());
         }
-        if (field.type.isFloatingPoint() && fields.size() > 2 && !isDeclaredFloatingPoint(field.source)) {
-            TypeInference.findIdentifier(file, field.source, field.type)
-                    .or(() -> TypeInference.findMergedIdentifier(file, field.source, keyField.source))
-                    .ifPresent(value -> {
-                        throw file.createValueError(field.source, value, describeIdentifierLoss(field));
-                    });
+        if (mayHoldIdentifiers(field)) {
+            TypeInference.findIdentifier(file, field.source, field.type).ifPresent(value -> {
+                throw file.createValueError(field.source, value, describeIdentifierLoss(field.index));
+            });
         }
+    }
+
+    private boolean mayHoldIdentifiers(Field field) {
+        return field.type.isFloatingPoint() && fields.size() > 2 && !isDeclaredFloatingPoint(field.source);
     }
 
     private boolean isDeclaredFloatingPoint(int source) {
@@ -217,7 +258,8 @@ final class RowEncoder {
                                 && LoadOptions.parseType(entry.getValue()).isFloatingPoint());
     }
 
-    private String describeIdentifierLoss(Field field) {
+    String describeIdentifierLoss(int tableColumn) {
+        Field field = fields.get(tableColumn);
         String name = file.columnNames().get(field.source);
         return "the type %s drops leading zeros and final zeros of a fraction, and rounds long numbers, so identifiers could become equal; for identifiers, %s; for readings, pass %s"
                 .formatted(
@@ -306,31 +348,13 @@ final class RowEncoder {
         }
     }
 
-    private boolean hasReading(Row row) {
-        List<Field> readings = fields.stream()
-                .filter(field ->
-                        field.type.isNumeric() && field.source != ColumnMapping.ABSENT && field.source != periodColumn)
-                .toList();
-        return readings.isEmpty()
-                || readings.stream()
-                        .anyMatch(
-                                field -> !isMissing(file.getValue(row, field.source), field, getSeparator(row, field)));
-    }
-
     private boolean isMissing(String cell, Field field, DecimalSeparator separator) {
         if (field.type == ColumnType.TEXT) {
             return cell.isEmpty();
         }
-        return file.options().isMissing(cell)
-                || (nullNumbers.length > 0
-                        && field.type.isNumeric()
-                        && field.source != periodColumn
-                        && isNullNumber(separator.parseOrNaN(cell), field.type));
-    }
-
-    /** From 2^53 on, different integers round to one double. */
-    private boolean isNullNumber(double value, ColumnType type) {
-        return Doubles.contains(nullNumbers, value) && (type.isFloatingPoint() || Math.abs(value) < 0x1p53);
+        return field.type.isNumeric() && field.source != periodColumn
+                ? nullMarkers.isMissing(cell, separator, field.type)
+                : file.options().isMissing(cell);
     }
 
     private void encodeCell(String cell, Field field, DecimalSeparator separator, EncodedPart part) {
@@ -340,6 +364,7 @@ final class RowEncoder {
         } else if (field.timeParser != null) {
             buffer.writeLong(field.type, field.timeParser.parseValue(cell));
         } else if (field.type.isNumeric()) {
+            nullMarkers.checkIsNoMarker(cell, separator);
             String number = field.source == periodColumn
                     ? Integer.toString(KeyParser.parsePeriod(cell).number())
                     : cell;
@@ -354,7 +379,7 @@ final class RowEncoder {
             byte[] bytes = separator.normalizeNumber(cell).getBytes(UTF_8);
             double value = TextValues.parseFloatingPoint(bytes, 0, bytes.length, field.pgType);
             if (field.isIdentifier && cell.endsWith("0") && !DoubleMath.isMathematicalInteger(value)) {
-                throw new InvalidInputException("%s", describeIdentifierLoss(field));
+                throw new InvalidInputException("%s", describeIdentifierLoss(field.index));
             }
             part.rows.writeDouble(field.type, value);
             part.totals.setValue(field.index, value);

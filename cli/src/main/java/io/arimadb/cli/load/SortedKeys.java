@@ -20,6 +20,9 @@ final class SortedKeys {
     /** Scattered corrections seldom have this many equal spacings in a row. */
     private static final int MIN_EQUAL_SPACING_COUNT = 8;
 
+    /** Among the corrections of many series, some have three evenly spaced keys by chance. */
+    private static final int MIN_EVEN_KEY_COUNT = 4;
+
     private final long[] keys;
     private final BitSet matchedIndexes = new BitSet(0);
 
@@ -64,7 +67,26 @@ final class SortedKeys {
      * tolerance of an eighth admits months and days with a clock change.
      */
     long findMaxStep() {
+        return findMaxStep(sortSpacings());
+    }
+
+    /** Like {@link #findMaxStep()}, but a few spacings must all be similar, or mostly equal: two are often similar by chance. */
+    long findEvidentMaxStep() {
         long[] spacings = sortSpacings();
+        if (spacings.length == 0 || spacings.length >= MIN_EQUAL_SPACING_COUNT) {
+            return findMaxStep(spacings);
+        }
+        long median = spacings[(spacings.length - 1) / 2];
+        boolean isEvident = Arrays.stream(spacings).allMatch(spacing -> isSimilarSpacing(spacing, median))
+                || 2
+                                * Arrays.stream(spacings)
+                                        .filter(spacing -> spacing == median)
+                                        .count()
+                        > spacings.length;
+        return isEvident ? findMaxStep(spacings) : 0;
+    }
+
+    private static long findMaxStep(long[] spacings) {
         if (spacings.length < 2) {
             return 0;
         }
@@ -88,9 +110,10 @@ final class SortedKeys {
         return ranges;
     }
 
-    /** Returns the spacings above {@code maxStep} that satisfy {@code isStep}, or belong to a long run of similar ones. */
+    /** Returns the spacings above {@code maxStep} that satisfy {@code isStep}, or belong to a long run of similar ones or to evenly spaced keys. */
     KeyRangeSet findCoarseRanges(long maxStep, BiPredicate<KeyRange, Long> isStep) {
         List<KeyRange> ranges = new ArrayList<>();
+        int minRunLength = isEvenlySpaced() ? 1 : MIN_EQUAL_SPACING_COUNT;
         long runFirstKey = 0;
         long runSpacing = 0;
         int runLength = 0;
@@ -104,7 +127,7 @@ final class SortedKeys {
                 runSpacing = spacing;
                 runLength = 0;
             }
-            boolean isLongRun = ++runLength >= MIN_EQUAL_SPACING_COUNT;
+            boolean isLongRun = ++runLength >= minRunLength;
             KeyRange range = new KeyRange(isLongRun ? runFirstKey : keys[index - 1], keys[index]);
             if (spacing > maxStep && (isLongRun || isStep.test(range, spacing))) {
                 boolean extendsLast = !ranges.isEmpty() && ranges.getLast().overlaps(range);
@@ -139,6 +162,11 @@ final class SortedKeys {
 
     private static boolean isSimilarSpacing(long spacing, long step) {
         return Math.abs(spacing - step) <= step / 8;
+    }
+
+    private boolean isEvenlySpaced() {
+        return keys.length >= MIN_EVEN_KEY_COUNT
+                && IntStream.range(2, keys.length).allMatch(index -> getSpacing(index) == getSpacing(1));
     }
 
     private long[] sortSpacings() {

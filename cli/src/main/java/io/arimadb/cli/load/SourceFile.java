@@ -143,6 +143,11 @@ record SourceFile(
         scanRows(input, layout, needsMore, rowConsumer);
     }
 
+    /** Passes on all rows, in order. */
+    void scanRows(Consumer<Row> consumer) {
+        scanRows(input, layout, () -> true, consumer);
+    }
+
     void printNotice(int column, String text) {
         noticeConsumer.accept(
                 "%s, column \"%s\": %s".formatted(input.getPath(), columnNames().get(column), text));

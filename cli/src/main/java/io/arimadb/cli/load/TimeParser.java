@@ -16,8 +16,10 @@ import io.arimadb.storage.ColumnType;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneRules;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
@@ -158,8 +160,28 @@ record TimeParser(
         return toStoredValue(new ParsedTime(DateTimes.toEpochMicros(instant), true, false));
     }
 
+    /** Refuses an offset that is not that of {@link #timeZone} on the date. Many programs write a plain date with Z. */
     LocalDate parseDate(String text) {
-        return LocalDate.ofEpochDay(toEpochDay(parseLocalMicros(format.toIsoText(text))));
+        String isoText = format.toIsoText(text);
+        String localText = isoText.substring(0, DateFormats.findZoneIndex(isoText));
+        long localMicros = parseLocalMicros(isoText);
+        LocalDate date = LocalDate.ofEpochDay(toEpochDay(localMicros));
+        String zone = ZONE_PADDING.trimFrom(isoText.substring(localText.length()));
+        if (zone.isEmpty() || (timeZone != null && Ascii.equalsIgnoreCase(zone, timeZone.getId()))) {
+            return date;
+        }
+        ZoneOffset offset = ZoneOffset.ofTotalSeconds(
+                (int) ((localMicros - parseInstantMicros(localText + resolveZone(zone, localText)))
+                        / DateTimes.MICROS_PER_SECOND));
+        ZoneRules rules = getZone().getRules();
+        if (!offset.equals(ZoneOffset.UTC)
+                && !offset.equals(rules.getOffset(date.atStartOfDay()))
+                && !offset.equals(rules.getOffset(date.atTime(LocalTime.NOON)))) {
+            throw new InvalidInputException(
+                    "the date has the offset %s, which its times would lose; pass --time-zone with the file's region, or --time-zone=%1$s if all dates have that offset",
+                    offset);
+        }
+        return date;
     }
 
     boolean isStartOfDay(String text) {

@@ -3,15 +3,12 @@ package io.arimadb.cli.load;
 import static io.arimadb.cli.load.LoadOptions.formatOption;
 
 import com.google.common.base.CharMatcher;
-import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.Quantities;
 import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.storage.ColumnType;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -29,8 +26,6 @@ final class TypeInference {
             Pattern.compile("[^\\p{L}\\p{N}]+|#.*|n[/.]?[ade]\\.?|none|nil|missing|no data", Pattern.CASE_INSENSITIVE);
     /** What spreadsheets and meters write around a number: (12), '12, ="12", <12, 12-, 12*. */
     private static final CharMatcher DECORATION = CharMatcher.anyOf("()'\"=<>~-* ");
-
-    private static final CharMatcher LETTERS = CharMatcher.forPredicate(Character::isLetter);
 
     private TypeInference() {}
 
@@ -77,28 +72,6 @@ final class TypeInference {
                         file.readSampleValues(
                                 column, MISSING_MARKER.asMatchPredicate().negate()),
                         isDigits));
-    }
-
-    /** Returns a sampled value such as 1.10, if it tells the rows of a time apart only from an equal number such as 1.1. */
-    static Optional<String> findMergedIdentifier(SourceFile file, int column, int timeColumn) {
-        String secondName = file.options().getSecondTimeColumn();
-        int secondColumn = secondName == null ? timeColumn : file.getColumnIndex(secondName);
-        Map<List<Object>, String> textsByTimeAndValue = new HashMap<>();
-        for (Row row : file.sample()) {
-            String text = row.getCell(column);
-            double value = DecimalSeparator.POINT.parseOrNaN(text);
-            if (Double.isNaN(value) || value == Math.rint(value)) {
-                continue;
-            }
-            List<String> labels =
-                    row.cells().stream().filter(LETTERS::matchesAnyOf).toList();
-            String otherText = textsByTimeAndValue.putIfAbsent(
-                    List.of(row.getCell(timeColumn), row.getCell(secondColumn), labels, value), text);
-            if (otherText != null && !otherText.equals(text)) {
-                return Optional.of(text);
-            }
-        }
-        return Optional.empty();
     }
 
     /** Says so if a column that was inferred to be text holds numbers. */

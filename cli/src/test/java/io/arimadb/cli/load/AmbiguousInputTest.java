@@ -81,12 +81,35 @@ class AmbiguousInputTest {
         "31 Jan 2024, Jan 2024, 1 Feb 2024",
         "20240131, 202401, 20240201",
         "2024-01-31 23:00, 01/2024, 2024-02-01 00:00",
-        "2024-03, 2024-Q1, 2024-04"
+        "2024-03, 2024-Q1, 2024-04",
+        "2024-01-31, 2024-01-01 - 2024-01-31, 2024-02-01",
+        "31.01.2024 23:00, 31.01.2024 - 01.02.2024, 01.02.2024 00:00",
+        "2024-01-31 23:00 - 2024-02-01 00:00, 2024-01-01 - 2024-01-31, 2024-02-01 00:00 - 2024-02-01 01:00",
+        "2024-01-31 23:00, 2024-01-01 00:00 - 2024-02-01 00:00, 2024-02-01 00:00"
     })
     void refusesSubtotalRow(String before, String subtotal, String after) throws Exception {
         Path file = writeFile("date,v\n%s,1\n%s,30\n%s,2\n".formatted(before, subtotal, after));
 
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("line 3", subtotal, "subtotal");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2024-01-05, 2024-01-06 - 2024-01-07, 2024-01-08",
+        "2024-01-05 - 2024-01-07, 2024-01-08 - 2024-03-31, 2024-04-01 - 2024-04-30",
+        "2024-07-01 00:00, 2024-08-01 00:00, 2024-09-01 00:00;2024-10-01 00:00",
+        "2024-01-01 00:00, 2025-01-01 00:00, 2026-01-01 00:00;2027-01-01 00:00",
+        "2024-01-01 00:00, 2024-01-03 00:00, 2024-01-04 00:00;2024-01-05 00:00"
+    })
+    void acceptsPeriodsOfUnequalLength(String first, String second, String others) throws Exception {
+        String rows = String.join(";", first, second, others).replace(";", ",1\n") + ",1\n";
+
+        assertThat(loadIntoNewTable(writeFile("date,v\n" + rows)).rows())
+                .isEqualTo(rows.lines()
+                        .map(row -> row.replaceAll(" - .*,", ",")
+                                .replace(":00", ":00:00")
+                                .replace(',', '|'))
+                        .toList());
     }
 
     @Test

@@ -279,6 +279,72 @@ class ClockChangeTest {
         assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("not in order of time");
     }
 
+    /** Each series is its identifiers and its interval in minutes. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            N,1,60 N,2,60 S,1,60 S,2,60 | false
+            1,1,15 1,2,15 2,1,15 2,2,15 | true
+            N,1,15 N,2,60               | false
+            N,1,5 S,1,60 S,2,60         | true
+            """)
+    void resolvesRepeatedHourOfSeveralSeries(String seriesList, boolean isIntervalEnd) throws Exception {
+        ZoneId zone = ZoneId.of("America/New_York");
+        List<String> lines = new ArrayList<>();
+        for (String series : Splitter.on(' ').split(seriesList)) {
+            int stepMinutes = Integer.parseInt(series.substring("N,1,".length()));
+            for (int minute = 0; minute < 3 * 1440; minute += stepMinutes) {
+                Instant time = Instant.parse("2024-11-02T00:00:00Z").plusSeconds(60L * minute);
+                ZoneOffset offset = zone.getRules().getOffset(time.minusSeconds(isIntervalEnd ? 1 : 0));
+                lines.add(LocalDateTime.ofInstant(time, offset) + "," + series.substring(0, 3) + ",at " + time);
+            }
+        }
+        LoadedFile loaded = loadIntoNewTable(writeFile("time,station,feeder,label", lines), NEW_YORK);
+
+        assertThat(loaded.rows())
+                .hasSameSizeAs(lines)
+                .allMatch(row -> row.endsWith("|at " + loaded.getTime(row).toInstant(ZoneOffset.UTC)));
+    }
+
+    @Test
+    void refusesRepeatedHourOfDuplicatedRows() throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (String time : List.of("00:00", "01:00", "01:00", "02:00", "03:00")) {
+            lines.addAll(Collections.nCopies(2, "2024-11-03 " + time + "," + lines.size()));
+        }
+        Path file = writeFile("time,v", lines);
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("it has 4 rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void numericIdentifierIsNoReadingAtSkippedTime(int meterCount) throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (int hour = 0; hour < 6; hour++) {
+            for (int meter = 17; meter < 17 + meterCount; meter++) {
+                String readings = hour == 2 ? "," : lines.size() + "," + hour;
+                lines.add("2024-03-10 0%d:00,%d,%s".formatted(hour, meter, readings));
+            }
+        }
+        Path file = writeFile("time,meter,mw,temperature", lines);
+        assertThat(loadIntoNewTable(file, NEW_YORK).rows())
+                .hasSize(5 * meterCount)
+                .noneMatch(row -> row.contains("NULL"));
+
+        Files.writeString(file, Files.readString(file).replace(",17,,", ",17,,4"));
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("clocks skip this time");
+    }
+
+    @Test
+    void constantReadingAtSkippedTimeIsRefused() throws Exception {
+        List<String> lines = IntStream.range(0, 6)
+                .mapToObj("2024-03-10 0%d:00,5,"::formatted)
+                .toList();
+        Path file = writeFile("time,mw,temperature", lines);
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("clocks skip this time");
+    }
+
     /** Writes three ascending series and a descending one. The last column names each row's instant. */
     private Path writeSeriesOfBothDirections(String firstTime, int stepMinutes) throws IOException {
         List<String> lines = new ArrayList<>();

@@ -2,16 +2,18 @@ package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static io.arimadb.cli.load.LoadedFile.loadWithAdvice;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Texts that differ, but have the same numeric value. */
 class EqualNumbersTest {
@@ -69,11 +71,55 @@ class EqualNumbersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-null-marker-stored.md", withExceptions = AssertionError.class)
-    void matchesMarkerOfThreeDecimalsInOtherConvention() throws Exception {
-        assertThat(loadIntoNewTable(writeFile("ts;mw\n1;20,25\n2;-99,999"), "--null=-99.999")
+    void refusesCellThatEqualsMarkerInOtherConvention() throws Exception {
+        Path file = writeFile("ts;mw\n1;20,25\n2;-99,999\n3;-99.999");
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--null=-99.999"))
+                .hasMessageContainingAll("line 3", "as -99999");
+        assertThat(loadWithAdvice(file, "--null=-99.999").rows()).containsExactly("1|20.25", "2|NULL", "3|NULL");
+        assertThat(loadIntoNewTable(file, "--null=-99999").rows()).containsExactly("1|20.25", "2|-99.999", "3|NULL");
+    }
+
+    @Test
+    void keepsReadingThatEqualsMarkerWithoutItsDecimalPoint() throws Exception {
+        assertThat(loadIntoNewTable(writeFile("ts,mw\n1,9999\n2,9.999"), "--null=9.999")
                         .rows())
-                .containsExactly("1|20.25", "2|NULL");
+                .containsExactly("1|9999", "2|NULL");
+    }
+
+    @Test
+    void doesNotTakeThousandsForDecimalsOfMarker() throws Exception {
+        Path file = writeFile("ts\tmw\n1\t20\n2\t999,000");
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--null=999"))
+                .hasMessageContainingAll("line 3", "--decimal-separator");
+        assertThat(loadIntoNewTable(file, "--null=999", "--decimal-separator=point")
+                        .rows())
+                .containsExactly("1|20", "2|999000");
+        assertThat(loadIntoNewTable(file, "--null=999", "--decimal-separator=comma")
+                        .rows())
+                .containsExactly("1|20", "2|NULL");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1.1, 1.10, 3000", "1.1, 1.10, 1", "1.10, 1.1, 1", "'\"1,1\"', '\"1,10\"', 3000"})
+    void refusesEqualIdentifiersInFileSortedBySeries(String feeder, String otherFeeder, int otherRowCount)
+            throws Exception {
+        Path file = writeFile(
+                "ts,feeder,mw\n" + formatRows(feeder, "%d", 3000) + formatRows(otherFeeder, "%d", otherRowCount));
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--time-column=ts"))
+                .hasMessageContainingAll("line 3002", "--column-type feeder=text");
+        assertThat(loadWithAdvice(file, "--time-column=ts").rows()).hasSize(3000 + otherRowCount);
+    }
+
+    @Test
+    void acceptsEqualReadingsOfNumberedSeries() throws Exception {
+        Path file = writeFile("ts,feeder,mw\n" + formatRows("1.5", "%d.5", 3000) + formatRows("2.5", "%d.50", 3000));
+        assertThat(loadIntoNewTable(file).rows()).hasSize(6000);
+    }
+
+    private static String formatRows(String feeder, String readingFormat, int rowCount) {
+        return IntStream.range(0, rowCount)
+                .mapToObj(index -> index + "," + feeder + "," + readingFormat.formatted(index) + "\n")
+                .collect(joining());
     }
 
     private Path writeFile(String content) throws IOException {

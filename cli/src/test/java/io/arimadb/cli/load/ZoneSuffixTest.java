@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,8 @@ class ZoneSuffixTest {
         "1975-06-01 12:00 EDT, , 1975-06-01T16:00",
         "1970-06-01 12:00 BST, Europe/London, 1970-06-01T11:00",
         "2024-06-01 12:00 MDT, America/New_York, 2024-06-01T18:00",
+        "2024-06-01 12:00 AST, Asia/Riyadh, 2024-06-01T09:00",
+        "2024-01-01 12:00 AST, America/Halifax, 2024-01-01T16:00",
         "2024-06-01 12:00 AST, US/Eastern, 2024-06-01T16:00",
         "2024-06-01 12:00 EDT, Pacific/Honolulu, 2024-06-01T16:00",
         "2024-06-01 12:00 EDT, Etc/UTC, 2024-06-01T16:00",
@@ -51,7 +54,8 @@ class ZoneSuffixTest {
         "2020-01-01 12:00 CST, America/Chihuahua",
         "2024-06-01 12:00 cst,",
         "2012-06-01 12:00 EST, Australia/Sydney",
-        "2024-06-01 12:00 AST, Asia/Riyadh",
+        "2024-06-01 12:00 AST,",
+        "2024-06-01 12:00 AST, Europe/Berlin",
         "2024-06-01 12:00 BST, Asia/Dhaka",
         "2024-03-10 01:00 - 03:00 EDT,",
         "2024-03-10 01:00 - 03:00 MDT, America/New_York",
@@ -93,6 +97,42 @@ class ZoneSuffixTest {
         assertThat(LoadedFile.loadIntoNewTable(file, "--time-of-day-column=hours", "--time-zone=America/New_York")
                         .rows())
                 .containsExactly("2024-03-10 06:00:00+00|01:00 - 03:00 EDT|0");
+    }
+
+    @Test
+    void refusesIrregularIntervalThatStartsInRepeatedHour() {
+        assertThatThrownBy(() -> loadCells(
+                        "America/New_York",
+                        "2024-11-02 10:00 - 11:00 EDT",
+                        "2024-11-02 11:00 - 12:00 EDT",
+                        "2024-11-03 01:30 - 04:10 EST"))
+                .hasMessageContainingAll("line 4", "after both times");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2024-01-31T00:00:00+01:00, 2, --period-column=part --period-minutes=60",
+        "2024-01-31+01:00, 2, --period-column=part --period-minutes=60",
+        "2024-01-31 00:00 CET, 01:00, --time-of-day-column=part"
+    })
+    void neverDropsOffsetOfDate(String date, String part, String options) throws Exception {
+        Path file = Files.writeString(directory.resolve("data.csv"), "day,part,v\n%s,%s,0\n".formatted(date, part));
+        String arguments = options + " --time-column=day --column-type=day=timestamptz";
+
+        for (String zoneOption : List.of("", " --time-zone=Europe/London")) {
+            assertThatThrownBy(() -> LoadedFile.loadIntoNewTable(file, (arguments + zoneOption).split(" ", -1)))
+                    .hasMessageContainingAll("line 2", "+01:00", "--time-zone");
+        }
+        LoadedFile.loadIntoNewTable(file, (arguments + " --time-zone=Europe/Berlin").split(" ", -1))
+                .assertIsSeries("2024-01-31T00:00", 60, 1);
+    }
+
+    @Test
+    void readsDateWrittenAsUtcMidnightAsLocalDate() throws Exception {
+        Path file = Files.writeString(directory.resolve("data.csv"), "day,part,v\n2024-07-01T00:00:00Z,1,0\n");
+
+        LoadedFile.loadIntoNewTable(file, "--period-column=part", "--period-minutes=30", "--time-zone=Europe/London")
+                .assertIsSeries("2024-06-30T23:00", 30, 1);
     }
 
     private LoadedFile loadCells(String timeZone, String... cells) throws Exception {

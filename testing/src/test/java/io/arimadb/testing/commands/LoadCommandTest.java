@@ -98,15 +98,17 @@ class LoadCommandTest {
         loadFiles(options + " --series-columns feeder", template.formatted(second, 3, 4))
                 .checkSuccess();
         assertRefusal(loadFiles(options, template.formatted(first, 5, 6)), "--series-columns feeder");
-        assertThat(loadFiles(options + " --series-columns feeder", template.formatted(first, 5, 6))
+        String seriesOptions =
+                " --series-columns feeder" + (second.equals("2.5") ? " --column-type feeder=float8" : "");
+        assertThat(loadFiles(options + seriesOptions, template.formatted(first, 5, 6))
                         .checkSuccess())
                 .contains("Deleted 2 rows", "Loaded 2 rows");
         assertThat(readValues(table)).containsExactly(3.0, 5.0, 4.0, 6.0);
         String[] bothSeries = {template.formatted(first, 1, 2), template.formatted(second, 7, 8)};
         assertRefusal(loadFiles(options, bothSeries), "--series-columns feeder");
-        loadFiles(options + " --series-columns feeder", bothSeries).checkSuccess();
+        loadFiles(options + seriesOptions, bothSeries).checkSuccess();
         assertThat(readValues(table)).containsExactly(1.0, 7.0, 2.0, 8.0);
-        loadFiles(options + "-range --series-columns feeder", "ts,feeder,mw\n0,%1$s,0\n3,%1$s,9\n".formatted(first))
+        loadFiles(options + "-range" + seriesOptions, "ts,feeder,mw\n0,%1$s,0\n3,%1$s,9\n".formatted(first))
                 .checkSuccess();
         assertThat(readValues(table)).containsExactly(0.0, 7.0, 8.0, 9.0);
     }
@@ -144,7 +146,9 @@ class LoadCommandTest {
         assertThat(loadFiles(options, content).checkSuccess()).contains("Deleted 3 rows");
         String correction = header + "2,20,22.5,9.5\n";
         assertRefusal(loadFiles(options, correction), "--replace-times");
-        loadFiles(options + " --series-columns limit", correction).checkSuccess();
+        assertRefusal(loadFiles(options + " --series-columns limit", correction), "--column-type");
+        loadFiles(options + " --series-columns limit --column-type limit=float8", correction)
+                .checkSuccess();
         assertThat(readValues("load_readings")).containsExactly(1.0, 20.0, 3.0);
 
         String otherLimit = header + "3,30,21.5,8.5\n";

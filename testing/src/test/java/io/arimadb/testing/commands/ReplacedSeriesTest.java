@@ -53,7 +53,6 @@ class ReplacedSeriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-dotted-identifiers.md")
     void refusesEqualIdentifiersBeyondTheSample() throws Exception {
         Path file = writeFile(formatRows("1.1", 0, 1, 2000) + formatRows("1.10", 0, 1, 2000));
         assertThat(Arimadb.runCommand(cluster.getClientEnvironment(), "load --table dotted_grouped", file)
@@ -61,8 +60,49 @@ class ReplacedSeriesTest {
                 .contains("identifiers could become equal");
     }
 
+    @Test
+    void refusesEqualIdentifiersInTwoFiles() throws Exception {
+        assertThat(Arimadb.runCommand(
+                                cluster.getClientEnvironment(),
+                                "load --table dotted_files",
+                                writeFile(formatRows("1.1", 0, 1, 10)),
+                                writeFile(formatRows("1.10", 0, 1, 10)))
+                        .stderr())
+                .contains("identifiers could become equal");
+    }
+
     @ParameterizedTest
-    @CsvSource({"mixed_files, a, 4, true", "mixed_times, a, 12, false", "mixed_series, b, 12, false"})
+    @CsvSource({"dotted_rows, ''", "dotted_times, ' --replace-times'", "dotted_range, ' --replace-range'"})
+    void refusesToDeleteReadingsByFractionThatMayHaveLostItsFinalZero(String table, String option) throws Exception {
+        Path stored = writeFile(formatRows("1.10", 0, 1, 10));
+        Arimadb.runCommand(cluster.getClientEnvironment(), "load --table " + table, stored)
+                .checkSuccess();
+        Path other = writeFile(formatRows("1.1", 0, 1, 10).replace("0.5", "7.5"));
+        assertThat(replaceRows(table + option, other).stderr()).contains("--column-type 'feeder=double precision'");
+        assertThat(countRows(table + " WHERE mw = 0.5")).isEqualTo(10);
+
+        replaceRows(table + option + " --column-type feeder=float8", other).checkSuccess();
+        assertThat(replaceRows(table + option, other).checkSuccess()).contains("Deleted 10 rows");
+        assertThat(countRows(table + " WHERE mw = 7.5")).isEqualTo(10);
+    }
+
+    @Test
+    void acceptsScatteredCorrectionsBesideRegularFile() throws Exception {
+        replaceRows("scattered", writeFile(formatRows("a", 0, 1, 500))).checkSuccess();
+        Path corrections = writeFile("10,a,7\n110,a,7\n215,a,7\n480,a,7\n");
+        assertThat(replaceRows("scattered", corrections, writeFile(formatRows("a", 500, 1, 100)))
+                        .checkSuccess())
+                .contains("Deleted 4 rows");
+        assertThat(countRows("scattered")).isEqualTo(600);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "mixed_short_series, b, 4, false",
+        "mixed_files, a, 4, true",
+        "mixed_times, a, 12, false",
+        "mixed_series, b, 12, false"
+    })
     void refusesLongerIntervalBesideMoreRowsOfShorterOne(
             String table, String otherFeeder, int coarseCount, boolean hasTwoFiles) throws Exception {
         replaceRows(table, writeFile(formatRows("a", 0, 15, 48))).checkSuccess();

@@ -37,6 +37,9 @@ public final class RangeOffsets {
     /** Refuses a range that may contain a clock change, unless it is one of {@code timeZone}. */
     public ZoneOffset findStartOffset(Range range, TimeRanges.Convention convention) {
         ZoneOffset offset = resolveStartOffset(range, convention);
+        if (offset.equals(range.endOffset) && isIrregularInRepeatedHour(range, convention)) {
+            throw createError(range, "write the offset after both times");
+        }
         // Equal times bound the repeated hour, or else a whole day.
         return range.start.equals(range.end) && offset.equals(range.endOffset)
                 ? resolveStartOffset(
@@ -56,15 +59,29 @@ public final class RangeOffsets {
             }
             return transition.isPresent() ? timeZone.getRules().getOffset(range.start) : range.endOffset;
         }
-        if (transitions
-                .computeIfAbsent(
-                        new TransitionKey(range.zone, range.endOffset, range.start.toLocalDate()),
-                        this::findTransitions)
-                .stream()
-                .anyMatch(transition -> containsTransition(range, transition, convention))) {
+        if (getTransitions(range).stream().anyMatch(transition -> containsTransition(range, transition, convention))) {
             throw createError(range, "pass the file's region with --time-zone");
         }
         return range.endOffset;
+    }
+
+    /** Returns whether the start occurs twice, and the length is neither the usual one nor a divisor of an hour. */
+    private boolean isIrregularInRepeatedHour(Range range, TimeRanges.Convention convention) {
+        long minutes = Duration.between(range.start, range.end).toMinutes();
+        return !convention.hasOneZone()
+                && minutes > 0
+                && minutes % PeriodColumns.MINUTES_PER_DAY != convention.usualMinutes()
+                && Duration.ofHours(1).toMinutes() % minutes != 0
+                && getTransitions(range).stream()
+                        .filter(transition -> timeZone == null
+                                || transition.equals(timeZone.getRules().getTransition(range.start)))
+                        .anyMatch(transition -> !range.start.isBefore(transition.getDateTimeAfter())
+                                && range.start.isBefore(transition.getDateTimeBefore()));
+    }
+
+    private List<ZoneOffsetTransition> getTransitions(Range range) {
+        return transitions.computeIfAbsent(
+                new TransitionKey(range.zone, range.endOffset, range.start.toLocalDate()), this::findTransitions);
     }
 
     private List<ZoneOffsetTransition> findTransitions(TransitionKey key) {

@@ -1,11 +1,15 @@
 package io.arimadb.cli.load.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Sets;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.sql.type.DateTimeParser;
+import io.arimadb.sql.type.DateTimes;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -142,6 +146,23 @@ public final class TimeRanges {
     /** Returns the start of {@code text} if it can only be a range, and otherwise {@code text}. */
     public static String removeSeparatedEnd(String text) {
         return findSeparatedRange(text).map(range -> range.start + range.zone).orElse(text);
+    }
+
+    /** Returns the whole days from the start of a range to its end, or 0 unless {@code text} has two valid dates. */
+    public static long countDays(String text, DateOrder order) {
+        try {
+            return findSeparatedRange(text)
+                    .map(range -> (parseLocalMicros(range.end, order) - parseLocalMicros(range.start, order))
+                            / DateTimes.MICROS_PER_DAY)
+                    .orElse(0L);
+        } catch (ArimadbException e) {
+            return 0;
+        }
+    }
+
+    private static long parseLocalMicros(String text, DateOrder order) {
+        byte[] bytes = DateFormats.toIsoText(text, order).getBytes(UTF_8);
+        return DateTimeParser.parseTimestamp(bytes, 0, bytes.length);
     }
 
     private static Optional<RangeText> findSeparatedRange(String text) {

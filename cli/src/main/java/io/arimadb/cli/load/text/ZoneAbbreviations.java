@@ -113,7 +113,9 @@ public final class ZoneAbbreviations {
 
     private List<Usage> lookUpUsages(String name) {
         Optional<Usage> ownUsage = Optional.ofNullable(timeZone).flatMap(zone -> findUsage(zone, name));
+        Set<String> areas = findAreas();
         List<Usage> usages = ZONE_IDS.stream()
+                .filter(id -> !(areas.contains("America") && isArabian(TimeZone.getTimeZone(id))))
                 .flatMap(id -> findUsage(ZoneId.of(id), name).stream())
                 .filter(usage -> usage.offset.equals(ownUsage.orElse(usage).offset))
                 .sorted(Comparator.comparing(usage -> !usage.zone.equals(timeZone)))
@@ -127,7 +129,6 @@ public final class ZoneAbbreviations {
             throw new InvalidInputException(
                     "%s can mean the offsets %s; pass the file's region with --time-zone", name, offsets);
         }
-        Set<String> areas = findAreas();
         if (!areas.isEmpty() && usages.stream().noneMatch(usage -> areas.contains(getArea(usage.zone.getId())))) {
             throw new InvalidInputException(
                     "%s is not known as an abbreviation in or near %s; if it means the offset %s, load it into a timestamptz column without --time-zone; otherwise write UTC offsets instead",
@@ -152,10 +153,16 @@ public final class ZoneAbbreviations {
         return zoneId.substring(0, Math.max(0, zoneId.indexOf('/')));
     }
 
+    /** The JDK has no abbreviation for Arabia Standard Time. */
+    private static boolean isArabian(TimeZone zone) {
+        return zone.getDisplayName(false, TimeZone.LONG, Locale.US).startsWith("Arabia");
+    }
+
     private static Optional<Usage> findUsage(ZoneId zoneId, String name) {
         TimeZone zone = TimeZone.getTimeZone(zoneId);
         ZoneOffset standardOffset = ZoneOffset.ofTotalSeconds(zone.getRawOffset() / 1000);
-        if (zone.getDisplayName(false, TimeZone.SHORT, Locale.US).equals(name)) {
+        if (zone.getDisplayName(false, TimeZone.SHORT, Locale.US).equals(name)
+                || (name.equals("AST") && isArabian(zone))) {
             return Optional.of(new Usage(zoneId, standardOffset, standardOffset));
         }
         return zone.useDaylightTime()
