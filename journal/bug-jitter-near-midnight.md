@@ -1,11 +1,28 @@
-# Jittering times near midnight get another schedule
+# Jittering times got another schedule
 
-Open. No script. Found by a model fixing the time grid, and by one testing that fix on 500 generated series.
+No script. Found by a model fixing the time grid, and by one testing that fix on 500 generated series.
 
-| Rows | Result |
-|---|---|
-| Weekdays at 23:59, with 5 minutes of jitter either way | Forecast times are up to an hour off in 3 of 13 zones |
-| 46 weekday midnights in Asia/Tokyo, up to 50 minutes late, 5% missing | The grid is `1 day`. Seen once; fa306657 was right |
-| Days in America/New_York with that jitter | The grid is `86404914 milliseconds`. Seen once; fa306657 also gave wrong times |
+| Symptom | Cause | Fix |
+|---|---|---|
+| Weekdays at 23:59 with 5 minutes of jitter were up to an hour off. Weekday midnights in Tokyo, up to 50 minutes late, lost their weekends | Zones and offsets came from times rounded to the hour, which splits a cluster at the half hour | Zones are ranked by the likelihood of the unrounded times (`Jitter`). A fixed offset comes from the longest part of the week without rows |
+| Days in New York, or a phase that moves once, got `86404914 milliseconds` | Grids were ranked by counts within fixed tolerances, which a drifting step can win by chance | `GridScore` is one likelihood, with penalties for a zone and for a step that is not round |
+| Ten-minute rows up to 2 minutes late got no grid | Two thirds had to be within 75 s of the rounded time | The range of the offsets decides, up to half a step |
+| With delays of 0, 1 or 2 whole minutes, forecasts were a minute late | The most frequent remainder was the phase | The round one wins if the rows alternate between them |
+| Weekdays at 23:59 lost their weekends | The phase was rounded to the next day | The next best phase is tried for weekdays |
+| A clock change in the first or last week of hourly weekdays was missed | It did not move the typical end of a weekend | Zones without a row on a weekend are candidates |
+| On a two-hour grid, a row 10 s before a clock change was left out | The nearest grid time was found on the local clock | It is found in UTC |
 
-Of the 500 series, e71c6858 corrected 77 and made one worse, and 22 were wrong before and after it. No further fix has been tried.
+**Test.** `GridPropertyTest` draws 500 schedules from 13 zones, intervals from 10 s to a month, and jitter of up to 40% of the interval. 1aa1bb47 failed 442 of 3,000
+such series. Of 10,000 seeds that were not used for tuning, 12 still fail. Each gets another zone than the generator's: in ten, one that also fits
+its rows, and in two UTC, where one weekend an hour longer is the only evidence of London. `ZonedGridTest` and `TimeGridTest` have the single cases.
+
+**Attempts that failed.** On 6,000 other series, compared with 1aa1bb47:
+
+- Breaking ties by the count of near times chose Newfoundland for New York, since rounding on its clock differs by half an hour.
+- A likelihood that resolved fractions of a date gave short series of billing dates a grid of 30 days.
+- Accepting any narrow range of offsets gave more short random series a grid. A range now also needs a gain in likelihood.
+
+**What remains.** Below about 12 rows, jitter can still give a wrong step, and random times a grid. On a two-hour grid, a clock change forward and
+one back give the same phase, so the zone can be wrong if the sample lacks the rows at the change.
+
+**Cost.** An irregular `timestamptz` scores up to eight more zones. Stored models keep their grids. A search that spans the upgrade fails its remaining fits if its grid changes.

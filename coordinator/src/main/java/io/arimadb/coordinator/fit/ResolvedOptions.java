@@ -16,15 +16,18 @@ import java.util.List;
  */
 final class ResolvedOptions {
     private final Search search;
+    private final List<StoredFit> completeFits;
     /** The complete fits of a release that may have had other rows or drawn other values. */
     private final List<StoredFit> completeLegacyFits;
 
     ResolvedOptions(Search search) {
         this.search = search;
         boolean isResolved = search.definition().getResolvedOnGapCount() > 0;
-        completeLegacyFits = search.outcomesByFitId().values().stream()
+        completeFits = search.outcomesByFitId().values().stream()
                 .filter(outcome -> outcome.getErrorCode().isEmpty())
                 .map(StoredFits::parseOutcome)
+                .toList();
+        completeLegacyFits = completeFits.stream()
                 .filter(fit -> !isResolved || fit.getDrawVersion() != GapSampler.VERSION)
                 .toList();
     }
@@ -70,6 +73,16 @@ final class ResolvedOptions {
                                         + " submit the search again")
                                 .formatted(search.id(), earlier.getGapCount()));
             }
+        }
+        // Without a warning, a fit has every row and fills none.
+        if (completeFits.stream()
+                .anyMatch(earlier -> earlier.hasGrid()
+                        && !earlier.getGrid().equals(fit.getGrid())
+                        && !(earlier.getWarning().isEmpty() && fit.getWarning().isEmpty()))) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "search_id %d began before an upgrade, and this release finds another time grid; submit the search again"
+                            .formatted(search.id()));
         }
     }
 }

@@ -39,6 +39,19 @@ class ResolvedOptionsTest {
                 .hasMessageContaining("on 1000 rows with 0 gaps");
     }
 
+    /** Of two rows near one grid time, another phase keeps the other. */
+    @Test
+    void refusesAFitWithEqualCountsOnAnotherPhase() {
+        StoredFit earlier =
+                FIT.toBuilder().setWarning("time 7 is off the interval").build();
+        StoredFit fit = earlier.toBuilder()
+                .setGrid(TimeGridMessage.newBuilder().setPhase(5))
+                .build();
+
+        assertThatThrownBy(() -> resumeAfter(earlier).checkSameRows(fit))
+                .hasMessageContainingAll("another time grid", "submit the search again");
+    }
+
     @Test
     void acceptsAFitOnTheSameValues() {
         assertThatCode(() -> {

@@ -12,14 +12,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Proposes grids from the typical spacing of a sample, and chooses the one that explains the most times. */
+/** Proposes grids from the typical spacing of a sample, and chooses the one with the best {@link GridScore}. */
 final class GridInference {
     /** A time supports a grid if it is within this fraction of a step from a grid time. */
     static final int TOLERANCE_DIVISOR = 8;
@@ -29,6 +31,9 @@ final class GridInference {
 
     private static final int MIN_WEEKDAY_COUNT = 4;
 
+    /** Rows around the clock fit few zones. Office hours fit many, which then have the same score. */
+    private static final int MAX_WEEKDAY_ZONE_COUNT = 8;
+
     private static final long MICROS_PER_HOUR = TimeGrid.MICROS_PER_DAY / 24;
 
     /** Time zones are from 12 hours behind UTC to 14 ahead, in steps of a quarter of an hour. */
@@ -37,34 +42,11 @@ final class GridInference {
     private static final long MAX_OFFSET = 14 * MICROS_PER_HOUR;
     private static final long OFFSET_UNIT = MICROS_PER_HOUR / 4;
 
-    /** The units to which a jittering interval is rounded, in microseconds and in plain keys. */
-    private static final long[] MICROSECOND_UNITS = {
-        TimeGrid.MICROS_PER_DAY, 3_600_000_000L, OFFSET_UNIT, 60_000_000, 1_000_000, 1000
-    };
-
-    private static final long[] INTEGER_UNITS = {86_400_000, 3_600_000, 86_400, 60_000, 3600, 1000, 60, 10};
-
     private final KeySample sample;
     private final KeyType keyType;
     private final long keysPerDay;
     private final long[] keys;
     private final long[] spacings;
-
-    /**
-     * The numbers of times near the grid, of times on it, and of consecutive times one step apart.
-     *
-     * @param exactCount 0 if so few are on it that jitter explains them
-     * @param sameDayCount the times within half a day of the grid, or 0 unless nearly all are
-     * @param sameHourCount likewise for half an hour
-     */
-    private record Score(
-            TimeGrid grid, int nearCount, int exactCount, int adjacentCount, int sameDayCount, int sameHourCount) {
-        static final Comparator<Score> ORDER = Comparator.comparingInt(Score::nearCount)
-                .thenComparingInt(Score::exactCount)
-                .thenComparingInt(Score::adjacentCount)
-                .thenComparingInt(Score::sameDayCount)
-                .thenComparingInt(Score::sameHourCount);
-    }
 
     private GridInference(KeySample sample, KeyType keyType) {
         this.sample = sample;
@@ -88,12 +70,6 @@ final class GridInference {
                 .chooseGrid();
     }
 
-    /** Returns a time zone in which more of {@code keys}, of type timestamptz, share a time of day than in UTC. */
-    static Optional<String> findDailyZone(long[] keys) {
-        return new GridInference(new KeySample(List.of(keys)), KeyType.TIMESTAMPTZ)
-                .listZones(keys, TimeGrid.MICROS_PER_DAY).stream().findFirst();
-    }
-
     private static boolean canBeMonths(long spacing, KeyType keyType) {
         return keyType.keysPerDay > 0 && spacing / keyType.keysPerDay >= 27;
     }
@@ -103,28 +79,33 @@ final class GridInference {
             return TimeGrid.createIrregular(1);
         }
         long median = spacings[(spacings.length - 1) / 2];
-        List<Score> scores = new ArrayList<>();
+        List<GridScore> scores = new ArrayList<>();
         addScores(scores, "", median);
-        if (keyType == KeyType.TIMESTAMPTZ && scores.stream().noneMatch(score -> score.exactCount == keys.length)) {
+        if (keyType == KeyType.TIMESTAMPTZ && scores.stream().noneMatch(score -> score.exactCount() == keys.length)) {
             long interval = listRoundIntervals(median).findFirst().orElse(median);
-            listZones(keys, Math.min(interval, keysPerDay)).forEach(zoneId -> addScores(scores, zoneId, median));
+            ZoneInference.listZones(keys, Math.min(interval, keysPerDay))
+                    .forEach(zoneId -> addScores(scores, zoneId, median));
         }
         if (keyType == KeyType.TIMESTAMPTZ) {
             // Times on a short interval keep their phase across a clock change, which moves only their weekends.
-            Stream.concat(listZones(listWeekStartKeys().toArray(), keysPerDay).stream(), listFixedOffsets(median))
+            Stream.of(
+                            ZoneInference.listZones(listWeekStartKeys(), keysPerDay).stream(),
+                            listFixedOffsets(median),
+                            listWeekdayZones(median))
+                    .flatMap(zoneIds -> zoneIds)
+                    .distinct()
                     .forEach(zoneId -> addCalendarScores(scores, zoneId, median));
         }
-        // Of equal scores, the first wins. A grid whose phase moves once still has most times one step apart.
+        // A grid that has every time is the best. Of equal scores, the first wins.
         return scores.stream()
-                .filter(score -> 10 * score.adjacentCount >= spacings.length)
-                .filter(score -> 3 * score.nearCount >= 2 * keys.length
-                        || 4 * countEqual(spacings, score.grid.getNominalStep()) >= 3L * spacings.length)
-                .max(Score.ORDER)
-                .map(Score::grid)
+                .filter(GridScore::isRegular)
+                .min(Comparator.comparing((GridScore score) -> score.exactCount() < keys.length)
+                        .thenComparingDouble(GridScore::cost))
+                .map(GridScore::grid)
                 .orElseGet(() -> TimeGrid.createIrregular(median));
     }
 
-    private void addScores(List<Score> scores, String zoneId, long median) {
+    private void addScores(List<GridScore> scores, String zoneId, long median) {
         TimeGrid clock = TimeGrid.createClock(keysPerDay, zoneId);
         long[] localKeys = Arrays.stream(keys).map(clock::toLocalKey).toArray();
         long dominant = findDominantSpacing();
@@ -133,47 +114,65 @@ final class GridInference {
                 .map(spacing -> Math.round((double) spacing / keysPerDay / TimeGrid.DAYS_PER_MONTH))
                 .distinct()
                 .forEach(monthCount -> {
-                    long timeOfDay = findPhase(localKeys, keysPerDay);
-                    long[] snappedKeys = snapKeys(localKeys, keysPerDay, timeOfDay);
+                    GridPhase timeOfDay = GridPhase.find(localKeys, keysPerDay, keysPerDay);
+                    long[] snappedKeys = timeOfDay.snapKeys(localKeys);
                     findTypicalDays(clock, snappedKeys)
-                            .forEach(day -> scores.add(
-                                    computeScore(createMonthGrid(clock, snappedKeys, monthCount, day, timeOfDay))));
+                            .mapToObj(day -> createMonthGrid(clock, snappedKeys, monthCount, day, timeOfDay.phase()))
+                            .map(grid -> GridScore.compute(grid, sample, spacings, 0))
+                            .max(GridScore.PROXIMITY_ORDER)
+                            .ifPresent(scores::add);
                 });
-        for (long step : LongStream.concat(listRoundIntervals(median), LongStream.of(roundInterval(median), dominant))
+        long[] steps = LongStream.concat(listRoundIntervals(median), LongStream.of(roundInterval(median), dominant))
                 .distinct()
-                .toArray()) {
-            long phase = findPhase(localKeys, step);
-            // It comes first to win a tie, since the sample's windows need not span a weekend.
-            if (keysPerDay > 0
-                    && keysPerDay % step == 0
-                    && countWeekdayWeeks(clock, snapKeys(localKeys, step, phase)) >= MIN_WEEK_COUNT) {
-                scores.add(computeScore(new TimeGrid(Kind.WEEKDAYS, step, phase, keysPerDay, 0, zoneId)));
+                .toArray();
+        for (long step : steps) {
+            int rounderStepCount = (int) Arrays.stream(steps)
+                    .filter(other -> Math.abs(other - step) <= step / 4 && findUnit(other) > findUnit(step))
+                    .count();
+            GridPhase phase = GridPhase.find(localKeys, step, keysPerDay);
+            BiFunction<Kind, GridPhase, GridScore> scorer = (kind, candidate) -> GridScore.compute(
+                    new TimeGrid(kind, step, candidate.phase(), keysPerDay, 0, zoneId),
+                    sample,
+                    spacings,
+                    rounderStepCount);
+            if (hasOnlyWeekdays(clock, localKeys, phase)) {
+                scores.add(scorer.apply(Kind.WEEKDAYS, phase));
+            } else if (hasOnlyWeekdays(clock, localKeys, phase.moveEarlier())) {
+                scores.add(scorer.apply(Kind.WEEKDAYS, phase.moveEarlier()).penalizePhase());
             }
-            scores.add(computeScore(new TimeGrid(Kind.FIXED, step, phase, keysPerDay, 0, zoneId)));
+            scores.add(scorer.apply(Kind.FIXED, phase));
         }
     }
 
+    /** Returns the largest unit that divides {@code step}. */
+    private long findUnit(long step) {
+        return GridPhase.listUnits(keysPerDay)
+                .filter(unit -> step % unit == 0)
+                .findFirst()
+                .orElse(1);
+    }
+
+    private boolean hasOnlyWeekdays(TimeGrid clock, long[] localKeys, GridPhase phase) {
+        return keysPerDay > 0
+                && keysPerDay % phase.step() == 0
+                && countWeekdayWeeks(clock, phase.snapKeys(localKeys)) >= MIN_WEEK_COUNT;
+    }
+
     /** A fixed offset changes only the dates, and so only the grids of weekdays and months. */
-    private void addCalendarScores(List<Score> scores, String zoneId, long median) {
-        List<Score> localScores = new ArrayList<>();
+    private void addCalendarScores(List<GridScore> scores, String zoneId, long median) {
+        List<GridScore> localScores = new ArrayList<>();
         addScores(localScores, zoneId, median);
-        localScores.stream().filter(score -> score.grid.kind() != Kind.FIXED).forEach(scores::add);
+        localScores.stream().filter(score -> score.grid().kind() != Kind.FIXED).forEach(scores::add);
     }
 
     /** Returns the offsets that move months to the next or the previous date, or the end of a weekend to Monday's midnight. */
     private Stream<String> listFixedOffsets(long median) {
         LongStream offsets;
         if (canBeMonths(median, keyType)) {
-            long timeOfDay = findPhase(keys, keysPerDay);
+            long timeOfDay = GridPhase.find(keys, keysPerDay, keysPerDay).phase();
             offsets = LongStream.of(keysPerDay - timeOfDay, -timeOfDay - MICROS_PER_HOUR);
         } else {
-            long monday = LocalDate.EPOCH.with(DayOfWeek.MONDAY).toEpochDay() * keysPerDay;
-            long[] distances = Arrays.stream(removeJitter(listWeekStartKeys().toArray()))
-                    .map(key -> Math.floorMod(monday - key + keysPerDay, 7 * keysPerDay))
-                    .map(distance -> Math.ceilDiv(distance, OFFSET_UNIT) * OFFSET_UNIT)
-                    .map(distance -> distance - (distance > 4 * keysPerDay ? 8 : 1) * keysPerDay)
-                    .toArray();
-            offsets = distances.length == 0 ? LongStream.empty() : LongStream.of(findMode(Arrays.stream(distances)));
+            offsets = findDayFraction(median).stream().flatMap(step -> findWeekOffset(step).stream());
         }
         return offsets.map(
                         offset -> Math.clamp(Math.ceilDiv(offset, OFFSET_UNIT) * OFFSET_UNIT, MIN_OFFSET, MAX_OFFSET))
@@ -182,48 +181,57 @@ final class GridInference {
                         ZoneOffset.ofTotalSeconds((int) (offset / 1_000_000)).getId());
     }
 
+    /** Returns zones without a row on a weekend. They show a clock change that has too few weekends on one side to move their typical end. */
+    private Stream<String> listWeekdayZones(long median) {
+        return findDayFraction(median).stream()
+                .filter(step -> step < TimeGrid.MIN_ZONED_STEP && !WeekendSearch.hasWeekendTime(sample))
+                .mapToObj(this::listBoundaryKeys)
+                .filter(boundaryKeys -> boundaryKeys.length >= 2 * MIN_WEEK_COUNT)
+                .flatMap(boundaryKeys -> ZoneInference.listWeekdayZones(boundaryKeys).stream())
+                .limit(MAX_WEEKDAY_ZONE_COUNT);
+    }
+
+    /** Returns the roundest interval that divides a day. */
+    private OptionalLong findDayFraction(long median) {
+        return LongStream.concat(listRoundIntervals(median), LongStream.of(findDominantSpacing()))
+                .filter(step -> keysPerDay % step == 0)
+                .findFirst();
+    }
+
+    /** Returns the offset that moves the end of the longest part of the week without rows to Monday's midnight, if that part is a weekend. */
+    private OptionalLong findWeekOffset(long step) {
+        long week = 7 * keysPerDay;
+        long monday = LocalDate.EPOCH.with(DayOfWeek.MONDAY).toEpochDay() * keysPerDay;
+        long[] times = Arrays.stream(GridPhase.find(keys, step, keysPerDay).snapKeys(keys))
+                .map(key -> Math.floorMod(key - monday, week))
+                .sorted()
+                .toArray();
+        IntToLongFunction toPause = i -> times[i] - (i == 0 ? times[times.length - 1] - week : times[i - 1]);
+        return IntStream.range(0, times.length)
+                .filter(i -> toPause.applyAsLong(i) > 2 * keysPerDay)
+                .mapToLong(i -> -Jitter.getOffset(times[i], 0, week))
+                .findFirst();
+    }
+
     /** Returns the keys that follow a gap of about a weekend. */
-    private LongStream listWeekStartKeys() {
+    private long[] listWeekStartKeys() {
         return sample.windows().stream()
                 .flatMapToLong(window -> IntStream.range(1, window.length)
                         .filter(i -> Math.abs(Readings.getDistance(window[i - 1], window[i]) - 11 * keysPerDay / 4)
                                 < 3 * keysPerDay / 4 + MICROS_PER_HOUR)
-                        .mapToLong(i -> window[i]));
-    }
-
-    private List<String> listZones(long[] zonedKeys, long period) {
-        return ZoneInference.listZones(removeJitter(zonedKeys), period);
-    }
-
-    /** Moves each time to the typical minute of the nearest hour, unless most are exact. Some clocks change by half an hour. */
-    private long[] removeJitter(long[] zonedKeys) {
-        long[] remainders = Arrays.stream(zonedKeys)
-                .map(key -> Math.floorMod(key, MICROS_PER_HOUR / 2))
-                .toArray();
-        if (remainders.length == 0
-                || 10 * countEqual(remainders, findMode(Arrays.stream(remainders))) >= 9L * remainders.length) {
-            return zonedKeys;
-        }
-        long phase = findPhase(zonedKeys, MICROS_PER_HOUR);
-        return Arrays.stream(zonedKeys)
-                .map(key -> key - getOffset(key, phase, MICROS_PER_HOUR))
+                        .mapToLong(i -> window[i]))
                 .toArray();
     }
 
-    /** Moves each time that is near a multiple of {@code step} plus {@code phase} onto it, so that jitter changes no date. */
-    private static long[] snapKeys(long[] localKeys, long step, long phase) {
-        return Arrays.stream(localKeys)
-                .map(key -> {
-                    long offset = getOffset(key, phase, step);
-                    return Math.abs(offset) <= step / TOLERANCE_DIVISOR ? key - offset : key;
-                })
+    /** Returns the scheduled times of the first and the last key of each run of keys without a gap of over a day. */
+    private long[] listBoundaryKeys(long step) {
+        long[] times = GridPhase.find(keys, step, keysPerDay).snapKeys(keys);
+        return IntStream.range(0, times.length)
+                .filter(i -> i == 0
+                        || i == times.length - 1
+                        || Readings.getDistance(times[i - 1], times[i + 1]) > 2 * keysPerDay)
+                .mapToLong(i -> times[i])
                 .toArray();
-    }
-
-    /** Returns the signed distance of {@code key} from the nearest multiple of {@code step} plus {@code phase}. */
-    private static long getOffset(long key, long phase, long step) {
-        long offset = Math.floorMod(Math.floorMod(key, step) - phase, step);
-        return offset > step / 2 ? offset - step : offset;
     }
 
     /** Returns the number of weeks that have times; 0 if a time is on a weekend, or if they are on few days of the week. */
@@ -261,56 +269,20 @@ final class GridInference {
                 .asDoubleStream()
                 .average()
                 .orElseThrow();
-        return Arrays.stream(getUnits())
+        return GridPhase.listUnits(keysPerDay)
                 .map(unit -> Math.round(mean / unit) * unit)
                 .filter(rounded -> rounded > 0 && Math.abs((double) rounded - mean) <= mean / 20);
     }
 
     /** Rounds to the largest unit that changes {@code spacing} by at most 5%. */
     private long roundInterval(long spacing) {
-        for (long unit : getUnits()) {
+        for (long unit : GridPhase.listUnits(keysPerDay).toArray()) {
             long rounded = Math.round((double) spacing / unit) * unit;
             if (rounded > 0 && Math.abs(rounded - spacing) <= Math.min(spacing, unit) / 20) {
                 return rounded;
             }
         }
         return spacing;
-    }
-
-    private long[] getUnits() {
-        return keysPerDay > 1 ? MICROSECOND_UNITS : INTEGER_UNITS;
-    }
-
-    /**
-     * Returns the most frequent remainder. If the times jitter so that none dominates, it is the roundest one among them or shortly
-     * before them, since readings are more often late than early.
-     */
-    private long findPhase(long[] localKeys, long step) {
-        long[] remainders =
-                Arrays.stream(localKeys).map(key -> Math.floorMod(key, step)).toArray();
-        long mode = findMode(Arrays.stream(remainders));
-        long binWidth = step / 12;
-        if (binWidth == 0 || 4 * countEqual(remainders, mode) > remainders.length) {
-            return mode;
-        }
-        long center = findMode(
-                Arrays.stream(remainders).map(remainder -> Math.round((double) remainder / binWidth) % 12 * binWidth));
-        long[] cluster = Arrays.stream(remainders)
-                .map(remainder -> getOffset(remainder, center, step))
-                .filter(offset -> Math.abs(offset) <= step / 4)
-                .map(offset -> center + offset)
-                .sorted()
-                .toArray();
-        long median = cluster[cluster.length / 2];
-        long first = cluster[cluster.length / 10];
-        long last = cluster[cluster.length - 1 - cluster.length / 10];
-        long phase = LongStream.concat(LongStream.of(step), Arrays.stream(getUnits()))
-                .filter(unit -> step % unit == 0)
-                .map(unit -> Math.round((double) median / unit) * unit)
-                .filter(rounded -> rounded >= first - (last - first) / 2 && rounded <= last)
-                .findFirst()
-                .orElse(median);
-        return Math.floorMod(phase, step);
     }
 
     /** Returns the most frequent day of the month, and the median, which is nearer to dates that jitter. */
@@ -338,38 +310,5 @@ final class GridInference {
                 keysPerDay,
                 (endCount >= dayCount ? 30 : day - 1) * keysPerDay + timeOfDay,
                 clock.zoneId());
-    }
-
-    private Score computeScore(TimeGrid grid) {
-        int nearCount = 0;
-        int exactCount = 0;
-        int adjacentCount = 0;
-        int sameDayCount = 0;
-        int sameHourCount = 0;
-        for (long[] window : sample.windows()) {
-            long previousIndex = 0;
-            for (int i = 0; i < window.length; i++) {
-                long index = grid.getIndex(window[i]);
-                long deviation = grid.getDeviation(window[i], index);
-                nearCount += deviation <= grid.getNominalStep() / TOLERANCE_DIVISOR ? 1 : 0;
-                exactCount += deviation == 0 ? 1 : 0;
-                adjacentCount += i > 0 && index == previousIndex + 1 ? 1 : 0;
-                sameDayCount += deviation < keysPerDay / 2 ? 1 : 0;
-                sameHourCount += deviation < keysPerDay / 48 ? 1 : 0;
-                previousIndex = index;
-            }
-        }
-        return new Score(
-                grid,
-                nearCount,
-                4 * exactCount > keys.length ? exactCount : 0,
-                adjacentCount,
-                keepIfNearlyAll(sameDayCount),
-                keepIfNearlyAll(sameHourCount));
-    }
-
-    /** Some of widely scattered times are within any distance of any grid, by chance. */
-    private int keepIfNearlyAll(int count) {
-        return 10 * count >= 9 * keys.length ? count : 0;
     }
 }

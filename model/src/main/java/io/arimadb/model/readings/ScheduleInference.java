@@ -79,7 +79,8 @@ public final class ScheduleInference {
         }
         List<Candidate> candidates = new ArrayList<>();
         if (keyType == KeyType.TIMESTAMPTZ && grid.zoneId().isEmpty() && grid.kind() != Kind.MONTHS) {
-            GridInference.findDailyZone(runStartKeys)
+            ZoneInference.listZones(runStartKeys, TimeGrid.MICROS_PER_DAY).stream()
+                    .findFirst()
                     .map(zoneId -> moveToZone(grid, zoneId, keys[keys.length - 1]))
                     .ifPresent(localGrid -> candidates.addAll(listCandidates(localGrid, keys, runStartKeys)));
         }

@@ -24,6 +24,9 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
     public static final long MICROS_PER_DAY = 86_400_000_000L;
     static final double DAYS_PER_MONTH = 365.25 / 12;
 
+    /** A clock change of an hour moves the phase only of a step of at least two hours. */
+    static final long MIN_ZONED_STEP = MICROS_PER_DAY / 12;
+
     /** 1970-01-01 was a Thursday. */
     private static final int EPOCH_DAYS_AFTER_MONDAY = 3;
 
@@ -50,7 +53,17 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
 
     /** Returns the index of the grid time that is nearest to {@code key}; of two, the earlier. */
     public long getIndex(long key) {
-        long localKey = toLocalKey(key);
+        long index = getLocalIndex(toLocalKey(key));
+        if (kind != Kind.FIXED || zoneId.isEmpty() || step < MIN_ZONED_STEP || step >= keysPerDay) {
+            return index;
+        }
+        // Beside a clock change, another grid time can be nearer in UTC than on the clock.
+        long offset = key - getKey(index);
+        long neighbor = index + Long.signum(offset);
+        return offset != 0 && getDeviation(key, neighbor) < Math.abs(offset) ? neighbor : index;
+    }
+
+    private long getLocalIndex(long localKey) {
         if (kind == Kind.MONTHS) {
             long index = Math.floorDiv(getMonth(localKey) - phase, step);
             index -= getLocalKey(index) > localKey ? 1 : 0;

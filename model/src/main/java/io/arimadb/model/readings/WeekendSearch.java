@@ -40,8 +40,7 @@ final class WeekendSearch {
 
     /** Adds the two rows around the last weekend between each pair of windows, unless {@code sample} has a time on a weekend. */
     static KeySample addWeekends(KeySample sample, long rowCount, KeySample.Reader reader) {
-        if (Arrays.stream(sample.getKeys())
-                .anyMatch(key -> getWeek(key - WEEKEND_RADIUS) != getWeek(key + WEEKEND_RADIUS))) {
+        if (hasWeekendTime(sample)) {
             return sample;
         }
         List<Window> windows = KeySample.chooseWindows(rowCount);
@@ -70,6 +69,12 @@ final class WeekendSearch {
                         brackets.stream().map(bracket -> new long[] {bracket.lowKey, bracket.highKey}))
                 .sorted(Comparator.comparingLong(keys -> keys[0]))
                 .toList());
+    }
+
+    /** Returns whether a time of {@code sample} is on a weekend in every zone. */
+    static boolean hasWeekendTime(KeySample sample) {
+        return Arrays.stream(sample.getKeys())
+                .anyMatch(key -> getWeek(key - WEEKEND_RADIUS) != getWeek(key + WEEKEND_RADIUS));
     }
 
     private static long getWeek(long key) {

@@ -1,8 +1,7 @@
 package io.arimadb.model.readings;
 
-import static io.arimadb.model.readings.KeySample.countEqual;
-import static io.arimadb.model.readings.KeySample.findMode;
-
+import com.google.common.primitives.ImmutableLongArray;
+import java.time.DayOfWeek;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
@@ -13,7 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the time zones whose clock changes the keys of a timestamptz follow, since that type does not store its zone. */
@@ -27,49 +28,94 @@ final class ZoneInference {
     private final long period;
 
     private ZoneInference(long[] keys, long period) {
-        this.keys = keys;
+        int stride = Math.ceilDiv(keys.length, MAX_KEY_COUNT);
+        this.keys = IntStream.range(0, keys.length)
+                .filter(i -> (keys.length - 1 - i) % stride == 0)
+                .mapToLong(i -> keys[i])
+                .toArray();
         this.period = period;
     }
 
     /**
-     * Returns the zones on whose clock the most {@code keys} share a phase of {@code period}, if those are more than in UTC. It lists one of
-     * each set of equivalent zones: first those that keep changing their clocks, then those in which that phase is midnight, and then
-     * the largest sets.
+     * Returns the zones on whose clock the phase of {@code keys} in {@code period} has the least {@link Jitter}, if that is significantly less
+     * than in UTC. It lists one of each set of equivalent zones: first those that keep changing their clocks, then those in which that phase is
+     * midnight, and then the largest sets.
      *
-     * @param keys ascending, and without jitter
+     * @param keys ascending
      */
     static List<String> listZones(long[] keys, long period) {
-        if (keys.length == 0 || period < TimeGrid.MICROS_PER_DAY / 12 || TimeGrid.MICROS_PER_DAY % period != 0) {
+        if (keys.length == 0 || period < TimeGrid.MIN_ZONED_STEP || TimeGrid.MICROS_PER_DAY % period != 0) {
             return List.of();
         }
         return new ZoneInference(keys, period).listBestZones();
     }
 
-    private List<String> listBestZones() {
-        Map<Long, List<String>> zonesByRank = ZoneId.getAvailableZoneIds().stream()
+    /** Returns the zones with clock changes in which none of the ascending {@code keys} is on a weekend, in the order of {@link #listZones}. */
+    static List<String> listWeekdayZones(long[] keys) {
+        ZoneInference inference = new ZoneInference(keys, TimeGrid.MICROS_PER_DAY);
+        TimeGrid clock = TimeGrid.createClock(TimeGrid.MICROS_PER_DAY, "");
+        return inference.selectRepresentatives(List.of(listChangingZones()
+                .filter(zoneId -> Arrays.stream(inference.toLocalKeys(zoneId))
+                        .allMatch(key -> clock.getDate(key).getDayOfWeek().compareTo(DayOfWeek.SATURDAY) < 0))
+                .toList()));
+    }
+
+    private static Stream<String> listChangingZones() {
+        return ZoneId.getAvailableZoneIds().stream()
                 .filter(zoneId -> !ZoneId.of(zoneId).getRules().isFixedOffset())
-                .sorted()
-                .collect(Collectors.groupingBy(this::rankZone));
-        long bestCount = Collections.max(zonesByRank.keySet()) / 2;
-        if (bestCount <= rankZone("") / 2) {
+                .sorted();
+    }
+
+    private List<String> listBestZones() {
+        Map<ImmutableLongArray, List<String>> zonesByShifts = listChangingZones()
+                .collect(Collectors.groupingBy(this::listClockShifts, LinkedHashMap::new, Collectors.toList()));
+        Map<Double, List<String>> zonesByCost = zonesByShifts.values().stream()
+                .collect(Collectors.groupingBy(
+                        zoneIds -> computeCost(zoneIds.getFirst()),
+                        Collectors.flatMapping(List::stream, Collectors.toList())));
+        double bestCost = Collections.min(zonesByCost.keySet());
+        if (bestCost + GridScore.ZONE_COST >= computeCost("")) {
             return List.of();
         }
-        return Stream.of(2 * bestCount + 1, 2 * bestCount)
-                .flatMap(rank -> groupEquivalentZones(zonesByRank.getOrDefault(rank, List.of())))
+        List<String> bestZones =
+                zonesByCost.getOrDefault(bestCost, List.of()).stream().sorted().toList();
+        // Jitter is rounded on one clock. Otherwise it would reach midnight in a zone that is 45 minutes off.
+        long[] commonKeys = toLocalKeys(
+                groupEquivalentZones(bestZones).findFirst().orElseThrow().getFirst());
+        long phase = GridPhase.find(commonKeys, period, TimeGrid.MICROS_PER_DAY).phase();
+        Predicate<String> isMidnight = zoneId -> (phase + toLocalKeys(zoneId)[0] - commonKeys[0]) % period == 0;
+        return selectRepresentatives(List.of(
+                bestZones.stream().filter(isMidnight).toList(),
+                bestZones.stream().filter(isMidnight.negate()).toList()));
+    }
+
+    /** Returns one of each set of equivalent zones within each of {@code zoneLists}. */
+    private List<String> selectRepresentatives(List<List<String>> zoneLists) {
+        return zoneLists.stream()
+                .flatMap(this::groupEquivalentZones)
                 .map(ZoneInference::chooseZoneName)
                 .sorted(Comparator.comparing(
                         zoneId -> listNextTransitions(zoneId).size() < COMPARED_TRANSITION_COUNT))
                 .toList();
     }
 
-    /** Returns twice the number of times with the most frequent phase, plus 1 if that phase is 0. */
-    private long rankZone(String zoneId) {
-        TimeGrid clock = TimeGrid.createClock(TimeGrid.MICROS_PER_DAY, zoneId);
-        int stride = Math.ceilDiv(keys.length, MAX_KEY_COUNT);
-        long[] phases = new long[keys.length / stride];
-        Arrays.setAll(phases, i -> Math.floorMod(clock.toLocalKey(keys[keys.length - 1 - i * stride]), period));
-        long mode = findMode(Arrays.stream(phases));
-        return 2 * countEqual(phases, mode) + (mode == 0 ? 1 : 0);
+    /** Returns how far the zone's clock has moved at each key since the first. */
+    private ImmutableLongArray listClockShifts(String zoneId) {
+        long[] localKeys = toLocalKeys(zoneId);
+        return ImmutableLongArray.copyOf(
+                IntStream.range(0, keys.length).mapToLong(i -> localKeys[i] - keys[i] - (localKeys[0] - keys[0])));
+    }
+
+    private double computeCost(String zoneId) {
+        return Jitter.estimate(
+                        Jitter.unwrapRemainders(toLocalKeys(zoneId), period), period, Jitter.getResolution(period))
+                .cost();
+    }
+
+    private long[] toLocalKeys(String zoneId) {
+        return Arrays.stream(keys)
+                .map(TimeGrid.createClock(TimeGrid.MICROS_PER_DAY, zoneId)::toLocalKey)
+                .toArray();
     }
 
     /** Returns the largest set first. */

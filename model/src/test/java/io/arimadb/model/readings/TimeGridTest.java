@@ -120,6 +120,8 @@ class TimeGridTest {
         return Stream.of(
                 Arguments.of("30 minutes", -120, 120, 17_520, (IntToLongFunction) i -> start + i * 30 * MINUTE),
                 Arguments.of("30 minutes", -30, 30, 300, (IntToLongFunction) i -> start + i * 30 * MINUTE),
+                Arguments.of("10 minutes", 0, 120, 3000, (IntToLongFunction) i -> start + 10L * i * MINUTE),
+                Arguments.of("10 minutes", -120, 120, 3000, (IntToLongFunction) i -> start + 10L * i * MINUTE),
                 Arguments.of("1 day", 0, 20, 800, (IntToLongFunction) i -> start + (24L * i + 7) * HOUR),
                 Arguments.of("1 day, Monday to Friday", 0, 20, 800, (IntToLongFunction) i -> weekdays[i] + 7 * HOUR),
                 Arguments.of("1 day, Monday to Friday", -20, 20, 800, (IntToLongFunction) i -> weekdays[i]),
@@ -143,6 +145,33 @@ class TimeGridTest {
             assertThat(plan.statistics().missingCount()).isEqualTo(count - keys.length);
             assertThat(plan.grid().getKeyAfter(keys[keys.length - 1], 7)).isEqualTo(calendar.applyAsLong(count + 6));
         }
+    }
+
+    @Test
+    void delaysOfWholeMinutesDoNotMoveTheGrid() {
+        for (int seed = 1; seed <= 12; seed++) {
+            Random random = new Random(seed);
+            long[] keys = LongStream.range(0, 300)
+                    .map(i -> (10 * i + random.nextInt(3)) * MINUTE)
+                    .toArray();
+
+            assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.ERROR)
+                            .plan()
+                            .grid()
+                            .getKeyAfter(keys[299], 1))
+                    .isEqualTo(3000 * MINUTE);
+        }
+    }
+
+    @Test
+    void phaseThatMovesOnceDoesNotChangeTheInterval() {
+        Random random = new Random(1);
+        long[] keys = LongStream.range(0, 300)
+                .map(i -> (24 * i + (i < 170 ? 0 : 1)) * HOUR + random.nextLong(15 * MINUTE))
+                .toArray();
+
+        assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.ERROR).plan().grid().step())
+                .isEqualTo(24 * HOUR);
     }
 
     @Test

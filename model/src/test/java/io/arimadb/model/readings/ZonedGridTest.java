@@ -3,6 +3,7 @@ package io.arimadb.model.readings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.model.readings.SeriesColumns.KeyType;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.util.List;
@@ -15,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The grids of a timestamptz whose times follow a local calendar. */
 class ZonedGridTest {
@@ -79,10 +79,19 @@ class ZonedGridTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-jitter-near-midnight.md", withExceptions = AssertionError.class)
     void continuesWeekdaysThatJitterAcrossMidnight() {
         continuesTheLocalCalendar(
                 300, 300, i -> getWeekdayTime(i, 1).withHour(23).withMinute(59));
+    }
+
+    /** The clock jumps from 02:00 to 03:00, so a reading that is 10 seconds before 03:00 shows 01:59:50. */
+    @Test
+    void rowBesideAClockChangeKeepsItsGridTime() {
+        long hour = TimeGrid.MICROS_PER_DAY / 24;
+        TimeGrid grid = new TimeGrid(TimeGrid.Kind.FIXED, 2 * hour, hour, 24 * hour, 0, "America/New_York");
+        long key = Instant.parse("2019-03-10T07:00:00Z").getEpochSecond() * 1_000_000;
+
+        assertThat(grid.getKey(grid.getIndex(key - 10_000_000))).isEqualTo(key);
     }
 
     private static LocalDateTime getWeekdayTime(int index, int timesPerDay) {

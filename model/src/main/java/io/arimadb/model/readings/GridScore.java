@@ -1,0 +1,102 @@
+package io.arimadb.model.readings;
+
+import static io.arimadb.model.readings.GridInference.TOLERANCE_DIVISOR;
+import static io.arimadb.model.readings.KeySample.countEqual;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/**
+ * How well a grid explains a sample of times.
+ *
+ * @param cost the negative log-likelihood of their {@link Jitter} and gaps, plus penalties for a time zone and an interval that is not round
+ * @param nearCount the times within an eighth of a step from a grid time
+ * @param exactCount the times on the grid
+ * @param isRegular whether the times follow the grid closely enough to use it
+ */
+record GridScore(TimeGrid grid, double cost, long nearCount, long exactCount, boolean isRegular) {
+    /** Decides between days of the month, which change no {@code cost}. The best is the greatest. */
+    static final Comparator<GridScore> PROXIMITY_ORDER =
+            Comparator.comparingLong(GridScore::nearCount).thenComparingLong(GridScore::exactCount);
+
+    /** Jitter alone favors one wrong zone by this much in 1 of 10,000 series at most. */
+    static final double ZONE_COST = 7;
+
+    /** The cost of successive times that are not one step apart, before the logarithm of their missing times is added. */
+    private static final double GAP_COST = 4;
+
+    /** Weekdays and months are likelier than a fixed interval that fits as well. This outweighs a zone and an earlier phase together. */
+    private static final double FIXED_INTERVAL_COST = 2 * ZONE_COST;
+
+    /** Jitter of up to half a step needs this much more log-likelihood than random times have. */
+    private static final double MIN_WIDE_JITTER_GAIN = 10;
+
+    /**
+     * Scores {@code grid} on {@code sample}.
+     *
+     * @param spacings those of {@code sample}, sorted
+     * @param rounderStepCount the rounder candidates for the same interval. Each costs as much as jitter that is e times as wide, since a
+     *     step that drifts also fits a phase that moves once
+     */
+    static GridScore compute(TimeGrid grid, KeySample sample, long[] spacings, int rounderStepCount) {
+        int count = spacings.length + sample.windows().size();
+        long[] offsets = new long[count];
+        int row = 0;
+        int adjacentCount = 0;
+        double gapCost = 0;
+        for (long[] window : sample.windows()) {
+            long previousIndex = 0;
+            for (int i = 0; i < window.length; i++) {
+                long index = grid.getIndex(window[i]);
+                offsets[row++] = window[i] - grid.getKey(index);
+                if (i > 0 && index == previousIndex + 1) {
+                    adjacentCount++;
+                } else if (i > 0) {
+                    gapCost += GAP_COST + StrictMath.log(Math.max(1, (double) index - (double) previousIndex - 1));
+                }
+                previousIndex = index;
+            }
+        }
+        long step = grid.getNominalStep();
+        boolean hasOnlyDates =
+                grid.keysPerDay() > 0 && Arrays.stream(spacings).allMatch(spacing -> spacing % grid.keysPerDay() == 0);
+        Jitter jitter = Jitter.estimate(
+                offsets,
+                step,
+                hasOnlyDates ? grid.keysPerDay() : Jitter.getResolution(spacings[(spacings.length - 1) / 2]));
+        Arrays.sort(offsets);
+        long nearCount = Arrays.stream(offsets)
+                .filter(offset -> Math.abs(offset) <= step / TOLERANCE_DIVISOR)
+                .count();
+        boolean hasWideJitter = count * StrictMath.log((double) step) - jitter.cost() >= MIN_WIDE_JITTER_GAIN
+                && (findShortestRange(offsets, Math.ceilDiv(2 * count, 3)) <= step / 4
+                        || findShortestRange(offsets, Math.ceilDiv(9 * count, 10)) <= step / 2);
+        // A grid whose phase moves once still has most times one step apart.
+        boolean hasEqualSpacings = 4 * countEqual(spacings, step) >= 3L * spacings.length;
+        return new GridScore(
+                grid,
+                jitter.cost()
+                        + gapCost
+                        + (grid.zoneId().isEmpty() ? 0 : ZONE_COST)
+                        + (grid.kind() == TimeGrid.Kind.FIXED ? FIXED_INTERVAL_COST : 0)
+                        + (double) rounderStepCount * count,
+                nearCount,
+                countEqual(offsets, 0),
+                10 * adjacentCount >= spacings.length
+                        && (3 * nearCount >= 2L * count || hasWideJitter || hasEqualSpacings));
+    }
+
+    /** Returns the score for a phase that is not the roundest, which loses to the roundest in any zone. */
+    GridScore penalizePhase() {
+        return new GridScore(grid, cost + ZONE_COST + 1, nearCount, exactCount, isRegular);
+    }
+
+    /** Returns the length of the shortest range that contains {@code count} of the sorted {@code offsets}. */
+    private static long findShortestRange(long[] offsets, int count) {
+        return IntStream.rangeClosed(0, offsets.length - count)
+                .mapToLong(i -> offsets[i + count - 1] - offsets[i])
+                .min()
+                .orElseThrow();
+    }
+}
