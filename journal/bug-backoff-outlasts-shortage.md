@@ -11,6 +11,10 @@ only 60 to 90 s.
 **Fix.** The delay is at most 3 minutes after `OUT_OF_MEMORY`, which means that the work would fit alone, and for all merges and rewrites,
 which write a few blocks. A clustering that lacks disk space, or can never fit the heap, keeps the long limit.
 
-**Test.** `CompactionSizeTest.compactionResumesWithinMinutesOfALongShortage`, with injected refusals.
+**Second fix.** That limit also applied after an operator had made room. The leader now notes each worker's usable space before an attempt. From 2 minutes after a refusal,
+new space of a sixteenth of the table's size ends the delay. A new or restarted worker counts with all its space. The space after the attempt would be no baseline,
+since deleting the attempt's own blocks would look like a gain.
+
+**Tests.** `CompactionSizeTest.compactionResumesWithinMinutesOfALongShortage` and `clusteringThatLackedDiskSpaceResumesOnceThereIsMore`, with injected refusals.
 
 **Cost.** While a shortage lasts, an attempt is wasted every 2 to 3 minutes.

@@ -20,4 +20,5 @@ tolerance of 15% restarted the count. Samples are now five times as frequent, an
 a search, which can be submitted again.
 
 A worker that a search keeps ending is not recognized: the search fails at `--fit-wait-timeout`, and the worker restarts until then.
-The one cause that was identified was [the buffers of chunks](bug-chunk-views-exhaust-heap.md). Since that fix, a worker with a heap of 112 MiB has fitted 32 million rows.
+Counting workers' deaths against a search would fail the searches that only ran beside it, so each cause is fixed instead: [the buffers of chunks](bug-chunk-views-exhaust-heap.md),
+[sent rows](bug-sent-rows-exhaust-heap.md), and [late rows and chunks beyond the heap](bug-overlays-exhaust-heap.md). No other is known.

@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * a name can be reused. The process's own work has string keys, which therefore equal no database user.
  */
 public final class MemoryBudget {
+    /** The heap of a process is this many times its budget. */
+    public static final int HEAP_DIVISOR = 2;
+
     private static final long MIB = 1 << 20;
 
     /** Running work usually releases its memory within this time, which spares the caches. */
@@ -62,7 +65,7 @@ public final class MemoryBudget {
 
     /** Returns a budget of half the heap, with metrics. The rest is for the catalog, caches and garbage. */
     public static MemoryBudget createForProcess() {
-        MemoryBudget budget = new MemoryBudget(Runtime.getRuntime().maxMemory() / 2);
+        MemoryBudget budget = new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
         Metrics.gauge("arimadb.memory.budget.bytes", budget, measured -> measured.capacityBytes);
         Metrics.gauge("arimadb.memory.reserved.bytes", budget, MemoryBudget::getReservedBytes);
         Metrics.gauge("arimadb.memory.waiting", budget, MemoryBudget::getWaitingCount);
@@ -320,6 +323,17 @@ public final class MemoryBudget {
             lock.lock();
             try {
                 return resizeInTurn(byteCount);
+            } finally {
+                lock.unlock();
+            }
+        }
+
+        /** As {@link #tryResizeInShare}, but evicts what it lacks from the caches. */
+        public boolean tryResizeByEviction(long byteCount) {
+            lock.lock();
+            try {
+                return resizeInTurn(byteCount)
+                        || new Waiter(this, byteCount, Duration.ZERO, System::nanoTime).waitForGrant();
             } finally {
                 lock.unlock();
             }

@@ -6,8 +6,10 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.storage.BlockId;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,12 +28,20 @@ final class CompactionBackoff {
     /** The limit where an attempt is cheap, or where the shortage ends with other work. */
     static final Duration SHORT_REFUSAL_DELAY = Duration.ofMinutes(2);
 
+    /** New disk space of this fraction of a table's size is worth another attempt. */
+    private static final double MIN_NEW_SPACE_RATIO = 1.0 / 16;
+
     private final Ticker ticker;
     private final RandomGenerator random;
     private final Map<Long, Failure> failuresByTableId = new ConcurrentHashMap<>();
 
     /** {@code lastBlockId} is the highest of the table, and {@code refusalDelay} that of its latest refusal. */
-    private record Failure(BlockId lastBlockId, long retryNanos, Duration refusalDelay) {}
+    private record Failure(
+            BlockId lastBlockId,
+            long failureNanos,
+            long retryNanos,
+            Duration refusalDelay,
+            Map<Long, Double> usableBytesByBootId) {}
 
     CompactionBackoff(Ticker ticker, RandomGenerator random) {
         this.ticker = ticker;
@@ -53,7 +63,32 @@ final class CompactionBackoff {
                 && table.blocksById().firstKey().compareTo(failure.lastBlockId) <= 0;
     }
 
-    void recordFailure(TableSnapshot table, boolean isRefusal, Duration maxRefusalDelay) {
+    /**
+     * Ends a delay beyond {@link #SHORT_REFUSAL_DELAY} if {@code workers} have more disk space than before the attempt. All the
+     * space of a new or restarted worker counts, as it may also have a larger heap.
+     */
+    void endDelayIfSpaceGrew(TableSnapshot table, List<WorkerStatus> workers) {
+        Failure failure = failuresByTableId.get(table.id());
+        if (failure != null && ticker.read() - failure.failureNanos >= SHORT_REFUSAL_DELAY.toNanos()) {
+            double newBytes = measureUsableBytes(workers).entrySet().stream()
+                    .mapToDouble(entry -> Math.max(
+                            0, entry.getValue() - failure.usableBytesByBootId.getOrDefault(entry.getKey(), 0.0)))
+                    .sum();
+            if (newBytes >= MIN_NEW_SPACE_RATIO * table.sumStoredBytes()) {
+                failuresByTableId.put(
+                        table.id(),
+                        new Failure(
+                                failure.lastBlockId,
+                                failure.failureNanos,
+                                ticker.read(),
+                                failure.refusalDelay,
+                                failure.usableBytesByBootId));
+            }
+        }
+    }
+
+    /** {@code workers} are as before the attempt, whose own blocks are deleted after it. */
+    void recordFailure(TableSnapshot table, List<WorkerStatus> workers, boolean isRefusal, Duration maxRefusalDelay) {
         if (table.blocksById().isEmpty()) {
             return;
         }
@@ -67,7 +102,13 @@ final class CompactionBackoff {
             delayNanos = refusalDelay.toNanos() + random.nextLong(refusalDelay.toNanos() / 2);
         }
         failuresByTableId.put(
-                table.id(), new Failure(table.blocksById().lastKey(), ticker.read() + delayNanos, refusalDelay));
+                table.id(),
+                new Failure(
+                        table.blocksById().lastKey(),
+                        ticker.read(),
+                        ticker.read() + delayNanos,
+                        refusalDelay,
+                        measureUsableBytes(workers)));
     }
 
     void resetDelay(TableSnapshot table) {
@@ -80,5 +121,13 @@ final class CompactionBackoff {
                     state.getTables().stream().map(TableSnapshot::id).collect(Collectors.toSet());
             failuresByTableId.keySet().retainAll(tableIds);
         }
+    }
+
+    private static Map<Long, Double> measureUsableBytes(List<WorkerStatus> workers) {
+        return workers.stream()
+                .collect(Collectors.toMap(
+                        WorkerStatus::bootId,
+                        worker -> Math.max(0, RangePlacement.getUsableBytes(worker)),
+                        Double::sum));
     }
 }

@@ -16,6 +16,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CoordinatorProgress;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.proto.CatalogCommand;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -185,6 +186,7 @@ final class TableCompactor implements AutoCloseable {
         if (needsClustering && !isRequested && yieldsToSearches(table, planner.orElseThrow())) {
             return false;
         }
+        failedClusterings.endDelayIfSpaceGrew(table, context.listWritableWorkers());
         CompactionBackoff backoff = needsClustering ? failedClusterings : failedMoves;
         if (planner.isPresent()
                 && !backoff.isDelayed(table)
@@ -331,6 +333,7 @@ final class TableCompactor implements AutoCloseable {
         if (backoff.isDelayed(table)) {
             return Optional.empty();
         }
+        List<WorkerStatus> workers = context.listWritableWorkers();
         try {
             T result = step.get();
             backoff.resetDelay(table);
@@ -346,6 +349,7 @@ final class TableCompactor implements AutoCloseable {
                 // No query needs a move, and a worker whose disk refuses writes stays a member.
                 backoff.recordFailure(
                         table,
+                        workers,
                         CompactionBackoff.isRefusal(e) || backoff.equals(failedMoves),
                         retriesSoon ? CompactionBackoff.SHORT_REFUSAL_DELAY : CompactionBackoff.MAX_REFUSAL_DELAY);
             }

@@ -8,6 +8,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,29 +107,41 @@ class CompactionSizeTest extends MaintenanceTestBase {
             insertKeys(1, 100);
             commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 100))));
         }
-        AtomicBoolean hasShortage = new AtomicBoolean(true);
-        Catalog catalog = Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
-            if (hasShortage.get() && method.getName().equals("executeOrResolve")) {
-                throw new ArimadbException(code, "injected refusal");
-            }
-            return method.invoke(cluster.catalog, arguments);
-        });
-        context = new MaintenanceContext(catalog, cluster.membership, context.directory(), context.ticker());
-        compactor = new TableCompactor(
-                new TableClusterer(context, clusterer.placement(), clusterer.plans(), clusterer.sortedRanges()), 1);
-        for (int attempt = 0; attempt < 8; attempt++) {
-            advanceClock(Duration.ofHours(2));
-            // Clustering, merges and rewrites back off separately.
-            for (int kindIndex = 0; kindIndex < 3; kindIndex++) {
-                assertThat(compactor.compactTable(getTable())).isFalse();
-            }
-        }
-
-        hasShortage.set(false);
+        refuseCompactionsForHours(code);
         assertThat(compactor.compactTable(getTable())).isFalse();
         advanceClock(Duration.ofMinutes(3));
 
         assertThat(compactor.compactTable(getTable())).isTrue();
+    }
+
+    @Test
+    void clusteringThatLackedDiskSpaceResumesOnceThereIsMore() throws IOException {
+        startCluster(1, 1, CHUNK_ROWS);
+        cluster.stopWorker(1);
+        cluster.startWorker(1, DISK_BUDGET_BYTES);
+        commit(transaction -> writeKeys(transaction, new Random(1).longs(20_000)));
+        long otherBytes = getTable().sumStoredBytes();
+        commit(transaction -> transaction.truncateTable(TABLE));
+        insertKeys(1, 5000);
+        insertKeys(1, 5000);
+        long freeBytes = DISK_BUDGET_BYTES - getTable().sumStoredBytes();
+        waitForFreeBytes(byteCount -> byteCount == freeBytes - otherBytes);
+        refuseCompactionsForHours(ErrorCode.DISK_FULL);
+        advanceClock(Duration.ofMinutes(3));
+        compactor.compactTable(getTable());
+        assertThat(clusterer.createPlanner(getTable()).orElseThrow().chooseRanges())
+                .isNotEmpty();
+
+        // These three minutes release the truncated blocks.
+        runRounds(3);
+        InProcessCluster.waitUntil(() -> {
+            manager.runRound();
+            return cluster.membership.getWorkers().getFirst().getFreeDiskBytes() > freeBytes - otherBytes / 2;
+        });
+
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        assertThat(clusterer.createPlanner(getTable()).orElseThrow().chooseRanges())
+                .isEmpty();
     }
 
     @Test
@@ -136,7 +150,7 @@ class CompactionSizeTest extends MaintenanceTestBase {
         insertKeys(1, 2);
         CompactionBackoff backoff = new CompactionBackoff(context.ticker(), new Random(1));
         for (int factor = 1; factor <= 8; factor *= 2) {
-            backoff.recordFailure(getTable(), true, CompactionBackoff.MAX_REFUSAL_DELAY);
+            backoff.recordFailure(getTable(), List.of(), true, CompactionBackoff.MAX_REFUSAL_DELAY);
             Duration delay = CompactionBackoff.FIRST_REFUSAL_DELAY.multipliedBy(factor);
             advanceClock(delay.minusSeconds(1));
             assertThat(backoff.isDelayed(getTable())).isTrue();
@@ -144,7 +158,7 @@ class CompactionSizeTest extends MaintenanceTestBase {
             assertThat(backoff.isDelayed(getTable())).isFalse();
         }
 
-        backoff.recordFailure(getTable(), true, CompactionBackoff.MAX_REFUSAL_DELAY);
+        backoff.recordFailure(getTable(), List.of(), true, CompactionBackoff.MAX_REFUSAL_DELAY);
         insertKeys(3, 4);
         assertThat(backoff.isDelayed(getTable())).isTrue();
         commit(transaction -> transaction.truncateTable(TABLE));
@@ -174,6 +188,34 @@ class CompactionSizeTest extends MaintenanceTestBase {
         assertThat(compactor.compactTable(clustered)).isFalse();
         advanceClock(CompactionBackoff.FIRST_REFUSAL_DELAY.multipliedBy(2));
         assertThat(compactor.compactTable(clustered)).isTrue();
+    }
+
+    /** Replaces {@link #compactor} by one whose compactions have failed with {@code code} until now. */
+    private void refuseCompactionsForHours(ErrorCode code) {
+        AtomicBoolean hasShortage = new AtomicBoolean(true);
+        Catalog catalog = Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
+            if (hasShortage.get() && method.getName().equals("executeOrResolve")) {
+                throw new ArimadbException(code, "injected refusal");
+            }
+            return method.invoke(cluster.catalog, arguments);
+        });
+        context = new MaintenanceContext(catalog, cluster.membership, context.directory(), context.ticker());
+        compactor = new TableCompactor(
+                new TableClusterer(context, clusterer.placement(), clusterer.plans(), clusterer.sortedRanges()), 1);
+        for (int attempt = 0; attempt < 8; attempt++) {
+            advanceClock(Duration.ofHours(2));
+            // Clustering, merges and rewrites back off separately.
+            for (int kindIndex = 0; kindIndex < 3; kindIndex++) {
+                assertThat(compactor.compactTable(getTable())).isFalse();
+            }
+        }
+
+        hasShortage.set(false);
+    }
+
+    private void waitForFreeBytes(LongPredicate condition) {
+        InProcessCluster.waitUntil(
+                () -> condition.test(cluster.membership.getWorkers().getFirst().getFreeDiskBytes()));
     }
 
     private void createTextTable() {

@@ -111,6 +111,21 @@ public final class Block {
 
     /** Has the pages that can hold {@code keys} read from disk for the key column and the given ones, in one request each. */
     public void prefetchPages(KeyRange keys, int... columnIndexes) {
+        visitPageRuns(keys, columnIndexes, source::prefetchBytes);
+    }
+
+    /** Returns the size of the pages that {@link #prefetchPages} reads. */
+    public long sumPageBytes(KeyRange keys, int... columnIndexes) {
+        long[] totalBytes = {0};
+        visitPageRuns(keys, columnIndexes, (_, count) -> totalBytes[0] += count);
+        return totalBytes[0];
+    }
+
+    private interface PageRunVisitor {
+        void visitRun(int offset, int count);
+    }
+
+    private void visitPageRuns(KeyRange keys, int[] columnIndexes, PageRunVisitor visitor) {
         if (keys.overlaps(getKeyRange())) {
             long[] firstKeys = getPageFirstKeys();
             int startPage = Math.max(0, BlockReader.countKeysBelow(firstKeys, firstKeys.length, keys.firstKey()) - 1);
@@ -119,7 +134,7 @@ public final class Block {
                     : BlockReader.countKeysBelow(firstKeys, firstKeys.length, keys.lastKey() + 1);
             for (int columnIndex : Ints.concat(new int[] {getKeyColumnIndex()}, columnIndexes)) {
                 int offset = getPageOffset(columnIndex, startPage);
-                source.prefetchBytes(offset, getPageOffset(columnIndex, endPage) - offset);
+                visitor.visitRun(offset, getPageOffset(columnIndex, endPage) - offset);
             }
         }
     }

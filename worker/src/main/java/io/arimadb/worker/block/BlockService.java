@@ -6,6 +6,7 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.common.WorkingMemory;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
@@ -87,14 +88,19 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
         BlockId id = BlockMessages.fromMessage(request);
         // The caller holds a reservation on its own worker, so two workers that waited here could deadlock.
         try (var _ = budget.chargeBytes("(transfers)", "sending a block", store.getByteCount(id))) {
-            RpcCalls.respond(observer, () -> {
-                Block block = store.open(id);
-                block.verifyPages();
-                return BlockData.newBuilder()
-                        .setData(UnsafeByteOperations.unsafeWrap(block.toByteArray()))
-                        .build();
+            var _ = WorkingMemory.PROCESS.callWithBytes(store.getByteCount(id), () -> {
+                RpcCalls.respond(observer, () -> readBlockData(id));
+                return id;
             });
         }
+    }
+
+    private BlockData readBlockData(BlockId id) {
+        Block block = store.open(id);
+        block.verifyPages();
+        return BlockData.newBuilder()
+                .setData(UnsafeByteOperations.unsafeWrap(block.toByteArray()))
+                .build();
     }
 
     @Override

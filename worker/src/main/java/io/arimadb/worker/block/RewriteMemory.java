@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the heap that a sort or a merge really allocates, which no estimate bounds: rows differ in width, and sorting
- * changes how they compress. The reservation grows with the count and never waits. Thread-safe.
+ * changes how they compress. The reservation grows with the count, evicts caches and never waits. Thread-safe.
  */
 public final class RewriteMemory implements AutoCloseable {
     /** The encoder's growing buffer, its copy of the pages, and the file. */
@@ -25,7 +25,7 @@ public final class RewriteMemory implements AutoCloseable {
     /** Takes ownership of {@code reservation}, which is of {@code budget}. */
     public RewriteMemory(MemoryBudget budget, MemoryBudget.Reservation reservation) {
         this.reservation = reservation;
-        // Caches and the index of blocks keep a worker from ever granting the largest share.
+        // The index of blocks keeps a worker from ever granting the largest share.
         maxBytes = budget.getMaxShareBytes() / 4 * 3;
     }
 
@@ -68,6 +68,6 @@ public final class RewriteMemory implements AutoCloseable {
     }
 
     private boolean tryGrow() {
-        return usedBytes <= maxBytes && reservation.tryResizeInShare(Math.ceilDiv(usedBytes, MIB) * MIB);
+        return usedBytes <= maxBytes && reservation.tryResizeByEviction(Math.ceilDiv(usedBytes, MIB) * MIB);
     }
 }

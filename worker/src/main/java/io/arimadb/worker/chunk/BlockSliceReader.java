@@ -25,6 +25,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -43,12 +44,16 @@ final class BlockSliceReader {
     /** The growing buffer, and the response. */
     private static final int HEAP_BYTES_PER_SLICE_BYTE = 3;
 
+    private static final Duration SEND_TIMEOUT = Duration.ofSeconds(5);
+
     private final Function<BlockId, Block> blockOpener;
     private final FairExecutor executor;
     private final MemoryBudget budget;
+    private final SendQueue sendQueue;
 
     BlockSliceReader(Function<BlockId, Block> blockOpener, FairExecutor executor, MemoryBudget budget) {
         this.budget = budget;
+        sendQueue = new SendQueue(budget, SEND_TIMEOUT);
         this.blockOpener = blockOpener;
         this.executor = executor;
     }
@@ -75,14 +80,42 @@ final class BlockSliceReader {
         return response.build();
     }
 
-    /** Has a queue of its own, so that the peers do not wait for this worker's sorts. */
+    /** Returns rows for this worker itself, whose caller has reserved the result. */
     FetchRowsResponse fetchRows(FetchRowsRequest request, BufferLease lease) {
-        return executor.call(request.getQueueKey() + ":(sending)", () -> {
+        try (SendQueue.Slot slot = openSlot(request)) {
+            return fetchRows(request, lease, slot);
+        }
+    }
+
+    SendQueue.Slot openSlot(FetchRowsRequest request) {
+        return sendQueue.openSlot(request.getQueueKey());
+    }
+
+    /** Waits for the response's memory in {@code slot}, which the caller closes after sending it. */
+    FetchRowsResponse fetchRows(FetchRowsRequest request, BufferLease lease, SendQueue.Slot slot) {
+        // A separate key, so that the peers do not wait for this worker's sorts.
+        String queueKey = request.getQueueKey() + ":(sending)";
+        slot.reserveBytes(HEAP_BYTES_PER_SLICE_BYTE * executor.call(queueKey, () -> sumPageBytes(request)));
+        return executor.call(queueKey, () -> {
             try (var memory = new RewriteMemory(budget, budget.openReservation("(sent texts)", "sending rows"));
                     Scratch scratch = Scratch.acquireForReading()) {
                 return sliceBlocks(request, lease, memory, scratch);
             }
         });
+    }
+
+    /** Slices are about as large as their pages, unless deletions make them repeat a page's texts. */
+    private long sumPageBytes(FetchRowsRequest request) {
+        KeyRangeSet keys = new KeyRangeSet(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
+        int[] columnIndexes = Ints.toArray(request.getColumnIndexesList());
+        long byteCount = 0;
+        for (SourceBlock source : listBlocks(request.getBlocksList())) {
+            Block block = blockOpener.apply(source.id);
+            for (KeyRange range : listOverlappingRanges(block, keys)) {
+                byteCount += block.sumPageBytes(range, columnIndexes);
+            }
+        }
+        return byteCount;
     }
 
     /** Reads all ranges of a block together, so that a page that two of them share is verified and searched once. */
@@ -101,7 +134,7 @@ final class BlockSliceReader {
             Block block = blockOpener.apply(source.id);
             KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
             prefetchPages(block, keys, columnIndexes);
-            // The caller has limited the size of other columns by their row count.
+            // The send queue has bounded the other columns by the size of their pages.
             boolean hasText = Arrays.stream(columnIndexes)
                     .anyMatch(index -> block.getColumnTypes().get(index).isStoredAsText());
             LongConsumer sliceListener = byteCount -> {
@@ -139,11 +172,14 @@ final class BlockSliceReader {
     }
 
     private static void prefetchPages(Block block, KeyRangeSet keys, int... columnIndexes) {
+        listOverlappingRanges(block, keys).forEach(range -> block.prefetchPages(range, columnIndexes));
+    }
+
+    private static List<KeyRange> listOverlappingRanges(Block block, KeyRangeSet keys) {
         List<KeyRange> ranges = keys.ranges();
-        ranges.subList(
-                        KeyRange.findStartIndex(ranges, block.getKeyRange()),
-                        KeyRange.findEndIndex(ranges, block.getKeyRange()))
-                .forEach(range -> block.prefetchPages(range, columnIndexes));
+        return ranges.subList(
+                KeyRange.findStartIndex(ranges, block.getKeyRange()),
+                KeyRange.findEndIndex(ranges, block.getKeyRange()));
     }
 
     private static List<SourceBlock> listBlocks(List<BlockRun> runs) {

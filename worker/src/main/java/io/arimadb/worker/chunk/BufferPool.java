@@ -33,7 +33,8 @@ final class BufferPool {
     private long timeoutCount;
 
     BufferPool(MemoryBudget budget, Duration idleTimeout) {
-        this.reservation = budget.openReservation("(caches)", "the buffers of a redistribution");
+        this.reservation =
+                budget.openCacheReservation("(caches)", "the buffers of a redistribution", _ -> evictBuffers());
         this.maxBytes = budget.getMaxShareBytes() / 3;
         this.idleTimeout = idleTimeout;
     }
@@ -98,11 +99,15 @@ final class BufferPool {
             wasUsed = false;
             return false;
         }
-        buffers.clear();
-        unusedCount = 0;
-        reservation.close();
+        evictBuffers();
         Scratch.discardAll();
         isExpiring = false;
         return true;
+    }
+
+    private synchronized void evictBuffers() {
+        buffers.clear();
+        unusedCount = 0;
+        reservation.close();
     }
 }

@@ -71,12 +71,22 @@ public final class BulkRows implements AutoCloseable {
         server.close();
     }
 
-    private BulkServer.Response computeResponse(byte[] request) throws IOException {
+    private BulkServer.Response computeResponse(byte[] requestBytes) throws IOException {
+        FetchRowsRequest request = FetchRowsRequest.parseFrom(requestBytes);
         BufferLease lease = buffers.openLease();
-        FetchRowsResponse response = sliceReader.fetchRows(FetchRowsRequest.parseFrom(request), lease);
+        SendQueue.Slot slot = sliceReader.openSlot(request);
+        FetchRowsResponse response;
+        try {
+            response = sliceReader.fetchRows(request, lease, slot);
+        } catch (RuntimeException | Error e) {
+            slot.close();
+            throw e;
+        }
+        slot.startSending(response.getSerializedSize());
         return socket -> {
-            // As in ChunkService.fetchRows, a sender must not wait for memory.
-            try (var _ = budget.chargeBytes("(transfers)", "sending rows", response.getSerializedSize())) {
+            // As in ChunkService.fetchRows, a sender must not wait for the budget.
+            try (slot;
+                    var _ = budget.chargeBytes("(transfers)", "sending rows", response.getSerializedSize())) {
                 for (ByteString rows : response.getEncodedRowsList()) {
                     socket.writeInt(rows.size());
                     for (ByteBuffer piece : rows.asReadOnlyByteBufferList()) {

@@ -2,6 +2,8 @@ package io.arimadb.worker.chunk;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.common.WorkingMemory;
@@ -19,11 +21,13 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.Tombstones;
+import io.arimadb.worker.block.RewriteMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Builds chunks: pulls their rows from the blocks that hold them, and sorts them. */
 final class ChunkBuilder {
@@ -38,6 +42,9 @@ final class ChunkBuilder {
     /** The sorter's slots and pairs, and a copy of the slices. */
     static final long BYTES_PER_SORTED_ROW = 40;
 
+    /** The pairs of a merge, with room to grow. */
+    private static final long BYTES_PER_MERGED_ROW = 32;
+
     private final ChunkStore store;
     private final RangeExchange exchange;
     private final OverlayCache overlayCache;
@@ -49,15 +56,26 @@ final class ChunkBuilder {
     }
 
     BuildChunksResponse buildChunks(BuildChunksRequest request) {
+        try (RewriteMemory overlayMemory = overlayCache.openBuildMemory()) {
+            return buildChunks(request, overlayMemory);
+        }
+    }
+
+    private BuildChunksResponse buildChunks(BuildChunksRequest request, RewriteMemory overlayMemory) {
         Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
         List<PlannedChunk> chunks = request.getChunksList().stream()
                 .filter(chunk -> !store.containsChunk(chunk.getId()))
                 .toList();
-        OverlayCache.Inputs inputs = overlayCache.resolveSources(request, chunks, tombstones);
+        chunks.forEach(chunk -> checkHeapSize(chunk, 0));
+        OverlayCache.Inputs inputs = overlayCache.resolveSources(request, chunks, tombstones, overlayMemory);
         Map<PlannedChunk, Long> byteCounts = new HashMap<>();
         // More batches than threads, so that fetching overlaps sorting.
         TaskGroup.mapConcurrently(
-                        splitIntoBatches(chunks, inputs.sources().size()),
+                        splitIntoBatches(
+                                chunks,
+                                inputs.sources().size(),
+                                exchange.executor().getThreadCount(),
+                                exchange.budget().getMaxStepBytes()),
                         exchange.executor().getThreadCount() + 2,
                         batch -> buildBatch(request, batch, inputs, tombstones))
                 .forEach(byteCounts::putAll);
@@ -67,19 +85,40 @@ final class ChunkBuilder {
                 .build();
     }
 
-    private List<List<PlannedChunk>> splitIntoBatches(List<PlannedChunk> chunks, int sourceCount) {
+    /** Returns batches that need at most {@code maxBatchBytes}, or have one chunk. */
+    static List<List<PlannedChunk>> splitIntoBatches(
+            List<PlannedChunk> chunks, int sourceCount, int threadCount, long maxBatchBytes) {
         int batchRows = Math.clamp((long) sourceCount * BATCH_ROWS_PER_SOURCE, MIN_BATCH_ROWS, MAX_BATCH_ROWS);
         List<List<PlannedChunk>> batches = new ArrayList<>();
-        long rowCount = 0;
+        IntSummaryStatistics rowCounts = new IntSummaryStatistics();
         for (PlannedChunk chunk : chunks) {
-            if (batches.isEmpty() || rowCount + chunk.getStoredRowCount() > batchRows) {
+            rowCounts.accept(chunk.getStoredRowCount());
+            if (batches.isEmpty()
+                    || rowCounts.getSum() > batchRows
+                    || estimateBatchBytes(rowCounts, threadCount) > maxBatchBytes) {
                 batches.add(new ArrayList<>());
-                rowCount = 0;
+                rowCounts = IntStream.of(chunk.getStoredRowCount()).summaryStatistics();
             }
             batches.getLast().add(chunk);
-            rowCount += chunk.getStoredRowCount();
         }
         return batches;
+    }
+
+    private static long estimateBatchBytes(IntSummaryStatistics rowCounts, int threadCount) {
+        long concurrentRowCount = Math.min(rowCounts.getSum(), (long) threadCount * rowCounts.getMax());
+        return BYTES_PER_FETCHED_ROW * rowCounts.getSum() + BYTES_PER_SORTED_ROW * concurrentRowCount;
+    }
+
+    /** A chunk cannot be split, so its build may exceed its reservation, up to three quarters of the heap. */
+    private void checkHeapSize(PlannedChunk chunk, long extraBytesPerRow) {
+        long byteCount = (BYTES_PER_FETCHED_ROW + BYTES_PER_SORTED_ROW + extraBytesPerRow) * chunk.getStoredRowCount();
+        long heapBytes = MemoryBudget.HEAP_DIVISOR * exchange.budget().getCapacityBytes();
+        if (byteCount > heapBytes / 4 * 3) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a chunk of %d rows needs %d MiB, over three quarters of a worker's heap of %d MiB; give the workers a larger heap, or use a cluster with a smaller --chunk-rows"
+                            .formatted(chunk.getStoredRowCount(), Math.ceilDiv(byteCount, 1 << 20), heapBytes >> 20));
+        }
     }
 
     /** Returns the bytes that each chunk received. */
@@ -96,9 +135,7 @@ final class ChunkBuilder {
                 .build();
         IntSummaryStatistics rowCounts =
                 batch.stream().mapToInt(PlannedChunk::getStoredRowCount).summaryStatistics();
-        long concurrentRowCount =
-                Math.min(rowCounts.getSum(), (long) exchange.executor().getThreadCount() * rowCounts.getMax());
-        long byteCount = BYTES_PER_FETCHED_ROW * rowCounts.getSum() + BYTES_PER_SORTED_ROW * concurrentRowCount;
+        long byteCount = estimateBatchBytes(rowCounts, exchange.executor().getThreadCount());
         try (MemoryBudget.Reservation _ = exchange.reserveMemory(template, byteCount)) {
             return ImmutableMap.copyOf(exchange.processRanges(
                     template, inputs.sources(), request.getWorkerId(), slices -> {
@@ -138,6 +175,7 @@ final class ChunkBuilder {
         // Unless the grid is full, each row may start a run of keys. A merge also expands the chunk into pairs.
         long bytesPerRow = (isFull ? 0 : ChunkContents.HEAP_BYTES_PER_RUN)
                 + (sorter.hasAllPairsInSlots() ? 0 : Long.BYTES + Double.BYTES);
+        checkHeapSize(chunk, sorter.hasAllPairsInSlots() ? 0 : BYTES_PER_MERGED_ROW);
         var _ = WorkingMemory.PROCESS.callWithBytes(bytesPerRow * chunk.getStoredRowCount(), () -> {
             storeChunk(chunk, sorter, isFull);
             return chunk;

@@ -1,6 +1,7 @@
 package io.arimadb.worker.chunk;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
@@ -37,12 +38,14 @@ import io.arimadb.rpc.proto.SortRangesRequest;
 import io.arimadb.rpc.proto.SortRangesResponse;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.block.Block;
+import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The worker's side of {@code chunks.proto}. */
@@ -61,6 +64,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final RelayBatcher relay;
     private final BufferPool buffers;
     private final @Nullable BulkRows bulk;
+    private final OverlayCache overlayCache;
     private final ChunkLoader loader;
     private final RangeSorter rangeSorter;
     private final Preemptions preemptions = new Preemptions(System::nanoTime);
@@ -101,8 +105,8 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
                 request.getRelayedSourcesList(),
                 buffers.openLease()));
         RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget, buffers);
-        this.loader = new ChunkLoader(
-                store, new ChunkBuilder(store, exchange, new OverlayCache(blockOpener, exchange))::buildChunks);
+        this.overlayCache = new OverlayCache(blockOpener, exchange);
+        this.loader = new ChunkLoader(store, new ChunkBuilder(store, exchange, overlayCache)::buildChunks);
         this.rangeSorter = new RangeSorter(exchange, blockSink);
     }
 
@@ -142,15 +146,21 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     @Override
     public void fetchRows(FetchRowsRequest request, StreamObserver<FetchRowsResponse> observer) {
         BufferLease lease = buffers.openLease();
-        // The caller holds a reservation, and so may this worker's own fetches from it. Waiting here could deadlock.
+        SendQueue.Slot slot = sliceReader.openSlot(request);
+        // The caller holds a reservation, and so may this worker's own fetches from it. Waiting for the budget could
+        // deadlock.
         try (MemoryBudget.Reservation reservation = budget.openReservation("(transfers)", "sending rows")) {
             RpcCalls.respondInterruptibly(observer, () -> {
                 FetchRowsResponse response = request.getRelayedSourcesCount() == 0
-                        ? sliceReader.fetchRows(request, lease)
+                        ? sliceReader.fetchRows(request, lease, slot)
                         : Blocking.awaitOrCancel(relay.startFetch(request));
                 reservation.forceResize(response.getSerializedSize());
+                slot.startSending(response.getSerializedSize());
                 return response;
             });
+        } finally {
+            // The context ends when the transport has written the response, or the call has failed.
+            Context.current().addListener(_ -> slot.close(), Runnable::run);
         }
         // Only the serialization of the response reads the buffers, and it has finished.
         lease.releaseBuffers();
@@ -210,6 +220,8 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             // Unlike an evicted chunk, a dropped one is not built here again.
             Set<ChunkId> ids = Set.copyOf(request.getIdsList());
             statistics.removeValues(key -> listSourceChunks(key).stream().anyMatch(ids::contains));
+            Set<Long> tableIds = ids.stream().map(ChunkId::getTableId).collect(Collectors.toSet());
+            overlayCache.removeTables(Sets.difference(tableIds, store.listTableIds()));
             return Acknowledgement.getDefaultInstance();
         });
     }

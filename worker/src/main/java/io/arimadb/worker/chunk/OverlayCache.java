@@ -27,6 +27,7 @@ import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.SliceDecoder;
 import io.arimadb.storage.codec.ByteReader;
 import io.arimadb.storage.codec.PageCodec;
+import io.arimadb.worker.block.RewriteMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,12 +48,15 @@ final class OverlayCache {
 
     private static final int MAX_CONCURRENT_FETCHES = 8;
 
-    /** An eighth of a chunk's rows, at 16 bytes each. Clustering folds in any more. */
-    private static final long BYTES_PER_CHUNK_ROW = 2;
+    /** One build may then use as many overlays as the cache holds. */
+    private static final int BUILD_BUDGET_DIVISOR = 6;
 
     private final Function<BlockId, Block> blockOpener;
     private final RangeExchange exchange;
     private final BudgetedCache cache;
+
+    /** For the overlays of running builds, which hold them while their batches wait for the worker's budget. */
+    private final MemoryBudget buildBudget;
 
     /** The slices of one block for one chunk, of which {@code fetchedByteCount} were not cached. */
     record Overlay(CommitOrder order, ByteString slices, int fetchedByteCount) {
@@ -84,10 +88,21 @@ final class OverlayCache {
                 exchange.budget(),
                 "the corrections of chunks",
                 exchange.budget().getMaxShareBytes() / 8);
+        buildBudget = new MemoryBudget(exchange.budget().getCapacityBytes() / BUILD_BUDGET_DIVISOR);
     }
 
-    /** Replaces the remote sources by overlays if they are few, and this worker stores most rows of every chunk. */
-    Inputs resolveSources(BuildChunksRequest request, List<PlannedChunk> chunks, Tombstones tombstones) {
+    /** Returns the memory of one build's overlays, to be closed after their last use. */
+    RewriteMemory openBuildMemory() {
+        return new RewriteMemory(buildBudget, buildBudget.openReservation("(overlays)", "the corrections of chunks"));
+    }
+
+    void removeTables(Set<Long> tableIds) {
+        cache.removeValues(key -> tableIds.contains(((Key) key).tableId));
+    }
+
+    /** Replaces the remote sources by overlays if they are few and fit {@code memory}, and this worker stores most rows of every chunk. */
+    Inputs resolveSources(
+            BuildChunksRequest request, List<PlannedChunk> chunks, Tombstones tombstones, RewriteMemory memory) {
         Map<Boolean, List<BlockSource>> sourcesByLocality = request.getSourcesList().stream()
                 .collect(Collectors.partitioningBy(source -> source.getWorkerIds(0) == request.getWorkerId()));
         List<BlockSource> localSources = sourcesByLocality.getOrDefault(true, List.of());
@@ -106,14 +121,19 @@ final class OverlayCache {
                 .setQueueKey(request.getQueueKey())
                 .addColumnIndexes(chunks.getFirst().getId().getColumnIndex())
                 .build();
-        long rowCount =
-                chunks.stream().mapToLong(PlannedChunk::getStoredRowCount).sum();
-        try (MemoryBudget.Reservation _ = exchange.reserveMemory(template, BYTES_PER_CHUNK_ROW * rowCount)) {
+        try {
             TaskGroup.mapConcurrently(
                             remoteBlocks,
                             MAX_CONCURRENT_FETCHES,
-                            block -> fetchOverlays(template, block, chunks, tombstones))
+                            block -> fetchOverlays(template, block, chunks, tombstones, memory))
                     .forEach(fetched -> fetched.forEach(overlays::put));
+        } catch (ArimadbException e) {
+            if (memory.findRefusal().isEmpty()) {
+                throw e;
+            }
+            // Each batch then fetches its own rows, within its reservation.
+            memory.close();
+            return new Inputs(request.getSourcesList(), ArrayListMultimap.create());
         }
         return new Inputs(localSources, overlays);
     }
@@ -145,7 +165,11 @@ final class OverlayCache {
     }
 
     private Map<PlannedChunk, Overlay> fetchOverlays(
-            FetchRowsRequest template, BlockSource block, List<PlannedChunk> chunks, Tombstones tombstones) {
+            FetchRowsRequest template,
+            BlockSource block,
+            List<PlannedChunk> chunks,
+            Tombstones tombstones,
+            RewriteMemory memory) {
         CommitOrder order = BlockMessages.fromMessage(block.getBlocks(0).getCommitOrder());
         Function<PlannedChunk, Key> toKey = chunk -> new Key(
                 chunk.getId().getTableId(),
@@ -163,12 +187,16 @@ final class OverlayCache {
                                 () -> uncached.add(chunk));
             }
         }
+        memory.addBytes(overlays.values().stream()
+                .mapToLong(overlay -> overlay.slices.size())
+                .sum());
         if (!uncached.isEmpty()) {
             FetchRowsRequest request = template.toBuilder()
                     .addAllRanges(
                             Lists.transform(uncached, chunk -> chunk.getId().getInterval()))
                     .build();
-            BufferLease lease = exchange.buffers().openLease();
+            // The received slices, and their copy for the cache.
+            BufferLease lease = exchange.buffers().openLease(byteCount -> memory.addBytes(2 * byteCount));
             FetchRowsResponse response = exchange.fetcher().fetchRows(request, List.of(block), lease);
             for (int index = 0; index < uncached.size(); index++) {
                 ByteString slices = UnsafeByteOperations.unsafeWrap(
@@ -177,6 +205,9 @@ final class OverlayCache {
                 overlays.put(uncached.get(index), new Overlay(order, slices, slices.size()));
             }
             lease.releaseBuffers();
+            memory.removeBytes(response.getEncodedRowsList().stream()
+                    .mapToLong(ByteString::size)
+                    .sum());
         }
         return overlays;
     }

@@ -8,7 +8,9 @@ import static io.arimadb.worker.block.TestBlocks.listFiles;
 import static io.arimadb.worker.block.TestBlocks.readValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.WorkingMemory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.proto.Acknowledgement;
@@ -27,7 +29,9 @@ import io.arimadb.storage.RowBatch;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,6 +95,23 @@ class BlockReplicationTest {
         copyToFirstWorker(1, 2);
 
         assertThat(readValues(stores.getFirst().open(ID))).containsExactly(0.5, 1.5, 2.5, 3.5);
+    }
+
+    @Test
+    void blockIsSentOnlyWithinTheWorkingMemory() {
+        byte[] bytes = TestBlocks.encodeBlock(ID, 400_000);
+        stores.getFirst().write(bytes);
+        FutureTask<BlockData> read =
+                new FutureTask<>(() -> servers.createStub(0).readBlock(BlockMessages.toMessage(ID)));
+
+        boolean wasSent = WorkingMemory.PROCESS.callWithBytes(Long.MAX_VALUE, () -> {
+            Thread.startVirtualThread(read);
+            Blocking.sleep(Duration.ofSeconds(2));
+            return read.isDone();
+        });
+
+        assertThat(wasSent).isFalse();
+        assertThat(Blocking.await(read).getData().toByteArray()).isEqualTo(bytes);
     }
 
     @Test

@@ -82,6 +82,16 @@ class BufferPoolTest {
     }
 
     @Test
+    void waitingReservationEvictsTheFreeBuffers() {
+        BufferPool pool = new BufferPool(budget, Duration.ofHours(1));
+        pool.returnBuffers(Stream.generate(pool::takeBuffer).limit(10).toList());
+
+        try (var reservation = budget.reserveBytes("ann", "a pass", budget.getMaxShareBytes(), Duration.ZERO)) {
+            assertThat(budget.getReservedBytes()).isEqualTo(reservation.getByteCount());
+        }
+    }
+
+    @Test
     void releasesItsMemoryWhenIdle() {
         BufferPool pool = new BufferPool(budget, Duration.ofMillis(10));
         pool.returnBuffers(List.of(pool.takeBuffer()));

@@ -8,6 +8,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
@@ -131,6 +132,18 @@ class RangeSorterTest {
                         .toList());
         assertThat(sortedBlocks).hasSize(20).allMatch(block -> block.getRowCount() == 1000);
         assertThat(budget.getUserBytes("sort")).isZero();
+    }
+
+    @Test
+    void sortThatOutgrowsItsReservationEvictsCaches() {
+        addTextBlock(4500, key -> Strings.padEnd("row " + key, 1000, 'x'));
+        MemoryBudget.Reservation index = budget.chargeBytes("(blocks)", "the index of stored blocks", 5 << 20);
+        try (index;
+                BudgetedCache cache = new BudgetedCache(budget, "summaries", 1 << 30)) {
+            IntStream.range(0, 100).forEach(key -> cache.putValue(key, 1 << 18, key));
+
+            assertThat(sortRanges(1, 1, 4500).getBlocksList()).hasSize(1);
+        }
     }
 
     private void assertRefusedForSize(ThrowingCallable sort) {

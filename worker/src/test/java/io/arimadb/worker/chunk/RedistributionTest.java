@@ -1,8 +1,10 @@
 package io.arimadb.worker.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Closer;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.readings.OnDuplicate;
@@ -20,6 +22,7 @@ import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkView;
+import io.arimadb.rpc.proto.DropChunksRequest;
 import io.arimadb.rpc.proto.PlannedChunk;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
@@ -38,10 +41,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -49,12 +54,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three workers store the same block, and worker 0 builds its chunks. */
+/** All workers store the same block. Worker 0 builds its chunks, unless a test sets {@link #builderId}. */
 class RedistributionTest {
     private static final int CHUNK_ROW_COUNT = 40_001;
     private static final int KEY_STEP = 60;
     private static final BlockId BLOCK_ID = new BlockId(1, 0);
     private static final KeyRange ALL_KEYS = new KeyRange(-KEY_STEP, 3L * CHUNK_ROW_COUNT * KEY_STEP);
+
+    /** The memory budgets, by worker id. */
+    private static final List<Integer> BUDGET_BYTES = List.of(1 << 28, 1 << 28, 16 << 20, 2 << 20);
 
     private final double[] values =
             new SplittableRandom(1).doubles(3L * CHUNK_ROW_COUNT).toArray();
@@ -64,6 +72,7 @@ class RedistributionTest {
     private final List<Path> dataDirectories = new ArrayList<>();
     private final List<BlockStore> blockStores = new ArrayList<>();
     private final List<ChunkStore> chunkStores = new ArrayList<>();
+    private int builderId;
 
     @BeforeEach
     void startWorkers(@TempDir Path rootDirectory) {
@@ -71,7 +80,7 @@ class RedistributionTest {
         closer.register(executor::close);
         closer.register(channels::close);
         Map<Integer, NodeAddress> addresses = new HashMap<>();
-        for (int workerId = 0; workerId < 3; workerId++) {
+        for (int workerId = 0; workerId < BUDGET_BYTES.size(); workerId++) {
             Path directory = rootDirectory.resolve("worker-" + workerId);
             BlockStore blocks = new BlockStore(List.of(directory), 0, new MemoryBudget(1 << 30));
             closer.register(blocks::close);
@@ -83,7 +92,12 @@ class RedistributionTest {
                     0,
                     null,
                     List.of(new ChunkService(
-                            chunks, blocks::open, blocks::write, workers, executor, new MemoryBudget(1 << 28))));
+                            chunks,
+                            blocks::open,
+                            blocks::write,
+                            workers,
+                            executor,
+                            new MemoryBudget(BUDGET_BYTES.get(workerId)))));
             closer.register(server::close);
             addresses.put(workerId, new NodeAddress("localhost", server.getPort()));
             dataDirectories.add(directory);
@@ -178,12 +192,79 @@ class RedistributionTest {
         assertThat(buildChunk(1, 6, Tombstones.EMPTY, 1, lateBlock)).isPositive();
     }
 
-    /** Stores a block of one row on worker 1 only. */
+    /** An overlay includes its deleted rows, and an ordinary fetch does not. */
+    @Test
+    void fetchesNoOverlayBeyondItsMemoryLimit() {
+        BlockSource lateBlock = writeLateBlock(5, 300_000);
+        Tombstones tombstones = Tombstones.of(
+                List.of(new Tombstone(new KeyRange(-KEY_STEP + 1, -KEY_STEP + 1), new CommitOrder(6, 0))));
+        assertThat(buildChunk(1, 6, tombstones, 1, lateBlock)).isGreaterThan(1 << 20);
+
+        builderId = 2;
+
+        assertThat(buildChunk(1, 6, tombstones, 1, lateBlock)).isBetween(1L, 1000L);
+    }
+
+    @Test
+    void releasesTheOverlaysOfATableWithItsLastChunk() {
+        BlockSource lateBlock = writeLateBlock(5);
+        buildChunk(1, 5, Tombstones.EMPTY, 1, lateBlock);
+        buildChunk(1, 6, Tombstones.EMPTY, 1, lateBlock);
+        dropChunks(id -> id.getVersion() == 5);
+        assertThat(buildChunk(1, 7, Tombstones.EMPTY, 1, lateBlock)).isZero();
+
+        dropChunks(_ -> true);
+
+        assertThat(buildChunk(1, 8, Tombstones.EMPTY, 1, lateBlock)).isPositive();
+    }
+
+    @Test
+    void refusesAChunkThatExceedsTheHeap() {
+        builderId = 3;
+
+        assertThatThrownBy(() -> buildChunk(1, 4, Tombstones.EMPTY, 0))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
+                .hasMessageContainingAll("120003 rows", "heap of 4 MiB", "--chunk-rows");
+    }
+
+    @Test
+    void batchOfSeveralChunksFitsItsReservation() {
+        List<PlannedChunk> chunks = Collections.nCopies(
+                8, PlannedChunk.newBuilder().setStoredRowCount(1 << 20).build());
+
+        assertThat(ChunkBuilder.splitIntoBatches(chunks, 64, 32, 1 << 30))
+                .map(List::size)
+                .containsExactly(4, 4);
+        assertThat(ChunkBuilder.splitIntoBatches(chunks, 64, 32, 120 << 20))
+                .map(List::size)
+                .containsExactly(2, 2, 2, 2);
+        assertThat(ChunkBuilder.splitIntoBatches(chunks, 64, 32, 1 << 20)).hasSize(8);
+    }
+
+    private void dropChunks(Predicate<ChunkId> filter) {
+        DropChunksRequest request = DropChunksRequest.newBuilder()
+                .addAllIds(chunkStores.getFirst().listChunks().getSpareChunksList().stream()
+                        .filter(filter)
+                        .toList())
+                .build();
+        new ChunkClient(workers).call(0, stub -> stub.dropChunks(request));
+    }
+
     private BlockSource writeLateBlock(long version) {
+        return writeLateBlock(version, 0);
+    }
+
+    /** Stores a block on worker 1 only: one row, and {@code extraRowCount} rows at the next key. */
+    private BlockSource writeLateBlock(long version, int extraRowCount) {
         RowBatch.Builder rows = RowBatch.builder(List.of(ColumnType.BIGINT, ColumnType.DOUBLE_PRECISION));
         rows.appendLong(0, -KEY_STEP);
         rows.appendDouble(1, 0);
         rows.endRow();
+        for (int row = 0; row < extraRowCount; row++) {
+            rows.appendLong(0, -KEY_STEP + 1);
+            rows.appendDouble(1, values[row % values.length]);
+            rows.endRow();
+        }
         BlockId id = new BlockId(2, 0);
         blockStores.get(1).write(BlockEncoder.encode(id, rows.build(), 0).bytes());
         return createSource(1, id, version);
@@ -209,13 +290,14 @@ class RedistributionTest {
                 .setVersion(version)
                 .build();
         BuildChunksRequest request = BuildChunksRequest.newBuilder()
-                .addSources(createSource(0, BLOCK_ID, 4))
+                .setWorkerId(builderId)
+                .addSources(createSource(builderId, BLOCK_ID, 4))
                 .addAllSources(List.of(lateBlocks))
                 .setTombstones(BlockMessages.toMessage(tombstones))
                 .addChunks(PlannedChunk.newBuilder().setId(id).setStoredRowCount(values.length + lateRowCount))
                 .build();
         return new ChunkClient(workers)
-                .call(0, stub -> stub.buildChunks(request))
+                .call(builderId, stub -> stub.buildChunks(request))
                 .getFetchedByteCounts(0);
     }
 
