@@ -21,9 +21,7 @@ blocks the log lists. A compacted block of a later transaction gets the limits o
 however full a worker is. A new leader must assume that its predecessors sent everything, so each verdict is logged (catalog format 6).
 Otherwise every election would make all retained blocks permanent.
 
-**Rejected on paper.** Releasing the later blocks at once would save disk space. But a coordinator that catches up passes through states
-that list them, and a recovery from such a state would lack rows. That now needs an outage that reached one of the limits, and the loss of
-the other disks before the catch-up ends. The recovery reports the time ranges, as for an old backup.
+**Second regression.** A coordinator that caught up passed through [states that list the released blocks](bug-recover-during-catch-up.md).
 
 **Tests.** `RetentionTest.smallBlocksAreMergedNearTheLimitOfBlocksWhileACoordinatorIsDown` and the two after it;
 `CoordinatorProgressTest`.

@@ -73,6 +73,12 @@ public interface Catalog {
     /** Returns the progress of every coordinator, reachable or not, by id. It is valid only on the leader. */
     List<CoordinatorProgress> getCoordinatorProgress();
 
+    /**
+     * Makes this leader send a snapshot, and no entries, to a coordinator whose log ends before the committed {@code logIndex}. That
+     * coordinator then stores no state that lists a block which was retired by that index.
+     */
+    default void raiseCatchUpIndex(long logIndex) {}
+
     /** Returns where nodes report the positions that they have seen. A rolled-back catalog is unavailable. */
     WitnessReports getWitnessReports();
 

@@ -222,9 +222,13 @@ public final class CatalogCommands {
         return CatalogCommand.newBuilder().setReleaseBlocks(command).build();
     }
 
-    /** Records that no lagging coordinator lists these retired blocks, which a later leader could not tell. */
-    public static CatalogCommand markBlocksUnlisted(Collection<BlockId> blockIds) {
-        CatalogCommand.ReleaseBlocks.Builder command = CatalogCommand.ReleaseBlocks.newBuilder();
+    /**
+     * Records that no lagging coordinator lists these retired blocks, which a later leader could not tell, and passes
+     * {@code catchUpIndex} on to that leader. See {@link Catalog#raiseCatchUpIndex}.
+     */
+    public static CatalogCommand markBlocksUnlisted(Collection<BlockId> blockIds, long catchUpIndex) {
+        CatalogCommand.ReleaseBlocks.Builder command =
+                CatalogCommand.ReleaseBlocks.newBuilder().setCatchUpIndex(catchUpIndex);
         blockIds.forEach(blockId -> command.addUnlistedBlockIds(BlockMessages.toMessage(blockId)));
         return CatalogCommand.newBuilder().setReleaseBlocks(command).build();
     }

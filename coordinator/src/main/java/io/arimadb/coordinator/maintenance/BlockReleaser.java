@@ -23,7 +23,8 @@ import java.util.stream.Collectors;
  *
  * <p>A block also stays while some coordinator has not committed its retirement, so that a recovery from that
  * coordinator finds all of its rows. A long outage or a shortage of disk space ends this retention only for a block
- * whose rows a user has deleted, or that was written after the end of that coordinator's log.
+ * whose rows a user has deleted, or that was written after the end of that coordinator's log. The coordinator skips the
+ * states that list a block of the second kind: see {@link Catalog#raiseCatchUpIndex}.
  */
 final class BlockReleaser {
     static final Duration GRACE_PERIOD = Duration.ofSeconds(10);
@@ -71,21 +72,15 @@ final class BlockReleaser {
         List<BlockId> releasableIds = state.getReleasableBlocks();
         Set<BlockId> expiredIds = new HashSet<>(retention.updateKeys(releasableIds));
         Set<BlockId> retainedIds = new HashSet<>();
-        Set<BlockId> listedIds = new HashSet<>();
         List<CoordinatorProgress> coordinators = catalog.getCoordinatorProgress();
         for (int id = 0; id < coordinators.size(); id++) {
             CoordinatorProgress progress = coordinators.get(id);
             CatalogState committed = committedStatesByCoordinatorId
                     .computeIfAbsent(id, _ -> new CommittedState())
                     .advanceState(state, progress.commitIndex());
-            for (BlockId blockId : releasableIds) {
-                if (!committed.isReleasable(blockId)) {
-                    retainedIds.add(blockId);
-                    if (blockId.transactionId() <= progress.lastTransactionId()) {
-                        listedIds.add(blockId);
-                    }
-                }
-            }
+            releasableIds.stream()
+                    .filter(blockId -> !committed.isReleasable(blockId))
+                    .forEach(retainedIds::add);
         }
         Set<Integer> fullWorkerIds = membership.getWorkers().stream()
                 .filter(BlockReleaser::isShortOfSpace)
@@ -102,15 +97,45 @@ final class BlockReleaser {
             catalog.executeAsLeader(epoch, CatalogCommands.releaseBlocks(releasedIds));
             releasedIds.forEach(blockId -> tracker.requestListings(state.getReplicas(blockId)));
         }
-        List<BlockId> unlistedIds = releasableIds.stream()
-                .filter(blockId -> state.isNeededForRecovery(blockId)
-                        && retainedIds.contains(blockId)
-                        && !listedIds.contains(blockId))
+        markUnlistedBlocks(releasableIds.stream()
+                .filter(blockId -> state.isNeededForRecovery(blockId) && retainedIds.contains(blockId))
+                .toList());
+    }
+
+    private void markUnlistedBlocks(List<BlockId> retainedIds) {
+        List<BlockId> candidateIds = selectUnlistedBlocks(retainedIds);
+        if (candidateIds.isEmpty()) {
+            return;
+        }
+        long catchUpIndex =
+                candidateIds.stream().mapToLong(this::findRetirementIndex).max().orElseThrow();
+        catalog.raiseCatchUpIndex(catchUpIndex);
+        // A coordinator may have received entries before the catch-up index was raised.
+        List<BlockId> unlistedIds = selectUnlistedBlocks(candidateIds);
+        if (!unlistedIds.isEmpty()) {
+            catalog.executeAsLeader(epoch, CatalogCommands.markBlocksUnlisted(unlistedIds, catchUpIndex));
+        }
+    }
+
+    private List<BlockId> selectUnlistedBlocks(List<BlockId> blockIds) {
+        List<CoordinatorProgress> coordinators = catalog.getCoordinatorProgress();
+        return blockIds.stream()
+                .filter(blockId -> committedStatesByCoordinatorId.entrySet().stream()
+                        .allMatch(entry -> entry.getValue().reached.isReleasable(blockId)
+                                || blockId.transactionId()
+                                        > coordinators.get(entry.getKey()).lastTransactionId()))
                 .limit(MAX_BLOCKS_PER_RECORD)
                 .toList();
-        if (!unlistedIds.isEmpty()) {
-            catalog.executeAsLeader(epoch, CatalogCommands.markBlocksUnlisted(unlistedIds));
-        }
+    }
+
+    /** Returns the lowest known index at which the block is retired, so that no coordinator that knows this needs a snapshot. */
+    private long findRetirementIndex(BlockId blockId) {
+        return committedStatesByCoordinatorId.values().stream()
+                .map(committed -> committed.reached)
+                .filter(reached -> reached.isReleasable(blockId))
+                .mapToLong(CatalogState::getLogIndex)
+                .min()
+                .orElseGet(() -> catalog.getLocalState().getLogIndex());
     }
 
     static boolean isShortOfSpace(WorkerStatus worker) {

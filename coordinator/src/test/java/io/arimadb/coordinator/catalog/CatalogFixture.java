@@ -91,4 +91,13 @@ public final class CatalogFixture {
                 .addOrders("(0,0,1)")
                 .build()));
     }
+
+    /** Replaces the blocks of the table by one, and returns the ids of the former. */
+    public List<BlockId> compactTable(String tableName, long firstKey, long lastKey) {
+        TableSnapshot table = catalog.read().getTable(tableName);
+        WrittenBlock block = createBlock(firstKey, lastKey);
+        List<BlockId> removedIds = List.copyOf(table.blocksById().keySet());
+        catalog.execute(CatalogCommands.replaceBlocks(beginTransaction(), table, removedIds, List.of(block)));
+        return removedIds;
+    }
 }

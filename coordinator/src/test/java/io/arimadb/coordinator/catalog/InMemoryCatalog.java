@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 
 /** The production state machine without a log. It is always the leader. */
 public final class InMemoryCatalog extends AbstractCatalog implements AutoCloseable {
@@ -16,6 +17,7 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
     private final List<Registration> runningServices = new ArrayList<>();
     private final List<CatalogRecord> records = new ArrayList<>();
     private final AtomicLong epoch = new AtomicLong(1);
+    private volatile LongConsumer catchUpListener = _ -> {};
     private volatile CoordinatorProgress stoppedFollower = new CoordinatorProgress(Long.MAX_VALUE, Long.MAX_VALUE);
 
     /** Creates a cluster whose only user is {@link User#FIRST_ADMINISTRATOR}. */
@@ -68,6 +70,15 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
         CoordinatorProgress leader = super.getCoordinatorProgress().getFirst();
         CoordinatorProgress follower = stoppedFollower;
         return List.of(leader, follower.commitIndex() < leader.commitIndex() ? follower : leader);
+    }
+
+    @Override
+    public void raiseCatchUpIndex(long logIndex) {
+        catchUpListener.accept(logIndex);
+    }
+
+    public void setCatchUpListener(LongConsumer listener) {
+        catchUpListener = listener;
     }
 
     synchronized List<CatalogRecord> getRecords() {

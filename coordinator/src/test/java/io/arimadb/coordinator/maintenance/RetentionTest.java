@@ -11,6 +11,7 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,6 +174,28 @@ class RetentionTest extends MaintenanceTestBase {
 
         runRoundsUntil(() -> !cluster.listBlocks(1).contains(unlistedId));
         assertThat(getReplicas(listedId)).containsExactly(1);
+    }
+
+    @Test
+    void blockStaysIfTheStoppedCoordinatorReceivesItBeforeTheCatchUpIndexIsRaised() throws IOException {
+        startCluster(1, 1);
+        long commitIndex = cluster.catalog.read().getLogIndex();
+        cluster.catalog.limitFullyReplicatedIndex(commitIndex);
+        BlockId blockId = insertKeys(1, 100);
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 100))));
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        long retirementIndex = cluster.catalog.read().getLogIndex();
+        List<Long> catchUpIndexes = new ArrayList<>();
+        cluster.catalog.setCatchUpListener(logIndex -> {
+            catchUpIndexes.add(logIndex);
+            cluster.catalog.limitFullyReplicatedIndex(commitIndex);
+        });
+        reportNearlyFullWorker();
+
+        runRounds(6);
+
+        assertThat(catchUpIndexes).containsExactly(retirementIndex);
+        assertThat(getReplicas(blockId)).containsExactly(1);
     }
 
     /** Returns whether a table of one-row blocks is compacted. */

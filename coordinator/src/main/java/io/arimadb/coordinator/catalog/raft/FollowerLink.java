@@ -1,8 +1,12 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.rpc.proto.CatalogRecord;
+import java.io.IOException;
+import java.util.concurrent.atomic.LongAccumulator;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -18,11 +22,46 @@ final class FollowerLink {
     private long lastSentIndex;
 
     private long lastSentTransactionId = Long.MAX_VALUE;
+    private boolean hasFailed;
+    private final LongAccumulator catchUpIndex = new LongAccumulator(Math::max, RaftLog.INVALID_LOG_INDEX);
+    /** {@link #catchUpIndex} covers the records from this index on. */
+    private long firstScannedIndex;
 
     FollowerLink(LogAppender appender) {
         this.appender = appender;
         term = appender.getServer().getInfo().getCurrentTerm();
         lastSentIndex = appender.getRaftLog().getNextIndex() - 1;
+        firstScannedIndex = lastSentIndex + 1;
+    }
+
+    LogAppender getAppender() {
+        return appender;
+    }
+
+    /** {@code logIndex} must be committed. */
+    void raiseCatchUpIndex(long logIndex) {
+        catchUpIndex.accumulate(logIndex);
+    }
+
+    /**
+     * Returns a committed index before which the follower must store no state, if it lacks the entries from {@code nextIndex} on.
+     * Called on the appender's thread.
+     */
+    long findCatchUpIndex(long nextIndex) throws IOException {
+        for (LogEntryProto entry;
+                firstScannedIndex > nextIndex && (entry = appender.getRaftLog().get(firstScannedIndex - 1)) != null;
+                firstScannedIndex--) {
+            CatalogRecord record = RaftStateMachine.parseRecord(entry);
+            if (record.getEpoch() == entry.getTerm()
+                    && record.getCommand().getReleaseBlocks().getCatchUpIndex() > 0) {
+                raiseCatchUpIndex(record.getCommand().getReleaseBlocks().getCatchUpIndex());
+            }
+        }
+        return catchUpIndex.get();
+    }
+
+    synchronized void recordFailure() {
+        hasFailed = true;
     }
 
     /** Returns whether the last request has had no reply. */
@@ -33,6 +72,7 @@ final class FollowerLink {
     /** Called before a request that can extend the follower's log to {@code lastIndex} is sent. */
     synchronized void recordRequest(long lastIndex) {
         isAwaitingReply = true;
+        hasFailed = false;
         if (lastIndex > lastSentIndex) {
             lastSentIndex = lastIndex;
             lastSentTransactionId = Long.MAX_VALUE;
@@ -43,12 +83,15 @@ final class FollowerLink {
         isAwaitingReply = false;
     }
 
-    /** Returns an upper bound of the transactions that have blocks in the follower's log. */
+    /**
+     * Returns an upper bound of the transactions that have blocks in the follower's log. There is none during a catch-up, whose target
+     * could otherwise rise faster than snapshots arrive.
+     */
     synchronized long getLastSentTransactionId(CatalogState state) {
         if (state.getLogIndex() >= lastSentIndex) {
             lastSentTransactionId = Math.min(lastSentTransactionId, state.getLastTransactionId());
         }
-        return lastSentTransactionId;
+        return hasFailed ? lastSentTransactionId : Long.MAX_VALUE;
     }
 
     /** Called on the appender's thread, before the appender handles {@code reply}. */

@@ -190,6 +190,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     @Override
+    public void raiseCatchUpIndex(long logIndex) {
+        node.getTransport().raiseCatchUpIndex(logIndex);
+    }
+
+    @Override
     public void close() {
         closed = true;
         leaderServices.close();

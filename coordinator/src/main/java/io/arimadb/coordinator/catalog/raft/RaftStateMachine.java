@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -32,6 +33,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -55,6 +57,7 @@ final class RaftStateMachine extends BaseStateMachine {
     private volatile boolean hasLogFailed;
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
     private @Nullable Future<PendingSnapshot> pendingSnapshot;
+    private boolean hasUnreportedSnapshot;
     private volatile AppliedState applied = new AppliedState(CatalogState.EMPTY, TermIndex.INITIAL_VALUE);
     /** The size of the entries that were applied since this process last wrote a snapshot. */
     private final AtomicLong appliedBytes = new AtomicLong();
@@ -124,8 +127,8 @@ final class RaftStateMachine extends BaseStateMachine {
     synchronized void replaceUnreadableFiles(RaftLog log, Set<SuspectFile> suspectFiles) throws IOException {
         SingleFileSnapshotInfo latest = latestSnapshot;
         AppliedState current = applied;
-        boolean hasUnreadableSegment = suspectFiles.contains(SuspectFile.SEGMENT)
-                && current.lastEntry.getIndex() > (latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex());
+        boolean hasUnreadableSegment =
+                suspectFiles.contains(SuspectFile.SEGMENT) && current.lastEntry.getIndex() > getSnapshotIndex();
         if (hasUnreadableSegment || (latest != null && isUnreadable(latest.getFile(), suspectFiles))) {
             LOGGER.warn(
                     "A file of the catalog cannot be read; writing a snapshot of log index {}",
@@ -133,6 +136,14 @@ final class RaftStateMachine extends BaseStateMachine {
             publishSnapshot(new PendingSnapshot(SnapshotFiles.writeSnapshot(files, current.state), current.lastEntry));
             var _ = log.purge(current.lastEntry.getIndex());
         }
+    }
+
+    /** Returns a snapshot that includes {@code logIndex}. If there is none, repeated calls write one once that index is applied. */
+    synchronized Optional<SnapshotInfo> pollSnapshot(long logIndex) throws IOException {
+        if (getSnapshotIndex() < logIndex) {
+            advanceSnapshot(applied.lastEntry.getIndex() >= logIndex);
+        }
+        return getSnapshotIndex() < logIndex ? Optional.empty() : Optional.ofNullable(latestSnapshot);
     }
 
     @Override
@@ -160,37 +171,13 @@ final class RaftStateMachine extends BaseStateMachine {
         applyRecord(CatalogRecord.getDefaultInstance(), term, index);
     }
 
-    /**
-     * Writes the immutable state in the background, so that commits continue. Ratis calls this after each batch of
-     * entries.
-     */
+    /** Ratis calls this after each batch of entries, and purges the log up to the returned index. */
     @Override
     public synchronized long takeSnapshot() throws IOException {
-        if (pendingSnapshot == null) {
-            if (!isSnapshotDue()) {
-                return RaftLog.INVALID_LOG_INDEX;
-            }
-            AppliedState current = applied;
-            pendingSnapshot = Futures.submit(
-                    () -> writeSnapshot(current),
-                    task -> Thread.ofPlatform()
-                            .daemon()
-                            .name("catalog-snapshot")
-                            .start(task));
-        }
-        Future<PendingSnapshot> snapshot = pendingSnapshot;
-        if (!snapshot.isDone()) {
-            return RaftLog.INVALID_LOG_INDEX;
-        }
-        pendingSnapshot = null;
-        PendingSnapshot finished = requireNonNull(Futures.getChecked(snapshot, IOException.class));
-        SingleFileSnapshotInfo latest = latestSnapshot;
-        if (latest != null && latest.getIndex() >= finished.lastEntry.getIndex()) {
-            Files.delete(finished.written.file());
-            return RaftLog.INVALID_LOG_INDEX;
-        }
-        publishSnapshot(finished);
-        return finished.lastEntry.getIndex();
+        advanceSnapshot(isSnapshotDue());
+        boolean isNew = hasUnreportedSnapshot;
+        hasUnreportedSnapshot = false;
+        return isNew ? getSnapshotIndex() : RaftLog.INVALID_LOG_INDEX;
     }
 
     @Override
@@ -221,11 +208,40 @@ final class RaftStateMachine extends BaseStateMachine {
         roleListener.run();
     }
 
+    /** Writes the immutable state in the background, so that commits continue, and publishes it at a later call. */
+    private void advanceSnapshot(boolean isDue) throws IOException {
+        if (pendingSnapshot == null && isDue) {
+            AppliedState current = applied;
+            pendingSnapshot = Futures.submit(
+                    () -> writeSnapshot(current),
+                    task -> Thread.ofPlatform()
+                            .daemon()
+                            .name("catalog-snapshot")
+                            .start(task));
+        }
+        Future<PendingSnapshot> snapshot = pendingSnapshot;
+        if (snapshot == null || !snapshot.isDone()) {
+            return;
+        }
+        pendingSnapshot = null;
+        PendingSnapshot finished = requireNonNull(Futures.getChecked(snapshot, IOException.class));
+        if (getSnapshotIndex() >= finished.lastEntry.getIndex()) {
+            Files.delete(finished.written.file());
+        } else {
+            publishSnapshot(finished);
+            hasUnreportedSnapshot = true;
+        }
+    }
+
+    private long getSnapshotIndex() {
+        SingleFileSnapshotInfo latest = latestSnapshot;
+        return latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex();
+    }
+
     /** The limit on the log's bytes grows with the snapshot, so that a large catalog is not rewritten more often. */
     private boolean isSnapshotDue() {
         SingleFileSnapshotInfo latest = latestSnapshot;
-        long entryCount =
-                applied.state.getLogIndex() - (latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex());
+        long entryCount = applied.state.getLogIndex() - getSnapshotIndex();
         long byteCount = appliedBytes.get();
         return entryCount >= RaftSettings.SNAPSHOT_INTERVAL_ENTRIES
                 || (byteCount >= RaftSettings.SNAPSHOT_INTERVAL_BYTES

@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.RaftStateMachine.SuspectFile;
 import io.arimadb.coordinator.config.CoordinatorConfig;
@@ -17,9 +18,12 @@ import io.arimadb.rpc.proto.RatisMessage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -47,6 +51,7 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.function.CheckedSupplier;
 
@@ -55,6 +60,8 @@ import org.apache.ratis.util.function.CheckedSupplier;
  * and lets {@link Admission} hold back votes. {@link RaftEndpoint} receives them.
  */
 final class RaftTransport implements RaftServerRpc, ServerFactory {
+    private static final Duration SNAPSHOT_POLL_INTERVAL = Duration.ofMillis(50);
+
     private final CoordinatorConfig config;
     private final PeerClient peers;
     private final DiskHistoryStore history;
@@ -102,6 +109,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     long getLastSentTransactionId(int recipientId, CatalogState state) {
         FollowerLink link = links.get(LocalRaftServer.toPeerId(recipientId));
         return link == null ? Long.MAX_VALUE : link.getLastSentTransactionId(state);
+    }
+
+    /** See {@link Catalog#raiseCatchUpIndex}. */
+    void raiseCatchUpIndex(long logIndex) {
+        links.values().forEach(link -> link.raiseCatchUpIndex(logIndex));
     }
 
     /** Holds back this coordinator's campaigns during {@code vote}. Ratis's timer does not cover the last fsync of a vote. */
@@ -169,32 +181,56 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        boolean hasEntries = request.getEntriesCount() > 0;
         FollowerLink link = prepareLink(
                 request.getServerRequest(),
                 request.getLeaderTerm(),
-                request.getEntriesCount() == 0
-                        ? -1
-                        : request.getEntriesList().getLast().getIndex());
-        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
-                waitForReply(sendEntries(request), () -> sendKeepalive(request, link)));
-        link.recordDelivery();
+                hasEntries ? request.getEntriesList().getLast().getIndex() : -1);
+        if (hasEntries
+                && request.getEntries(0).getIndex()
+                        <= link.findCatchUpIndex(request.getEntries(0).getIndex())) {
+            SnapshotInfo snapshot = prepareSnapshot(link, request.getEntries(0).getIndex(), request);
+            for (InstallSnapshotRequestProto part : link.getAppender()
+                    .newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+                InstallSnapshotReplyProto partReply = installSnapshot(part);
+                if (!partReply.getServerReply().getSuccess()) {
+                    return AppendEntriesReplyProto.newBuilder()
+                            .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                            .setTerm(partReply.getTerm())
+                            .build();
+                }
+                link.recordKeepalive();
+            }
+            // The follower now refuses the entries of the request, and replies with its next index.
+        }
+        AppendEntriesReplyProto reply = exchangeEntries(request, link);
         link.recordReply(request, reply);
+        long knownIndex = history.getHistory().getCommitIndexes(getRecipientId(request.getServerRequest()));
+        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+                && knownIndex <= link.getAppender().getRaftLog().getLastCommittedIndex()) {
+            // A follower may have lost its log, and no block is retained for the states before knownIndex.
+            link.raiseCatchUpIndex(knownIndex);
+        }
         return reply;
     }
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        InstallSnapshotRequestProto.SnapshotChunkProto part = request.getSnapshotChunk();
+        long lastIndex = part.getTermIndex().getIndex();
         try {
-            FollowerLink link = prepareLink(
-                    request.getServerRequest(),
-                    request.getLeaderTerm(),
-                    request.getSnapshotChunk().getTermIndex().getIndex());
-            byte[] reply = waitForReply(
-                    createStub(request.getServerRequest(), request).installSnapshot(wrapRequest(request)), () -> {});
-            link.recordDelivery();
-            return InstallSnapshotReplyProto.parseFrom(reply);
+            FollowerLink link = prepareLink(request.getServerRequest(), request.getLeaderTerm(), lastIndex);
+            if (part.getRequestIndex() == 0 && lastIndex < link.findCatchUpIndex(lastIndex + 1)) {
+                var _ = prepareSnapshot(
+                        link, lastIndex + 1, createKeepalive(request.getServerRequest(), request.getLeaderTerm()));
+                throw new IOException("the snapshot of log index %d has been superseded".formatted(lastIndex));
+            }
+            return InstallSnapshotReplyProto.parseFrom(waitForDelivery(
+                    link,
+                    createStub(request.getServerRequest(), request).installSnapshot(wrapRequest(request)),
+                    () -> {}));
         } catch (IOException e) {
-            if (request.getSnapshotChunk().getDone()) {
+            if (part.getDone()) {
                 suspectFiles.add(SuspectFile.SNAPSHOT);
             }
             // Ratis retries a snapshot without any delay.
@@ -253,19 +289,66 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
      * arrived, so the next one waits for the reply to a keepalive. That bounds the log of an unreachable follower.
      */
     private FollowerLink prepareLink(RaftRpcRequestProto header, long term, long lastIndex) throws IOException {
-        checkPermission(header, () -> node.checkFollower(getRecipientId(header)));
         FollowerLink link = requireNonNull(links.get(RaftPeerId.valueOf(header.getReplyId())));
-        if (link.isAwaitingReply()) {
-            // Its reply does not count as a response: a leader whose entries are refused must step down.
-            var _ = waitForReply(
-                    sendEntries(toKeepalive(AppendEntriesRequestProto.newBuilder()
-                            .setServerRequest(header)
-                            .setLeaderTerm(term)
-                            .build())),
-                    () -> {});
+        try {
+            checkPermission(header, () -> node.checkFollower(getRecipientId(header)));
+            if (link.isAwaitingReply()) {
+                // Its reply does not count as a response: a leader whose entries are refused must step down.
+                var _ = waitForReply(sendEntries(createKeepalive(header, term)), () -> {});
+            }
+        } catch (IOException e) {
+            link.recordFailure();
+            throw e;
         }
         link.recordRequest(lastIndex);
         return link;
+    }
+
+    /** Returns a snapshot that reaches the catch-up index of a follower that lacks the entries from {@code nextIndex} on. */
+    private SnapshotInfo prepareSnapshot(FollowerLink link, long nextIndex, AppendEntriesRequestProto pending)
+            throws IOException {
+        RaftServer.Division division = link.getAppender().getServer();
+        long catchUpIndex = link.findCatchUpIndex(nextIndex);
+        // A restarted leader knows of no commit until a follower has caught up.
+        division.getRaftLog().updateCommitIndex(catchUpIndex, link.getTerm(), false);
+        RaftStateMachine machine = LocalRaftServer.getStateMachine(division);
+        Optional<SnapshotInfo> snapshot;
+        while ((snapshot = machine.pollSnapshot(catchUpIndex)).isEmpty()) {
+            checkPermission(pending.getServerRequest(), () -> {});
+            sendKeepalive(pending, link);
+            try {
+                Thread.sleep(SNAPSHOT_POLL_INTERVAL);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException();
+            }
+        }
+        return snapshot.get();
+    }
+
+    private AppendEntriesReplyProto exchangeEntries(AppendEntriesRequestProto request, FollowerLink link)
+            throws IOException {
+        return AppendEntriesReplyProto.parseFrom(
+                waitForDelivery(link, sendEntries(request), () -> sendKeepalive(request, link)));
+    }
+
+    private static AppendEntriesRequestProto createKeepalive(RaftRpcRequestProto header, long term) {
+        return toKeepalive(AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(header)
+                .setLeaderTerm(term)
+                .build());
+    }
+
+    private static byte[] waitForDelivery(FollowerLink link, Future<RatisMessage> reply, Runnable delayListener)
+            throws IOException {
+        try {
+            byte[] content = waitForReply(reply, delayListener);
+            link.recordDelivery();
+            return content;
+        } catch (IOException e) {
+            link.recordFailure();
+            throw e;
+        }
     }
 
     /** Ratis retries a message after an {@code IOException}. */
