@@ -14,9 +14,9 @@ failed with `53100`, even after DROP TABLE.
 otherwise lose their rows. Merges paused at 80%, and unmerged blocks filled the rest. A model testing that change saw `53100` after 17,024
 one-row INSERTs with a 64 MiB worker heap. The pause also stopped the rewrites that free deleted rows.
 
-**Fix.** Only a block that the absent coordinator's log can list needs that guarantee. Its known commit index is no bound of its log, and
-Ratis keeps sending new entries to a follower that does not answer, any of which may arrive. So after a request without a reply, the leader
-sends only keepalives until one is answered. The highest index that it has sent then bounds the log, and with it the transactions whose
+**Fix.** Only a block that the absent coordinator's log can list needs that guarantee. Its known commit index is no bound of its log, since
+a request without a reply may have arrived. After such a request, the leader sends only keepalives until one is answered. (Ratis 3.3.0 repeats
+an unanswered request with entries anyway, so no test shows this.) The highest index that it has sent then bounds the log, and with it the transactions whose
 blocks the log lists. A compacted block of a later transaction gets the limits of a deleted one, and such blocks are merged and rewritten
 however full a worker is. A new leader must assume that its predecessors sent everything, so each verdict is logged (catalog format 6).
 Otherwise every election would make all retained blocks permanent.

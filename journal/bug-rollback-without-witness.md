@@ -10,7 +10,8 @@ What remained of `consensus_old_disk_within_witness_lag.py`. Models found these 
 | The old disk listed no worker, so its survey was complete at once. | Such a survey is never complete. We had thought this impossible, since it gives up the tolerance of one failure, but progress is promised only with workers. | Without workers, a restart needs the missing coordinator. |
 | Only workers that joined after the copy had saved the position. | Until a change of the workers is confirmed, a commit needs a quorum of the earlier workers too. The coordinator with the latest log does the survey. | While a coordinator is down, new workers cannot replace the old ones if fewer than W of those run. |
 | Workers saved a position just after the old disk had surveyed them. | A majority must still have the commit after the workers have saved it. | One more round trip while a coordinator is down. |
-| A commit was readable before it was witnessed, for example to a client that checks after `40003`. | A read confirms the last client commit first. Coordinators exchange and save the last confirmed index (`disk-history` format 3). | One status message to each peer per commit. While a commit cannot be confirmed, reads and logins fail too. |
+| A commit was readable before it was witnessed, for example to a client that checks after `40003`. | A read confirms the last client commit first. Coordinators exchange and save the last confirmed index (`disk-history` format 3). | One status message to each peer per commit. While a commit cannot be confirmed, [reads of what it changes](bug-unconfirmed-commit-blocks-logins.md) fail too. |
+| A fit's outcome was readable before it was witnessed. After a rollback, the fit was running again, and could fail. | A read confirms it like a commit, and every coordinator does so in the background. | One more round trip before a fit is reported, or two fsyncs on workers if a coordinator is down or there is only one. |
 | A single coordinator's commits did not wait for workers. | They wait for `replication_factor` workers, or for all that answer. | Two fsyncs on those workers per commit, and 5 s when one stops answering. |
 | A single coordinator waited at most 5 s for its workers at a start. | Its commits wait for all but `replication_factor` - 1. | If more are gone for good, they must be decommissioned after a restart. |
 
@@ -25,8 +26,6 @@ The question is only whether that is reported before a witness returns. No fix k
   the search never been submitted, and then they must serve, since one lost worker is tolerated. No write of rows is such a commit.
 
 `WitnessedCommitTest.singleCoordinatorAnswersNoReadFromAnOldDisk` is expected to fail.
-
-The leader's own records, such as a fit's outcome, are still readable unconfirmed. After a rollback the fit runs again, with the same result.
 
 **Changed tests.** The test without workers expected a commit on coordinators that cannot have it. It now expects no leader, and the commit once
 its holder returns. The Raft tests' cluster has a worker that reports no position, so that they still restart a majority and stage unnoticed rollbacks.

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -20,12 +21,27 @@ public interface Catalog {
     /** Returns a state that includes every command acknowledged, on any coordinator, before this call. */
     CatalogState read();
 
-    /**
-     * As {@link #read}, but the state may include commits that one old disk could still undo, so it is not for clients. It needs no
-     * worker.
-     */
+    /** As {@link #read}, for a caller that shows a client only the result of {@code selector}. See {@link #confirmRead}. */
+    default CatalogState read(Function<CatalogState, ?> selector) {
+        CatalogState state = readUnconfirmed();
+        confirmRead(state, selector);
+        return state;
+    }
+
+    /** As {@link #read}, but the state may include commits that one old disk could still undo. It needs no worker. */
     default CatalogState readUnconfirmed() {
         return read();
+    }
+
+    /**
+     * Waits until one old disk can undo no commit or fit outcome of {@code state} that has changed the result of {@code selector}.
+     * Results are compared with {@code equals}.
+     */
+    default void confirmRead(CatalogState state, Function<CatalogState, ?> selector) {}
+
+    /** As {@link #confirmRead} for all of {@code state}, but returns false after {@code timeout}. */
+    default boolean tryConfirmState(CatalogState state, Duration timeout) {
+        return true;
     }
 
     /**

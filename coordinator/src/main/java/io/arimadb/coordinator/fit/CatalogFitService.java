@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -93,7 +94,9 @@ public final class CatalogFitService implements FitService {
 
     @Override
     public Optional<Long> findSearchId(UserIdentity owner, String requestId) {
-        return catalog.read().findSearchOfRequest(owner, requestId).map(Search::id);
+        Function<CatalogState, Optional<Long>> selector =
+                state -> state.findSearchOfRequest(owner, requestId).map(Search::id);
+        return selector.apply(catalog.read(selector));
     }
 
     @Override
@@ -110,7 +113,7 @@ public final class CatalogFitService implements FitService {
 
     @Override
     public List<FitRow> getSearchFits(long searchId) {
-        return listSearchFits(catalog.read(), searchId);
+        return listSearchFits(readSearches(new FitFilter(null, searchId)), searchId);
     }
 
     @Override
@@ -125,12 +128,12 @@ public final class CatalogFitService implements FitService {
 
     @Override
     public Stream<FitRow> listFits(FitFilter filter) {
-        return new FitListing(catalog.read(), filter, driver, false).getFits();
+        return new FitListing(readSearches(filter), filter, driver, false).getFits();
     }
 
     @Override
     public Stream<IterationRow> listIterations(FitFilter filter) {
-        return new FitListing(catalog.read(), filter, driver, true).getIterations();
+        return new FitListing(readSearches(filter), filter, driver, true).getIterations();
     }
 
     @Override
@@ -245,6 +248,12 @@ public final class CatalogFitService implements FitService {
         return getSourceTable(fit)
                 .getRangesChangedSince(fit.snapshotVersion())
                 .overlaps(new KeyRange(fit.request().series().keyRange().firstKey(), getRangeEnd(fit)));
+    }
+
+    private CatalogState readSearches(FitFilter filter) {
+        return catalog.read(state -> filter.selectSearches(state).stream()
+                .map(search -> SearchRows.selectSources(state, search))
+                .toList());
     }
 
     private List<FitRow> listSearchFits(CatalogState state, long searchId) {

@@ -5,6 +5,7 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.model.Order;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.storage.ColumnType;
@@ -47,6 +48,14 @@ final class SearchRows {
                 .sorted(Map.Entry.comparingByValue(FitResult.createRankComparator(results.values())))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    /** Returns all that the rows of {@code search} take from {@code state}. */
+    static List<?> selectSources(CatalogState state, Search search) {
+        return List.of(
+                search,
+                state.findUser(UserIdentity.ofOwner(search.definition())).isPresent(),
+                state.findTable(search.definition().getTableName()).map(TableSnapshot::id));
     }
 
     FitRow createRow(long fitId, LongFunction<String> phaseLookup) {

@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
 final class FileSweeper {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileSweeper.class);
     private static final Duration DELETE_TIMEOUT = Duration.ofSeconds(5);
+    /** Repairs wait meanwhile, and a confirmation may depend on them. */
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
     /** Changes nothing, as no transaction has the id 0. */
     private static final CatalogCommand FENCE = CatalogCommands.abortTransaction(0);
 
@@ -80,9 +82,10 @@ final class FileSweeper {
         inventories.forEach(inventory -> requests.put(
                 inventory.worker().id(), requestFactory.apply(inventory).build()));
         requests.values().removeIf(request -> request.getIdsCount() == 0);
-        if (!requests.isEmpty()) {
-            // Throws if a worker's heartbeat has shown that the catalog was rolled back.
-            var _ = context.catalog().read();
+        // The read throws if a worker's heartbeat has shown that the catalog was rolled back.
+        if (requests.isEmpty()
+                || !context.catalog().tryConfirmState(context.catalog().readUnconfirmed(), CONFIRMATION_TIMEOUT)) {
+            return;
         }
         context.getScheduler().mapConcurrently(requests.entrySet(), request -> {
             try {

@@ -41,7 +41,7 @@ final class InventoryTracker {
         if (dueWorkers.isEmpty()) {
             return List.of();
         }
-        CatalogState state = context.catalog().read();
+        CatalogState state = context.catalog().readUnconfirmed();
         Set<Long> openIds = getOpenTransactionIds(state);
         Map<Integer, Inventory> refreshed = InventoryReader.readInventories(context, state, dueWorkers);
         // A worker that does not answer must not count as a replica on the strength of an old listing.

@@ -67,7 +67,7 @@ public final class Maintenance implements Catalog.LeaderService {
 
     /** Returns the health of each table, in order of name. It lists the blocks of all live workers, on any coordinator. */
     public List<TableReplication> getReplicationHealth() {
-        CatalogState state = context.catalog().read();
+        CatalogState state = context.catalog().readUnconfirmed();
         List<WorkerStatus> liveWorkers = context.membership().getWorkers().stream()
                 .filter(WorkerStatus::live)
                 .toList();

@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -221,7 +222,9 @@ final class BlockTransaction implements Transaction {
         checkUsable();
         viewCount++;
         pendingByTable.values().forEach(PendingRows::flush);
-        ReadView view = createView(previewStatements());
+        // The view confirms each table that is read.
+        ReadView view =
+                createView(statements.isEmpty() ? readSnapshot(state -> state.findUser(user)) : previewStatements());
         if (transactionId != null) {
             tables.getRegistrar().flushBlocks(transactionId);
         }
@@ -418,8 +421,12 @@ final class BlockTransaction implements Transaction {
 
     /** Returns the committed state that a statement reads. */
     private CatalogState readSnapshot() {
+        return readSnapshot(Function.identity());
+    }
+
+    private CatalogState readSnapshot(Function<CatalogState, ?> selector) {
         checkUsable();
-        CatalogState state = catalog.read();
+        CatalogState state = catalog.read(selector);
         state.checkUserExists(user);
         return snapshot != null ? snapshot.state() : state;
     }

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.table;
 
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
 import java.util.List;
@@ -10,6 +11,11 @@ import java.util.Optional;
 public interface ReadView extends AutoCloseable {
     /** Returns the state that this view reads. */
     CatalogState getCatalogState();
+
+    /** Does not wait for the confirmation of the table's last commit, so the result may decide only a warning. */
+    default Optional<TableSnapshot> findUnconfirmedTable(String tableName) {
+        return getCatalogState().findTable(tableName);
+    }
 
     /** Returns the tables in order of name. */
     List<TableDescription> listTables();

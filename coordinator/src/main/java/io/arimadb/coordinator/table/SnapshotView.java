@@ -10,8 +10,9 @@ import io.arimadb.storage.KeyRangeSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
-/** Reads the tables of one catalog state. */
+/** Reads the tables of one catalog state, each once {@link Catalog#confirmRead} has returned for it. */
 final class SnapshotView implements ReadView {
 
     private final Catalog catalog;
@@ -35,16 +36,25 @@ final class SnapshotView implements ReadView {
 
     @Override
     public CatalogState getCatalogState() {
+        catalog.confirmRead(state, Function.identity());
         return state;
     }
 
     @Override
+    public Optional<TableSnapshot> findUnconfirmedTable(String tableName) {
+        return state.findTable(tableName);
+    }
+
+    @Override
     public List<TableDescription> listTables() {
-        return state.getTables().stream().map(SnapshotView::describeTable).toList();
+        return getCatalogState().getTables().stream()
+                .map(SnapshotView::describeTable)
+                .toList();
     }
 
     @Override
     public Optional<TableDescription> findTable(String tableName) {
+        confirmTable(tableName);
         return state.findTable(tableName).map(SnapshotView::describeTable);
     }
 
@@ -81,10 +91,15 @@ final class SnapshotView implements ReadView {
                 keys,
                 client,
                 blockId -> catalog.getLocalState().getAllReplicas().getOrDefault(blockId, state.getReplicas(blockId)),
-                catalog::read);
+                catalog::readUnconfirmed);
+    }
+
+    private void confirmTable(String tableName) {
+        catalog.confirmRead(state, current -> current.findTable(tableName));
     }
 
     private TableSnapshot pinTable(String tableName) {
+        confirmTable(tableName);
         TableSnapshot table = state.getTable(tableName);
         pins.addTable(table.id());
         return table;

@@ -53,7 +53,7 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
             } catch (InvocationTargetException e) {
                 throw e.getCause();
             } finally {
-                if (method.getName().equals("read") || method.getName().startsWith("execute")) {
+                if (method.getName().startsWith("read") || method.getName().startsWith("execute")) {
                     localState.set(getLocalState());
                 }
             }

@@ -18,9 +18,8 @@ final class ForecastWarnings {
 
     /** Returns why {@code forecast} does not continue the table's current rows; nothing if the table is dropped. */
     static Optional<String> findWarning(ReadView tables, FitRow fit, Forecast forecast, boolean fromNewestRows) {
-        TableSnapshot table = tables.getCatalogState()
-                .findTable(fit.request().series().tableName())
-                .orElse(null);
+        TableSnapshot table =
+                tables.findUnconfirmedTable(fit.request().series().tableName()).orElse(null);
         if (table == null) {
             return Optional.empty();
         }

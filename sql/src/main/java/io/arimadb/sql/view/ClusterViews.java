@@ -93,7 +93,7 @@ final class ClusterViews {
             new RowType<CatalogState>()
                     .withColumn("replication_factor", PgType.INT4, CatalogState::getReplicationFactor)
                     .withColumn("chunk_rows", PgType.INT4, CatalogState::getChunkRows),
-            scope -> Stream.of(scope.getCoordinator().getCatalog().read()));
+            scope -> Stream.of(scope.getCoordinator().getCatalog().readUnconfirmed()));
 
     static final ImmutableList<View<?>> VIEWS = ImmutableList.of(CLUSTER, COORDINATORS, WORKERS, SEGMENTS, REPLICATION);
 
@@ -109,7 +109,7 @@ final class ClusterViews {
 
     private static Stream<WorkerStatus> listWorkers(StatementScope scope) {
         // A lagging coordinator would omit a worker that has just joined, as if it had been removed.
-        var _ = scope.getCoordinator().getCatalog().read();
+        var _ = scope.getCoordinator().getCatalog().readUnconfirmed();
         return scope.getCoordinator().getMembership().getWorkers().stream();
     }
 

@@ -138,7 +138,7 @@ final class SessionRegistry {
         }
 
         private boolean isAdministrator() {
-            CatalogState state = catalog.read();
+            CatalogState state = catalog.read(current -> current.findUser(user));
             state.checkUserExists(user);
             return state.findUser(user).filter(User::isAdministrator).isPresent();
         }

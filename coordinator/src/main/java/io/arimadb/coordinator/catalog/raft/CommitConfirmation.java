@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.ConfirmedCommit;
@@ -71,6 +72,17 @@ final class CommitConfirmation {
             case CREATE_CLUSTER, START_SESSION, REGISTER_WORKER, BEGIN_TRANSACTION, ABORT_TRANSACTION -> false;
             default -> record.getEpoch() == 0;
         };
+    }
+
+    /** Returns whether the record's effect is shown to clients only once it is confirmed. */
+    static boolean isRequiredForReads(CatalogRecord record) {
+        return record.getCommand().hasFinishFits() || (isRequired(record) && !decommissionsDownWorker(record));
+    }
+
+    /** Such a record may be the only way to regain a quorum of workers, and its loss would only undo itself. */
+    static boolean decommissionsDownWorker(CatalogRecord record) {
+        CatalogCommand.DecommissionWorker command = record.getCommand().getDecommissionWorker();
+        return command.getDownWorkerIdsList().contains(command.getWorkerId());
     }
 
     Future<?> getResult() {

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -45,7 +44,7 @@ final class LocalRaftServer implements AutoCloseable {
     private final Runnable roleListener;
     private final Lock restartLock = new ReentrantLock();
     private final Stopwatch unsavedTermAge = Stopwatch.createStarted();
-    private final LongAccumulator clientCommitIndex = new LongAccumulator(Math::max, 0);
+    private final UnconfirmedChanges unconfirmedChanges;
     private volatile RaftServer.@Nullable Division division;
     private boolean isClosed;
 
@@ -64,6 +63,8 @@ final class LocalRaftServer implements AutoCloseable {
         this.transport = transport;
         this.stateListener = stateListener;
         this.roleListener = roleListener;
+        unconfirmedChanges =
+                new UnconfirmedChanges(() -> history.getConfirmedCommit().getLogIndex());
     }
 
     static RaftPeerId toPeerId(int coordinatorId) {
@@ -92,8 +93,7 @@ final class LocalRaftServer implements AutoCloseable {
                                 .filter(DivisionInfo::isCandidate)
                                 .isPresent()))
                 .setParameters(transport.createParameters())
-                .setStateMachine(
-                        new RaftStateMachine(files, syncer, clientCommitIndex::accumulate, stateListener, roleListener))
+                .setStateMachine(new RaftStateMachine(files, syncer, unconfirmedChanges, stateListener, roleListener))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         try {
@@ -138,9 +138,8 @@ final class LocalRaftServer implements AutoCloseable {
         }
     }
 
-    /** Returns an index after which no applied record is a client's commit. */
-    long getClientCommitIndex() {
-        return clientCommitIndex.get();
+    UnconfirmedChanges getUnconfirmedChanges() {
+        return unconfirmedChanges;
     }
 
     /** Returns the latest server, which may have stopped. It does not block. */

@@ -33,6 +33,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
@@ -154,18 +155,27 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     @Override
     public CatalogState read() {
-        CatalogState state = readUnconfirmed();
-        long requiredIndex = Math.min(
-                node.getServer().getClientCommitIndex(),
-                state.getLineage().position().getLogIndex());
-        if (requiredIndex > node.getConfirmedIndex() && !tryConfirmState(timeout)) {
+        return read(Function.identity());
+    }
+
+    @Override
+    public void confirmRead(CatalogState state, Function<CatalogState, ?> selector) {
+        // A prompt confirmation costs less than a selector over a large catalog.
+        if (!arePeersLate.get() && tryConfirmState(state, RETRY_CHECK_INTERVAL)) {
+            return;
+        }
+        if (node.getServer().getUnconfirmedChanges().affects(state, selector) && !tryConfirmState(state, timeout)) {
             throw isWaitAborted()
                     ? createWaitFailure()
                     : new ArimadbException(
                             ErrorCode.UNAVAILABLE,
                             "the latest change cannot be read yet: " + describeMissingConfirmation());
         }
-        return state;
+    }
+
+    @Override
+    public boolean tryConfirmState(CatalogState state, Duration confirmationTimeout) {
+        return node.getServer().getUnconfirmedChanges().isConfirmed(state) || tryConfirmLocalState(confirmationTimeout);
     }
 
     @Override
@@ -240,7 +250,9 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                             ErrorCode.OUTCOME_UNKNOWN, "the change may or may not be committed: " + cause.getMessage())
                     : cause;
         }
-        if (CommitConfirmation.isRequired(record)) {
+        if (CommitConfirmation.decommissionsDownWorker(record)) {
+            var _ = tryConfirmLocalState(WorkerWitnesses.TIMEOUT);
+        } else if (CommitConfirmation.isRequired(record)) {
             confirmCommit();
         }
     }
@@ -256,9 +268,13 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         node.announceConfirmation();
     }
 
-    private boolean tryConfirmState(Duration confirmationTimeout) {
+    private boolean tryConfirmLocalState(Duration confirmationTimeout) {
         CommitConfirmation confirmation = node.createConfirmation(arePeersLate);
-        return retryUntilDone(confirmation.getResult(), confirmation::sendIfNeeded, confirmationTimeout);
+        boolean isConfirmed = retryUntilDone(confirmation.getResult(), confirmation::sendIfNeeded, confirmationTimeout);
+        if (isConfirmed) {
+            node.announceConfirmation();
+        }
+        return isConfirmed;
     }
 
     private boolean isWaitAborted() {
@@ -331,7 +347,10 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                         .orElse(0)
                 > node.getConfirmedIndex()) {
             // Until this succeeds, commits depend on the previous set of workers too.
-            var _ = tryConfirmState(WITNESS_CHECK_INTERVAL);
+            var _ = tryConfirmLocalState(WITNESS_CHECK_INTERVAL);
+        } else {
+            // A fit that nobody has read yet must stay readable if nodes fail next.
+            var _ = tryConfirmState(getLocalState(), WITNESS_CHECK_INTERVAL);
         }
     }
 

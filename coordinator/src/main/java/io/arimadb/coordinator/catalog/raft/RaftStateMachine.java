@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -51,7 +50,7 @@ final class RaftStateMachine extends BaseStateMachine {
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final CatalogFiles files;
     private final LogSyncer syncer;
-    private final LongConsumer clientCommitListener;
+    private final UnconfirmedChanges unconfirmedChanges;
     private final Consumer<CatalogState> stateListener;
     private final Runnable roleListener;
     private volatile boolean hasLogFailed;
@@ -72,14 +71,13 @@ final class RaftStateMachine extends BaseStateMachine {
         SNAPSHOT
     }
 
-    /** {@code clientCommitListener} gets the index of each record that may be a client's, before {@code stateListener} its state. */
     RaftStateMachine(
             CatalogFiles files,
             LogSyncer syncer,
-            LongConsumer clientCommitListener,
+            UnconfirmedChanges unconfirmedChanges,
             Consumer<CatalogState> stateListener,
             Runnable roleListener) {
-        this.clientCommitListener = clientCommitListener;
+        this.unconfirmedChanges = unconfirmedChanges;
         this.files = files;
         this.syncer = syncer;
         this.stateListener = stateListener;
@@ -251,10 +249,11 @@ final class RaftStateMachine extends BaseStateMachine {
     }
 
     private void applyRecord(CatalogRecord record, long term, long index) {
-        if (record.hasCommand() && CommitConfirmation.isRequired(record)) {
-            clientCommitListener.accept(index);
+        CatalogState next = CatalogStateMachine.applyRecord(applied.state, record, term, index);
+        if (record.hasCommand() && CommitConfirmation.isRequiredForReads(record)) {
+            unconfirmedChanges.addChange(applied.state, next);
         }
-        setState(CatalogStateMachine.applyRecord(applied.state, record, term, index), TermIndex.valueOf(term, index));
+        setState(next, TermIndex.valueOf(term, index));
     }
 
     /** Ratis's own search takes a failure to list the directory for the absence of a snapshot. */
@@ -265,8 +264,9 @@ final class RaftStateMachine extends BaseStateMachine {
             TermIndex lastEntry = SnapshotFiles.getLastEntry(file);
             latestSnapshot =
                     new SingleFileSnapshotInfo(new FileInfo(file, SnapshotFiles.repairDigest(file)), lastEntry);
-            clientCommitListener.accept(lastEntry.getIndex());
-            setState(CatalogCodec.decodeState(SnapshotFiles.FORMAT.readMessage(file)), lastEntry);
+            CatalogState state = CatalogCodec.decodeState(SnapshotFiles.FORMAT.readMessage(file));
+            unconfirmedChanges.addChange(null, state);
+            setState(state, lastEntry);
         }
     }
 

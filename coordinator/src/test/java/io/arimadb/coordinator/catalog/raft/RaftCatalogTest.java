@@ -26,9 +26,11 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -216,6 +218,16 @@ class RaftCatalogTest extends RaftCatalogTestBase {
         // The voter may have begun one campaign before the request arrived.
         assertThat(laterTermCount).isLessThanOrEqualTo(1);
         createUser((leaderId + 1) % 3, "acknowledged");
+        // The slow election must not delay the next one.
+        for (RaftNode node : List.of(first, second)) {
+            await().atMost(CatalogCluster.TIMEOUT)
+                    .until(() -> RaftServerConfigKeys.Rpc.firstElectionTimeoutMax(
+                                            node.getDivision().getRaftServer().getProperties())
+                                    .toLong(TimeUnit.MILLISECONDS)
+                            <= RaftSettings.MAX_ELECTION_TIMEOUT.toMillis());
+            assertThat(node.getDivision().properties().maxRpcTimeoutMs())
+                    .isEqualTo(RaftSettings.MAX_ELECTION_TIMEOUT.toMillis());
+        }
     }
 
     @Test
@@ -226,7 +238,8 @@ class RaftCatalogTest extends RaftCatalogTestBase {
         CatalogFiles files = CatalogFiles.inDataDirectory(cluster.getDataDirectory(0));
         // The storage keeps the term that it has loaded, as it keeps term 0 after a failed stat.
         Files.writeString(files.getTermFile(), "term=1000\nvotedFor=1\n");
-        RaftStateMachine machine = new RaftStateMachine(files, new LogSyncer(files, -1), _ -> {}, _ -> {}, () -> {});
+        RaftStateMachine machine = new RaftStateMachine(
+                files, new LogSyncer(files, -1), new UnconfirmedChanges(() -> 0), _ -> {}, () -> {});
 
         assertThatThrownBy(() ->
                         machine.initialize(division.getRaftServer(), CatalogFiles.GROUP_ID, division.getRaftStorage()))

@@ -76,7 +76,8 @@ class StoredLogTest {
 
     @Test
     void failureToListOrOpenAFileIsNotTakenForItsAbsence() throws IOException {
-        RaftStateMachine machine = new RaftStateMachine(files, new LogSyncer(files, -1), _ -> {}, _ -> {}, () -> {});
+        RaftStateMachine machine = new RaftStateMachine(
+                files, new LogSyncer(files, -1), new UnconfirmedChanges(() -> 0), _ -> {}, () -> {});
         Files.delete(files.getSnapshotDirectory());
         Files.writeString(files.getSnapshotDirectory(), "not a directory");
 

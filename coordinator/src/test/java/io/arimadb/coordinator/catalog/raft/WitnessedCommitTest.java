@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -8,17 +9,23 @@ import com.google.common.io.Closer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.FitOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits that only a bare majority holds, in a cluster with one worker that sends no heartbeats. */
@@ -108,12 +115,26 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         assertThatThrownBy(() -> createUser(0, "acknowledged")).hasMessageContaining("rolled back");
     }
 
-    @Test
-    void oldDiskLosesNoCommitInAClusterWithoutWorkers() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldDiskLosesNoCommitInAClusterWithoutWorkers(boolean isFromEarlierBoot) throws IOException {
         cluster = new CatalogCluster(directory, 3);
-        cluster.stopNodes(2);
-        createUser(0, "kept");
-        Map<Path, byte[]> oldDisk = await().ignoreExceptions().until(() -> cluster.copyDisk(1), _ -> true);
+        Map<Path, byte[]> oldDisk;
+        if (isFromEarlierBoot) {
+            createUser(0, "kept");
+            cluster.stopNodes(1);
+            oldDisk = cluster.copyDisk(1);
+            // Without workers, the restart needs coordinator 2. It stops as if before it had saved that boot.
+            Map<Path, byte[]> earlierHistory = cluster.copyFile(2, "disk-history");
+            cluster.startNodes(1);
+            assertUserExists("kept", 0, 1, 2);
+            cluster.stopNodes(2);
+            CatalogCluster.restoreFiles(earlierHistory);
+        } else {
+            cluster.stopNodes(2);
+            createUser(0, "kept");
+            oldDisk = await().ignoreExceptions().until(() -> cluster.copyDisk(1), _ -> true);
+        }
         createUser(0, "acknowledged");
 
         restartWithOldDisk(oldDisk);
@@ -183,6 +204,51 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         assertThat(commit.join()).isTrue();
         worker.isDown = true;
         assertUserExists("pending", 0, 1);
+    }
+
+    @Test
+    void unconfirmedCommitBlocksOnlyTheReadsThatItChanges() throws IOException {
+        startClusterWithWorker(3);
+        createUser(0, "confirmed");
+        assertUserExists("confirmed", 1);
+        cluster.stopNodes(2);
+        worker.isDown = true;
+        var commit = startCommit("pending");
+        waitUntilApplied(1, "pending");
+        RaftCatalog catalog = cluster.getCatalog(1);
+
+        var changedRead = startCall(() -> catalog.read(state -> state.findUser("pending")));
+
+        assertThat(catalog.read(state -> state.findUser("confirmed")).findUser("confirmed"))
+                .isPresent();
+        assertStaysUnconfirmed(changedRead);
+        assertThat(changedRead.join().findUser("pending")).isPresent();
+        assertThat(commit.join()).isTrue();
+    }
+
+    @Test
+    void fitOutcomeIsNotReadableBeforeItIsConfirmed() throws IOException {
+        long searchId = submitSearchAndStopCoordinator();
+        worker.isDown = true;
+        finishFirstFit(searchId);
+
+        var read = startCall(cluster.getCatalog(1)::read);
+
+        assertStaysUnconfirmed(read);
+        assertThat(read.join().getSearch(searchId).outcomesByFitId()).hasSize(1);
+    }
+
+    @Test
+    void fitOutcomeIsConfirmedWithoutAReader() throws IOException {
+        long searchId = submitSearchAndStopCoordinator();
+
+        long outcomeIndex = finishFirstFit(searchId);
+
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> cluster.getCatalog(1).getNode().getConfirmedIndex() >= outcomeIndex);
+        worker.isDown = true;
+        assertThat(cluster.getCatalog(1).read().getSearch(searchId).outcomesByFitId())
+                .hasSize(1);
     }
 
     /** The peer may have returned with an old disk and surveyed the worker before that saved the position. */
@@ -262,6 +328,47 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
                 assertUserExists("without-workers", 0);
             }
         }
+    }
+
+    private long submitSearchAndStopCoordinator() throws IOException {
+        startClusterWithWorker(3);
+        cluster.stopNodes(2);
+        CatalogFixture fixture = new CatalogFixture(cluster.getCatalog(0));
+        fixture.createTable(UserIdentity.FIRST_ADMINISTRATOR, "readings");
+        return fixture.submitSearch(UserIdentity.FIRST_ADMINISTRATOR, "readings");
+    }
+
+    /** Commits an outcome as the leader's fit driver does, and returns its log index. */
+    @CanIgnoreReturnValue
+    private long finishFirstFit(long searchId) {
+        CatalogCommand command = CatalogCommands.finishFits(List.of(FitOutcome.newBuilder()
+                .setFitId(cluster.getCatalog(0)
+                        .getLocalState()
+                        .getSearch(searchId)
+                        .firstFitId())
+                .build()));
+        return await().atMost(CatalogCluster.TIMEOUT)
+                .ignoreExceptions()
+                .until(
+                        () -> {
+                            RaftCatalog leader = cluster.getCatalog(cluster.waitForLeader());
+                            long epoch = leader.getNode().getLeaderEpoch();
+                            checkState(epoch != 0);
+                            leader.executeAsLeader(epoch, command);
+                            return leader.getLocalState()
+                                    .getLineage()
+                                    .position()
+                                    .getLogIndex();
+                        },
+                        _ -> true);
+    }
+
+    /** Starts the worker after it has refused many calls, during which {@code read} must not return. */
+    private void assertStaysUnconfirmed(Future<?> read) {
+        int expectedCount = worker.refusalCount.get() + 40;
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> read.isDone() || worker.refusalCount.get() > expectedCount);
+        assertThat(read).isNotDone();
+        worker.isDown = false;
     }
 
     private void rollBackSingleCoordinatorAndStopWorker() throws IOException {

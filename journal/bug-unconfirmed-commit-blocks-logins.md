@@ -1,0 +1,21 @@
+# One commit with an unknown outcome made the cluster unreadable
+
+No case script. A lead of a model that tested the catalog's corrections. It came with 60b20236.
+
+**Symptom.** One of three coordinators and two of three workers were down. After one write had ended with `40003`, every login and read failed
+with `57P03` after 30 s, so that nobody could list or decommission the workers. Repairs stopped too.
+
+**Cause.** Every read waited for the confirmation of the last commit, whatever it read.
+
+**Fix.** Each coordinator keeps the states before and after each unconfirmed record (`UnconfirmedChanges`). A read names the part of the state that it
+shows, and waits only if such a record has changed that part. The result is then the same whichever of them a rollback undoes. Logins name their user,
+queries each table, and fit listings their searches. The views of the cluster and the repairs do not wait, and garbage collection skips its turn.
+
+Decommissioning a worker that is down succeeds without witnesses after 5 s, since it may be the only way to regain a quorum of them.
+
+**Rejected on paper.** Serving the last confirmed state would keep every table readable. But a coordinator that is down may have confirmed and
+acknowledged the commit, so that state can be stale. And a client that checks after `40003` would find its rows missing, and load them twice.
+
+**Tests.** `UnconfirmedCommitTest`, which failed at its first login, and `WitnessedCommitTest.unconfirmedCommitBlocksOnlyTheReadsThatItChanges`.
+
+**Cost.** One old disk can undo such a decommissioning. The worker is then listed again.
