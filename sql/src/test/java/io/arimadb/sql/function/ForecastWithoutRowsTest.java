@@ -23,8 +23,8 @@ class ForecastWithoutRowsTest extends SqlTestBase {
         Coordinator coordinator = EmbeddedCluster.getShared().getCoordinator();
         Forecast forecast = coordinator.getFits().forecast(fitId, 1, 0.95, false, null, _ -> {});
         ReadView withoutWorkers = Reflection.newProxy(ReadView.class, (_, method, _) -> {
-            if (method.getName().equals("getCatalogState")) {
-                return coordinator.getCatalog().read();
+            if (method.getName().equals("findUnconfirmedTable")) {
+                return coordinator.getCatalog().read().findTable("t");
             }
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "cannot read rows of table");
         });
