@@ -11,3 +11,8 @@ The rows of a series at a clock change now decide, if they fit only one directio
 both directions, the file is refused.
 
 The fixes have no cost beyond those refusals.
+
+**Rows in the repeated hour were stored an hour off** if their order meant nothing: in a shuffled file that has the hour once, or beside a few rows of
+a series that the sampled times did not show. Any step back counted as the clock change. A model found this with generated files. If the times step back
+more than once, those that occur twice are now refused, and the others are the second occurrence
+(`refusesRepeatedHourThatAnotherSeriesPutsOutOfOrder`, `readsSingleHourOfUnorderedFileAsSecondOccurrence`).

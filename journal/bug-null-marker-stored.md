@@ -14,4 +14,4 @@ compared as text only.
 Two more cells depended on the convention. `--null=-99.999` means -99999 in a file with decimal commas, so `-99,999` was stored as a reading. And
 removing final zeros made the reading `999,000` of a file with decimal points match `--null=999`. Matching both meanings would turn readings into NULL,
 so `NullMarkers` refuses both cells and names the options. Tests: `EqualNumbersTest.refusesCellThatEqualsMarkerInOtherConvention` and
-`doesNotTakeThousandsForDecimalsOfMarker`. The second cell was found by a model reading the code.
+`doesNotTakeThousandsForDecimalsOfMarker`. A marker of six digits, such as `-999.999`, matches as it did before. The second cell was found by a model reading the code.

@@ -88,7 +88,9 @@ final class ClockChangeResolver {
             } else {
                 boolean mayAscend = mayBeInOrder(group);
                 boolean mayDescend = mayBeInOrder(group.reversed());
-                boolean hasOrder = direction != 0 && (mayAscend != mayDescend || !hasOpposingSeries);
+                boolean hasOrder = direction != 0
+                        && Math.min(countBackwardSteps(group), countBackwardSteps(group.reversed())) <= 1
+                        && (mayAscend != mayDescend || !hasOpposingSeries);
                 resolveOverlap(
                         change.transition,
                         mayDescend && !mayAscend ? group.reversed() : group,
@@ -125,7 +127,9 @@ final class ClockChangeResolver {
     private void resolveOverlap(
             ZoneOffsetTransition transition, List<DeferredRow> rows, boolean hasIntervalEnds, boolean hasOrder) {
         Map<LocalDateTime, List<DeferredRow>> rowsByTime = rows.stream().collect(groupingBy(DeferredRow::localTime));
-        int secondPassIndex = findSecondPass(rows);
+        // Without an order, only a suffix shows a second pass.
+        int secondPassIndex =
+                hasOrder ? findSecondPass(rows) : rows.stream().anyMatch(DeferredRow::isRepeat) ? rows.size() : -1;
         for (int index = 0; index < rows.size(); index++) {
             DeferredRow row = rows.get(index);
             List<DeferredRow> occurrences = rowsByTime.getOrDefault(row.localTime(), List.of());
@@ -158,7 +162,7 @@ final class ClockChangeResolver {
             throw createError(
                     row,
                     "clocks in " + zone
-                            + " show this time twice, and the file is not in order of time; sort it, or write UTC offsets");
+                            + " show this time twice, and the file is not in order of time; sort it, select one series with --where, or write UTC offsets");
         }
         file.printNotice(
                 parser.getClockColumn(),
@@ -190,6 +194,14 @@ final class ClockChangeResolver {
                         !rows.get(index).localTime().isAfter(rows.get(index - 1).localTime()))
                 .count();
         return backwardStepCount <= 1;
+    }
+
+    /** Unlike {@link #mayBeInOrder}, admits equal times, as in a file that is sorted by local time. */
+    private static long countBackwardSteps(List<DeferredRow> rows) {
+        return IntStream.range(1, rows.size())
+                .filter(index ->
+                        rows.get(index).localTime().isBefore(rows.get(index - 1).localTime()))
+                .count();
     }
 
     /** Returns the index of the first row that is marked as a repeat or does not advance the clock, or -1. */

@@ -37,7 +37,7 @@ final class NullMarkers {
             return options.isMissing(cell);
         }
         double value = separator.parseOrNaN(cell);
-        if (Double.isNaN(value)) {
+        if (Double.isNaN(value) || (groupedMarkersByDecimal.containsKey(value) && !Doubles.contains(values, value))) {
             return options.isMissing(cell);
         }
         // From 2^53 on, different integers round to one double.

@@ -306,6 +306,29 @@ class ClockChangeTest {
     }
 
     @Test
+    void refusesRepeatedHourThatAnotherSeriesPutsOutOfOrder() throws Exception {
+        List<String> lines = new ArrayList<>(List.of("2024-11-03 02:00,B,0"));
+        for (String time :
+                List.of("00:00", "00:30", "01:00", "01:15", "01:30", "01:00", "01:30", "02:30", "03:00", "03:30")) {
+            lines.add("2024-11-03 " + time + ",A," + lines.size());
+        }
+        Path file = writeFile("time,feeder,v", lines);
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContainingAll("not in order", "--where");
+        assertThat(loadIntoNewTable(file, NEW_YORK, "--where=feeder=A").rows()).contains("2024-11-03 05:15:00+00|A|4");
+    }
+
+    @Test
+    void readsSingleHourOfUnorderedFileAsSecondOccurrence() throws Exception {
+        List<String> lines = new ArrayList<>(IntStream.range(0, 200)
+                .mapToObj(index -> LocalDateTime.parse("2024-11-03T01:00").plusMinutes(15L * index) + "," + index)
+                .toList());
+        Collections.shuffle(lines, new Random(1));
+
+        loadIntoNewTable(writeFile("time,v", lines), NEW_YORK).assertIsSeries("2024-11-03T06:00", 15, 200);
+    }
+
+    @Test
     void refusesRepeatedHourOfDuplicatedRows() throws Exception {
         List<String> lines = new ArrayList<>();
         for (String time : List.of("00:00", "01:00", "01:00", "02:00", "03:00")) {
