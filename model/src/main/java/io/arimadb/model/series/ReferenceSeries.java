@@ -1,5 +1,6 @@
 package io.arimadb.model.series;
 
+import com.google.common.primitives.ImmutableIntArray;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -16,18 +17,21 @@ public final class ReferenceSeries implements ChunkedSeries {
 
     private final ChunkedSeries source;
     private final LocalSeries chunks;
+    private final ImmutableIntArray rowCounts;
     private final int maxChunkRowCount;
 
-    private record CacheKey(StatisticKey key) implements StatisticKey {
+    /** The reference chunks of a time range also depend on the rows outside it, which the source's cache ignores. */
+    private record CacheKey(StatisticKey key, ImmutableIntArray rowCounts) implements StatisticKey {
         @Override
         public long estimateBytes() {
-            return key.estimateBytes();
+            return key.estimateBytes() + (long) rowCounts.length() * Integer.BYTES;
         }
     }
 
     private ReferenceSeries(ChunkedSeries source, int[] rowCounts) {
         this.source = source;
         chunks = new LocalSeries(source::readValues, rowCounts, false);
+        this.rowCounts = ImmutableIntArray.copyOf(rowCounts);
         maxChunkRowCount = Arrays.stream(rowCounts).max().orElse(0);
     }
 
@@ -84,7 +88,7 @@ public final class ReferenceSeries implements ChunkedSeries {
 
     @Override
     public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
-        return source.memoize(key.dependsOnChunks() ? new CacheKey(key) : key, type, computation);
+        return source.memoize(key.dependsOnChunks() ? new CacheKey(key, rowCounts) : key, type, computation);
     }
 
     @Override
