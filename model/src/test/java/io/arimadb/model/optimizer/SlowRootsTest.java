@@ -19,6 +19,7 @@ import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.kernel.RecurrenceTask;
+import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.start.SummaryLevels;
 import java.util.Arrays;
@@ -39,11 +40,12 @@ class SlowRootsTest {
     void oneEvaluationInDoublesConfirmsTheMinimum(SeriesSpec.Shape shape, long seed, String text, int passCount) {
         LocalSeries series = generateSeries(shape, seed);
         Order order = Order.parse(text);
-        FittedModel model = Estimator.fit(
-                new InterceptedSeries(series, series::runTask), order, FitOptions.DEFAULT, FitListener.NONE);
-        // The last case also has a root at -0.93, so its states take a pass.
-        assertThat(model.passCount()).isEqualTo(passCount);
-        assertRelativelyClose(text, model.coefficients(), minimizeWithCompensation(series, model), 1e-7);
+        for (ChunkedSeries chunks : listChunkings(series)) {
+            FittedModel model = Estimator.fit(chunks, order, FitOptions.DEFAULT, FitListener.NONE);
+            // The last case also has a root at -0.93, so its states take a pass.
+            assertThat(model.passCount()).isEqualTo(passCount);
+            assertRelativelyClose(text, model.coefficients(), minimizeWithCompensation(series, model), 1e-7);
+        }
     }
 
     /** The summary's descent on these series of white noise alternates between short and long Newton steps. */
@@ -54,14 +56,12 @@ class SlowRootsTest {
     void startInACurvedValleyNeedsNoStepOnTheRows(long seed, String text) {
         LocalSeries series = generateSeries(SeriesSpec.Shape.ARIMA, seed);
 
-        FittedModel model = Estimator.fit(
-                new InterceptedSeries(series, series::runTask),
-                Order.parse(text),
-                FitOptions.DEFAULT,
-                FitListener.NONE);
+        for (ChunkedSeries chunks : listChunkings(series)) {
+            FittedModel model = Estimator.fit(chunks, Order.parse(text), FitOptions.DEFAULT, FitListener.NONE);
 
-        assertThat(model.iterationCount()).isZero();
-        assertRelativelyClose(text, model.coefficients(), minimizeWithCompensation(series, model), 1e-7);
+            assertThat(model.iterationCount()).isZero();
+            assertRelativelyClose(text, model.coefficients(), minimizeWithCompensation(series, model), 1e-7);
+        }
     }
 
     /** The first two minima are too ill-conditioned for a Hessian in doubles. The last takes one short step. */
@@ -94,6 +94,11 @@ class SlowRootsTest {
                                 .map(Math::log)
                                 .toArray(),
                         within(1e-3));
+    }
+
+    /** Returns {@code series}, whose path runs on other chunks than its own, and a view that has its own as the reference chunks. */
+    private static List<ChunkedSeries> listChunkings(LocalSeries series) {
+        return List.of(series, new InterceptedSeries(series, series::runTask));
     }
 
     private static Quadratic evaluateWithCompensation(LocalSeries series, Order order, double[] coefficients) {
