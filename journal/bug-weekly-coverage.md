@@ -1,6 +1,6 @@
 # The coverage of intervals depended on the weekday
 
-No script; [the intervals' journal](interval-variance.md#result) recorded it. Found by the model that designed them. Partly open.
+No script; [the intervals' journal](interval-variance.md#result) recorded it. Found by the model that designed them.
 
 **Symptom.** 95% intervals over 336 steps covered 85 to 100% of a feeder. Measured by the origin's weekday, 48 steps were worse: 66 to 100%.
 
@@ -56,8 +56,18 @@ Shrinking fails because a change of level is small in each phase, but adds up ov
 
 **Test.** `WeekdayCoverageTest.intervalsCoverTheEchoOfAJump`, which was an expected failure.
 
-## Still open
+## The remaining spread is sampling error
 
-Single feeders still cover 89 to 100% over 336 steps, so `intervalsShrinkWithTheEchoOfAJump` is expected to fail. The error now has both signs. A window has
-at most eight disjoint weeks to estimate from, and a feeder 17 to test on, so much of it is probably sampling error. A longer window would hold the previous
-feeder for longer. No further fix is known.
+Single feeders still cover 89 to 98% over 336 steps. Two measurements show that no interval can narrow that to 92 to 98%. A feeder has 17 test origins, and the errors of one forecast are correlated.
+
+| 336 steps | `(2,0,1)(1,0,1)[48](0,1,1)[336]` | `(1,1,1)(0,1,1)[336]` |
+|---|---|---|
+| Feeders outside 92 to 98%, of 40 | 9 (23%) | 7 (18%) |
+| The same for exact intervals: 4,000 Gaussian series of that model, with its true coefficients and variance | 22% | 33% |
+| Standard deviation of the feeders' coverage, in points | 2.17 | 2.12 |
+| That expected from the variation between one feeder's origins | 2.42 | 2.64 |
+
+So the expected failure, which required 92 to 98% of ten feeders, would fail exact intervals nine times in ten. `intervalsShrinkWithTheEchoOfAJump` now
+requires a mean of 93 to 97%, and no significant difference between the feeders.
+
+A further attempt shrank the amplitudes separately for blocks of 1, 4, 16 and more phases. It left 12 and 5 feeders outside, against 6 and 4 without it, and was not kept.

@@ -119,9 +119,9 @@ record RecentReadings(double[] values, boolean startsSeries) {
         ModelEquation equation = ModelEquation.of(model);
         KalmanFilter filter = KalmanFilter.condition(
                 equation, values, !startsSeries && equation.computeWarmUpLength() == ModelEquation.MAX_WARM_UP_LENGTH);
-        ResidualWindow residuals = new ResidualWindow(model);
         int row = filter.skipRows(
                 values, model.order().getConditioningRowCount(), findLastReadings(ResidualWindow.getCapacity(model)));
+        ResidualWindow residuals = new ResidualWindow(model, values, row);
         for (; row < values.length; row++) {
             filter.limitWork(OPERATION_COUNT, values.length - row);
             residuals.addResidual(values[row], filter.consumeValue(values[row]));

@@ -63,7 +63,8 @@ final class ResidualWindow {
     private double lastValue = Double.NaN;
     private long equalValueCount;
 
-    ResidualWindow(FittedModel model) {
+    /** The first residual will be that of {@code values[startRow]}. The earlier values show whether the meter is stuck already. */
+    ResidualWindow(FittedModel model, double[] values, int startRow) {
         pooledDeviation = Math.sqrt(model.getResidualVariance());
         minLength = getMinLength(model);
         residuals = new double[getCapacity(model)];
@@ -71,6 +72,7 @@ final class ResidualWindow {
         period = model.order().isSeasonal() ? model.order().factors().get(1).period() : 1;
         seasonalTransient = SeasonalTransient.of(model);
         impulseResponse = ModelEquation.of(model).computeImpulseResponse(residuals.length / MIN_DISJOINT_ORIGIN_COUNT);
+        Arrays.stream(values, 0, startRow).forEach(this::countEqualValue);
     }
 
     /** Returns the length of the longest window. */
@@ -81,16 +83,20 @@ final class ResidualWindow {
 
     /** A missing reading, whose {@code value} and {@code residual} are NaN, only advances the phase. So does a stuck one. */
     void addResidual(double value, double residual) {
-        if (!Double.isNaN(value)) {
-            equalValueCount = value == lastValue ? equalValueCount + 1 : 1;
-            lastValue = value;
-        }
+        countEqualValue(value);
         if (!Double.isNaN(residual) && equalValueCount <= Math.max(MAX_EQUAL_VALUE_COUNT, period)) {
             int index = (int) (residualCount++ % residuals.length);
             residuals[index] = residual / pooledDeviation;
             gridIndexes[index] = nextGridIndex;
         }
         nextGridIndex++;
+    }
+
+    private void countEqualValue(double value) {
+        if (!Double.isNaN(value)) {
+            equalValueCount = value == lastValue ? equalValueCount + 1 : 1;
+            lastValue = value;
+        }
     }
 
     long getResidualCount() {

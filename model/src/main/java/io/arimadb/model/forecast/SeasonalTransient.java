@@ -6,6 +6,7 @@ import io.arimadb.model.Order;
 import java.util.Arrays;
 import java.util.Optional;
 import org.hipparchus.complex.Complex;
+import org.hipparchus.distribution.continuous.FDistribution;
 
 /**
  * The transient of a seasonal MA term. It repeats a jump, or a change of the seasonal shape, in the residuals of the same phase of all
@@ -19,6 +20,11 @@ record SeasonalTransient(int period, double decay) {
 
     /** Bounds the weight of the residuals before a long gap. */
     private static final double MAX_SEASON_COUNT = 16;
+
+    /** The standard errors at which the amplitude of one phase is the echo of a jump. */
+    private static final double MIN_ECHO_SCORE = 4.2;
+
+    private static final double SIGNIFICANCE_LEVEL = 0.01;
 
     static SeasonalTransient of(FittedModel model) {
         if (model.order().getMaPolynomials().isEmpty()) {
@@ -35,7 +41,7 @@ record SeasonalTransient(int period, double decay) {
 
     /**
      * Estimates each phase's amplitude in the next season by least squares. Returns nothing if the
-     * window has fewer than two seasons, or so many that the origins in the forecast's phase suffice.
+     * window has fewer than two seasons, or so many that the origins in the forecast's phase suffice, or if the amplitudes could be noise.
      *
      * @param ages for each of {@code residuals}, the number of grid times from it to the next reading
      */
@@ -56,11 +62,38 @@ record SeasonalTransient(int period, double decay) {
         Arrays.setAll(noise, i -> residuals[i] - weights[i] * amplitudes[getPhase(ages[i])]);
         double phaseCount =
                 (double) Arrays.stream(energies).filter(energy -> energy > 0).count();
+        if (!areSignificant(amplitudes, energies, noise, noise.length - phaseCount)) {
+            return Optional.empty();
+        }
         // A further residual also has the error of its amplitude.
         double noiseScale = Math.sqrt(
                 (1 + phaseCount / Arrays.stream(energies).sum()) * noise.length / (noise.length - phaseCount));
         Arrays.setAll(noise, i -> noiseScale * noise[i]);
         return Optional.of(new SeasonalBias(noise, amplitudes));
+    }
+
+    /** Tests each phase, and the sums of 1, 4, 16 and more adjacent ones: a change of level is small in each phase. */
+    private boolean areSignificant(double[] amplitudes, double[] energies, double[] noise, double degreesOfFreedom) {
+        double variance = Arrays.stream(noise).map(value -> value * value).sum() / degreesOfFreedom;
+        double[] scores = new double[period];
+        Arrays.setAll(scores, phase -> amplitudes[phase] * Math.sqrt(energies[phase] / variance));
+        if (variance == 0 || Arrays.stream(scores).anyMatch(score -> Math.abs(score) > MIN_ECHO_SCORE)) {
+            return true;
+        }
+        for (int width = 1; width < 4 * period; width *= 4) {
+            int blockCount = Math.ceilDiv(period, width);
+            double sumOfSquares = 0;
+            for (int start = 0; start < period; start += width) {
+                int end = Math.min(period, start + width);
+                double sum = Arrays.stream(scores, start, end).sum();
+                sumOfSquares += sum * sum / (end - start);
+            }
+            if (new FDistribution(blockCount, degreesOfFreedom).cumulativeProbability(sumOfSquares / blockCount)
+                    > 1 - SIGNIFICANCE_LEVEL) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private int getPhase(long age) {

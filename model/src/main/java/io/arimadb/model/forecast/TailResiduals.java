@@ -54,7 +54,7 @@ final class TailResiduals {
         if (!readings.startsSeries() || values.length < length) {
             subtractSlowModes(residuals, warmUpLength, expandSlowFactors(model, warmUpLength), lastResiduals);
         }
-        ResidualWindow window = new ResidualWindow(model);
+        ResidualWindow window = new ResidualWindow(model, values, conditioningCount + warmUpLength);
         for (int i = warmUpLength; i < residuals.length; i++) {
             window.addResidual(values[conditioningCount + i], residuals[i]);
         }

@@ -196,6 +196,37 @@ class RecentVarianceTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"(2,0,1)(0,1,1)[336]", "(1,0,0)(1,0,0)[336]"})
+    void stuckRunThatStartsBeforeTheWindowDoesNotNarrowTheIntervals(String order) {
+        double[] values = generateFeeder(1);
+        FittedModel model = fitSequential(values, order);
+        Arrays.fill(values, values.length - 5000, values.length, values[values.length - 5000]);
+        double[] gappedValues = values.clone();
+        Arrays.setAll(gappedValues, row -> row % 1000 == 999 ? Double.NaN : values[row]);
+
+        for (double[] readings : List.of(values, gappedValues)) {
+            assertThat(Forecaster.forecastFromEnd(model, toTimedSeries(readings, 1), 48, 0.95)
+                            .recentVariance()
+                            .getWidthFactor(48, 1.96))
+                    .isGreaterThan(0.4);
+        }
+    }
+
+    /** The scale triples before the origins, so that the intervals follow the recent errors. */
+    @Test
+    void seasonalMaTermWithoutAJumpDoesNotWidenTheIntervals() {
+        double[] noise = simulateArma(40_000, 1, List.of(), List.of());
+        Arrays.setAll(noise, row -> (row < 16_000 ? 1 : 3) * noise[row]);
+        double[] values = applyFactor(applyFactor(noise, 1440, 1, -0.7), 1, 0.8, 0);
+        FittedModel model = fitSequential(Arrays.copyOf(values, 20_000), "(1,0,0)(0,1,1)[1440]");
+
+        assertThat(new Backtest(48, 400, 0.8, 0)
+                        .run(model, toTimedSeries(values, 1), 20_000, VarianceMode.RECENT)
+                        .coverage())
+                .isBetween(0.77, 0.83);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "'(0,1,2)', -0.4, 0.2",
         "'(0,1,2)', -1.49999, 0.499995",
@@ -210,7 +241,7 @@ class RecentVarianceTest {
                 order, new double[] {firstMa, secondMa}, none, values.length, 1, false, 0, 0, none, none);
         LocalSeries series = LocalSeries.of(values, 4);
         Residuals residuals = new Residuals(model, series);
-        ResidualWindow expected = new ResidualWindow(model);
+        ResidualWindow expected = new ResidualWindow(model, values, 50_000);
         double[] tail = residuals.readValues(50_000, 10_000);
         IntStream.range(0, tail.length).forEach(i -> expected.addResidual(values[50_000 + i], tail[i]));
         double[] lastResiduals = residuals.readValues(values.length - order.getMaLag(), order.getMaLag());
