@@ -113,9 +113,10 @@ final class DrawPlanner {
 
     private List<Long> findBreakEnds() {
         GridPlacement placement = GridMessages.toMessage(new GridSelection(grid, null, null), fill);
-        // Only a break gets fewer rows than it has missing readings.
+        // Without seasons, only a gap that gets fewer rows than it has missing readings can shift.
         List<Integer> brokenParts = IntStream.range(0, parts.size())
-                .filter(i -> scans.get(i).filledCount() < scans.get(i).missingCount())
+                .filter(i -> scans.get(i).filledCount() < scans.get(i).missingCount()
+                        || (fill.getPeriod() > 1 && fill.canShift(scans.get(i).missingCount())))
                 .boxed()
                 .toList();
         List<ChunkItemResult> results = dispatcher.readItems(
@@ -134,7 +135,7 @@ final class DrawPlanner {
             results.get(i).getBreakEndsList().forEach(end -> ends.add(firstIndex + end));
         }
         IntStream.range(1, parts.size())
-                .filter(i -> fill.isBreak(countMissingBefore(i)))
+                .filter(i -> fill.canShift(countMissingBefore(i)))
                 .forEach(i -> ends.add(boundaries[i]));
         return ends.stream().sorted().toList();
     }

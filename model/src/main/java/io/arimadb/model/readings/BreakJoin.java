@@ -37,9 +37,7 @@ record BreakJoin(BreakSide after, boolean changesLevel, boolean changesSeason, d
                         .mapToDouble(side -> side.wide().getExplainedSumOfSquares())
                         .sum()
                 / wide.values().sumOfSquares();
-        double jump = averageFinite(IntStream.range(0, fill.getPeriod())
-                .mapToDouble(phase -> after.means()[phase] - before.means()[phase])
-                .toArray());
+        double jump = averageDifference(before, after);
         double predictionRatio = jump / (wide.getSlope() * (double) gridStepCount);
         boolean isConfirmed = (before.isUsable() && after.isUsable())
                 || (predictionRatio > 1 / MAX_PREDICTION_RATIO && predictionRatio < MAX_PREDICTION_RATIO);
@@ -61,6 +59,37 @@ record BreakJoin(BreakSide after, boolean changesLevel, boolean changesSeason, d
         boolean changesLevel =
                 isTrending ? isLarge(jump, near.values().getVariance()) : showsLevels && isLarge(jump, wideVariance);
         return new BreakJoin(after, changesLevel, changesSeason, isTrending || changesSeason ? near.getSlope() : 0, 0);
+    }
+
+    /**
+     * Returns the change of level, beyond any trend, across a gap that keeps all its rows; 0 unless it is large.
+     *
+     * @param gridStepCount from the last reading before the gap to the first after it
+     */
+    static double measureJump(BreakSide before, BreakSide after, long gridStepCount) {
+        Trend wide = before.wide().add(after.wide());
+        double distance = averageFinite(IntStream.range(0, before.means().length)
+                .filter(phase -> Double.isFinite(after.means()[phase] - before.means()[phase]))
+                .mapToDouble(phase -> before.distances()[phase] + (double) gridStepCount + after.distances()[phase])
+                .toArray());
+        double jump = averageDifference(before, after);
+        boolean isTrending = wide.getExplainedSumOfSquares()
+                > MIN_TREND_SHARE * wide.values().sumOfSquares();
+        double unexplainedJump = isTrending ? jump - wide.getSlope() * distance : jump;
+        double variance = Math.max(
+                before.wide().values().getVariance(), after.wide().values().getVariance());
+        return before.showsLevel()
+                        && after.showsLevel()
+                        && isLarge(jump, variance)
+                        && isLarge(unexplainedJump, variance)
+                ? unexplainedJump
+                : 0;
+    }
+
+    private static double averageDifference(BreakSide before, BreakSide after) {
+        return averageFinite(IntStream.range(0, before.means().length)
+                .mapToDouble(phase -> after.means()[phase] - before.means()[phase])
+                .toArray());
     }
 
     /** Returns the shift of {@code side}, whose last reading is at {@code lastKey} and {@code stepCount} rows before {@link #after}. */

@@ -6,11 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A line, with a level for each phase of the season, that is added to the readings before a <em>break</em>: a gap that gets
  * fewer rows than it has missing readings. Those rows then do not carry the jump of a trend. The readings after the last
- * break keep their values.
+ * break keep their values. A gap that is a break only for orders without seasons gets a constant shift, if it has a jump.
  *
  * @param lastKey the time of the last reading before the break. The shift applies back to the previous break
  * @param levels the line's value at {@code lastKey}, for each remainder of a grid index modulo the period
@@ -21,6 +22,11 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
     public static final class Break {
         private final long lastKey;
         private final long nextKey;
+        private final boolean isShortened;
+
+        /** Whether only stray readings separate it from the previous long gap, whose sides then show the same jump. */
+        private final boolean continuesOutage;
+
         private final BreakSide before;
         private final BreakSide after;
 
@@ -28,6 +34,10 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         public Break(Readings readings, int endIndex, TimeGrid grid, GapFill fill) {
             lastKey = readings.keys()[endIndex - 1];
             nextKey = readings.keys()[endIndex];
+            isShortened = fill.isBreak(grid.countMissing(lastKey, nextKey));
+            long[] keys = readings.keys();
+            continuesOutage = IntStream.range(Math.max(1, endIndex - getSideLength(fill) / 16), endIndex)
+                    .anyMatch(i -> fill.canShift(grid.countMissing(keys[i - 1], keys[i])));
             before = BreakSide.describe(readings, endIndex - 1, -1, grid, fill);
             after = BreakSide.describe(readings, endIndex, 1, grid, fill);
         }
@@ -41,11 +51,11 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         }
     }
 
-    /** Returns the index of each reading that ends a break. */
+    /** Returns the index of each reading that ends a gap for which {@link GapFill#canShift} holds. */
     public static List<Integer> findBreakEnds(KeyRuns keys, TimeGrid grid, GapFill fill) {
         List<Integer> endIndexes = new ArrayList<>();
         GapLayout.visitGaps(keys, grid, null, (endIndex, missingCount) -> {
-            if (fill.isBreak(missingCount)) {
+            if (fill.canShift(missingCount)) {
                 endIndexes.add(endIndex);
             }
         });
@@ -57,12 +67,33 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         List<BreakShift> shifts = new ArrayList<>();
         for (int end = breaks.size(), start; end > 0; end = start) {
             start = end - 1;
-            while (start > 0 && !breaks.get(start).before.isLong()) {
-                start--;
+            if (!breaks.get(start).isShortened) {
+                addJumpShift(breaks.get(start), grid, fill, shifts);
+                continue;
             }
-            addOutageShifts(breaks.subList(start, end), grid, fill, shifts);
+            for (int i = start - 1; i >= 0 && !breaks.get(start).before.isLong(); i--) {
+                start = breaks.get(i).isShortened ? i : start;
+            }
+            addOutageShifts(
+                    breaks.subList(start, end).stream()
+                            .filter(gap -> gap.isShortened)
+                            .toList(),
+                    grid,
+                    fill,
+                    shifts);
         }
         return shifts.stream().dropWhile(BreakShift::isZero).toList().reversed();
+    }
+
+    /** Appends a shift to {@code shifts}, which descend in time, if {@code gap} has a jump. */
+    private static void addJumpShift(Break gap, TimeGrid grid, GapFill fill, List<BreakShift> shifts) {
+        double jump = BreakJoin.measureJump(gap.before, gap.after, grid.countMissing(gap.lastKey, gap.nextKey) + 1);
+        if (jump == 0 || gap.continuesOutage) {
+            return;
+        }
+        BreakShift later = shifts.isEmpty() ? null : shifts.getLast();
+        BreakShift own = new BreakShift(gap.lastKey, Collections.nCopies(fill.getPeriod(), jump), 0);
+        shifts.add(later == null ? own : own.addShift(later, later.getRise(grid.getIndex(gap.lastKey), grid)));
     }
 
     /** Appends one shift for each break of {@code outage} to {@code shifts}, which descend in time. */

@@ -8,7 +8,8 @@ import java.util.List;
  * reading's chunk.
  *
  * @param seasons a shortened gap keeps the phase of the longest
- * @param maxGapLength for {@link Kind#DRAW}, the number of missing readings above which a gap is shortened
+ * @param maxGapLength for {@link Kind#DRAW}, the number of missing readings above which a gap can get a {@link BreakShift}. It does
+ *     not depend on {@code seasons}, so that all orders of a search lose the same jumps
  * @param hasSections for {@link Kind#DRAW}, whether the series is long enough for {@link GapSampler} to cut it into sections
  */
 public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasSections) {
@@ -52,19 +53,17 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
     /** A single gap fills at most a quarter of a short series. The limit changes only when {@code readingCount} doubles. */
     static GapFill createDrawing(Seasons seasons, long readingCount) {
         int limit = Math.clamp(Long.highestOneBit(readingCount) / 4, MIN_DRAWN_LENGTH_LIMIT, MAX_DRAWN_LENGTH_LIMIT);
-        // A break has at least two seasons, so that its sides can be compared at equal phases.
-        return new GapFill(
-                Kind.DRAW,
-                seasons,
-                seasons.periods().isEmpty()
-                        ? limit
-                        : Math.max(limit, 8 * seasons.periods().getLast()),
-                readingCount >= MIN_SECTIONED_READING_COUNT);
+        return new GapFill(Kind.DRAW, seasons, limit, readingCount >= MIN_SECTIONED_READING_COUNT);
+    }
+
+    /** A break has at least two seasons, so that its sides can be compared at equal phases. */
+    private int getMaxDrawnLength() {
+        return Math.max(maxGapLength, 8 * getPeriod());
     }
 
     /** Returns the least number of rows for a break. */
     public int getBreakLength() {
-        return maxGapLength / 4;
+        return getMaxDrawnLength() / 4;
     }
 
     /** Returns the longest season, or 1. */
@@ -73,7 +72,12 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
     }
 
     public boolean isBreak(long missingCount) {
-        return kind == Kind.DRAW && missingCount > maxGapLength && getLength(missingCount) < missingCount;
+        return canShift(missingCount) && getLength(missingCount) < missingCount;
+    }
+
+    /** Returns whether the gap is a break, or would be one without seasons. */
+    public boolean canShift(long missingCount) {
+        return kind == Kind.DRAW && missingCount > maxGapLength;
     }
 
     /** Returns the number of rows for a gap of {@code missingCount} readings. */
@@ -85,7 +89,7 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
             case BRIDGE -> Math.clamp((long) Math.sqrt((double) missingCount), MIN_BRIDGE_LIMIT, MAX_BRIDGE_LIMIT);
             case MARK -> MAX_MARKED_LENGTH - Math.floorMod(MAX_MARKED_LENGTH - missingCount, period);
             case DRAW ->
-                missingCount <= maxGapLength
+                missingCount <= getMaxDrawnLength()
                         ? missingCount
                         : getBreakLength() + Math.floorMod(missingCount - getBreakLength(), period);
         };

@@ -26,7 +26,7 @@ import java.util.stream.LongStream;
  */
 public final class GapSampler {
     /** Raised by each release that changes a drawn value or a {@link BreakShift}. Fits of two versions are not comparable. */
-    public static final int VERSION = 1;
+    public static final int VERSION = 2;
 
     private static final int SHORT_LAG_COUNT = 15;
 

@@ -107,6 +107,46 @@ class GapRobustnessTest {
                 .isPositive();
     }
 
+    /** The gap is a break for the plain order, but shorter than eight seasons. */
+    @ParameterizedTest
+    @CsvSource({"8000, 1500, 336, 0", "8000, 1500, 336, 5", "1500, 300, 48, 0"})
+    void jumpInALongGapDoesNotDecideTheRanks(int rowCount, int gapLength, int period, double slope) {
+        String orders = "(2,1,1); (1,0,0)(0,1,1)[" + period + "]";
+        double[] values = generateLoad(rowCount, 1);
+        Arrays.setAll(values, row -> values[row] + slope * row);
+        Arrays.fill(values, rowCount / 2, rowCount / 2 + gapLength, Double.NaN);
+        double[] jumpingValues = values.clone();
+        Arrays.setAll(jumpingValues, row -> values[row] + (row < rowCount / 2 ? 0 : 300_000));
+
+        assertThat(findBestIndex(fitOrders(jumpingValues, orders)))
+                .isEqualTo(findBestIndex(fitOrders(values, orders)))
+                .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 5, 1000})
+    void longGapWithoutAJumpShiftsNoReadingOfASeasonalOrder(double slope) {
+        double[] values = generateLoad(8000, 1);
+        Arrays.setAll(values, row -> values[row] + slope * row);
+        Arrays.fill(values, 4000, 5500, Double.NaN);
+
+        assertThat(Arrays.copyOf(
+                        createSeries(values, Order.parse("(1,0,0)(0,1,1)[336]")).values(), 4000))
+                .isEqualTo(Arrays.copyOf(values, 4000));
+    }
+
+    @Test
+    void jumpIsRemovedOnceFromGapsBetweenStrayReadings() {
+        double[] values = generateLoad(12_000, 1);
+        Arrays.setAll(values, row -> values[row] + (row < 5000 ? 0 : 300_000));
+        Arrays.fill(values, 4000, 5500, Double.NaN);
+        Arrays.fill(values, 5501, 6000, Double.NaN);
+        Arrays.fill(values, 6001, 7200, Double.NaN);
+
+        assertThat(createSeries(values, Order.parse("(1,0,0)(0,1,1)[336]")).values()[0] - values[0])
+                .isBetween(295_000.0, 305_000.0);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"(2,0,0)", "(2,0,0)(1,0,0)[48]"})
     void strayReadingsInAnOutageShiftNoOtherReading(String order) {

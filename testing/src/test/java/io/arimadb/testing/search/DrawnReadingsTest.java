@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,8 +68,28 @@ class DrawnReadingsTest {
         }
     }
 
+    /** The gaps are shorter than eight seasons. One lies within a chunk, and one spans a boundary. */
+    @Test
+    void seasonalFitMatchesTheSequentialFitAcrossJumpsInLongGaps() throws Exception {
+        Readings readings = selectReadings(30_000, row -> row / 1200 != 4 && row / 1500 != 10);
+        Arrays.setAll(
+                readings.values(),
+                i -> readings.values()[i]
+                        + 1e6 * (readings.keys()[i] < 5000 ? 0 : readings.keys()[i] < 16_000 ? 1 : 3));
+        try (var cluster = ProcessCluster.start(1, 2, 8192);
+                var session = new SearchSession(cluster.connect(), "readings")) {
+            session.loadShuffled(readings, 1);
+            assertSequentialFits(session, readings, "(1,0,0)(0,1,0)[336]");
+        }
+    }
+
     private static void assertSequentialFits(SearchSession session, Readings readings) throws SQLException {
-        for (SearchSession.Fit fit : session.runSearch("(1,1,1); (1,1,0)(1,1,0)[12]", "include_mean => true")) {
+        assertSequentialFits(session, readings, "(1,1,1); (1,1,0)(1,1,0)[12]");
+    }
+
+    private static void assertSequentialFits(SearchSession session, Readings readings, String orders)
+            throws SQLException {
+        for (SearchSession.Fit fit : session.runSearch(orders, "include_mean => true")) {
             Order order = Order.parse(fit.model());
             Readings.Series series = readings.toSeries(
                     new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, Seasons.of(order)),
