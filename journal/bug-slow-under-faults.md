@@ -1,4 +1,4 @@
-# Two delays in fault runs (open, not reproduced)
+# Two delays in fault runs (open)
 
 No case scripts. Each was seen once by a model that ran the [fault tests](fault-testing.md). Neither gave a wrong answer.
 
@@ -6,11 +6,16 @@ No case scripts. Each was seen once by a model that ran the [fault tests](fault-
 
 About ten searches on different snapshots, on workers with 80 KB for chunks, took up to 10 minutes a fit. Nothing limits the running searches by the
 workers' memory, and that is unchanged. A model testing the system under load saw the evictions in five configurations, but the concurrent searches took at most
-1.2 times as long as in turn, so running them in turn would gain little. No fix was attempted. Each request pins and finishes at least one chunk, so such searches
-do advance. There is no test, since only a time would show it.
+1.2 times as long as in turn. Each request pins and finishes at least one chunk, so such searches do advance.
 
 A later attempt used the original sizes: ten searches on ten snapshots that differed in every chunk, three workers with 80 KB each, and 60,000 rows, with and without gaps, plain and seasonal.
 Together they built 1.7 to 2.1 times as many rows as in turn, and all finished within 6 s. That run had no faults.
+
+A third attempt started six searches at the same instant, on one worker whose memory held one of their series. In six runs they built 3.6 to 4.7 times as many
+rows as in turn, and took 6 to 12 s instead of 2 to 2.5 s. `SearchRecoveryTest.concurrentSearchesBuildEachChunkOnce` does the same, and is expected to fail.
+
+No fix was built. An eviction policy cannot help, since at each pass five of the six series are absent whichever it keeps. Running such searches in turn would break the rules that a short series never waits
+for a long one, and that an owner can always run four fits.
 
 ## Clients that stopped 110 s late
 

@@ -18,7 +18,7 @@ public record CatalogBackup(CatalogState state) {
 
     public Stream<StoredTable> exportTables() {
         return state.getTables().stream()
-                .map(table -> TableCodec.encodeDefinition(table).build());
+                .map(table -> TableCodec.encodeDefinition(table, 0).build());
     }
 
     /** A running fit is exported as failed at {@code timeMicros}: it needs an older snapshot than the backup holds. */

@@ -145,9 +145,12 @@ public final class CatalogRestore {
         }
     }
 
-    /** A table keeps its version, so that the snapshot_version of its fits stays comparable with it. */
+    /** A table keeps its version and its change log, so that the snapshot_version of its fits stays comparable with it. */
     private static void restoreDefinition(StateBuilder next, StoredTable definition, long tableIdOffset) {
         TableSnapshot filled = requireNonNull(next.tables.get(definition.getName()));
+        // Backups up to version 4 have no change log.
+        long baseVersion =
+                definition.getAddedChangesCount() == 0 ? definition.getVersion() : definition.getChangeLogBaseVersion();
         next.putTable(new TableSnapshot(
                 tableIdOffset + definition.getId(),
                 filled.name(),
@@ -156,7 +159,7 @@ public final class CatalogRestore {
                 definition.getVersion(),
                 filled.blocksById(),
                 Tombstones.EMPTY,
-                new ChangeLog(definition.getVersion(), TreePVector.empty()),
+                new ChangeLog(baseVersion, TreePVector.from(TableCodec.decodeChanges(definition))),
                 CatalogMessages.toGrants(definition.getGrantsList())));
     }
 

@@ -29,8 +29,7 @@ final class TableCodec {
         Set<BlockId> knownIds =
                 predecessor == null ? Set.of() : predecessor.blocksById().keySet();
         long knownVersion = predecessor == null ? 0 : predecessor.version();
-        StoredTable.Builder message = encodeDefinition(table)
-                .setChangeLogBaseVersion(table.changeLog().baseVersion());
+        StoredTable.Builder message = encodeDefinition(table, knownVersion);
         table.getBlocks().stream()
                 .filter(block -> !knownIds.contains(block.id()))
                 .map(TableCodec::encodeBlock)
@@ -39,17 +38,17 @@ final class TableCodec {
                 .forEach(blockId -> message.addRemovedBlockIds(BlockMessages.toMessage(blockId)));
         encodeTombstones(
                 predecessor == null ? Tombstones.EMPTY : predecessor.tombstones(), table.tombstones(), message);
-        for (ChangeLog.Entry change : table.changeLog().entries()) {
-            if (change.version() > knownVersion) {
-                message.addAddedChanges(encodeRange(change.range(), new CommitOrder(change.version(), 0)));
-            }
-        }
         return message;
     }
 
-    /** Encodes everything but the manifest and the change log. */
-    static StoredTable.Builder encodeDefinition(TableSnapshot table) {
+    /** Encodes everything but the manifest and the changes up to {@code knownVersion}. */
+    static StoredTable.Builder encodeDefinition(TableSnapshot table, long knownVersion) {
         return StoredTable.newBuilder()
+                .setChangeLogBaseVersion(table.changeLog().baseVersion())
+                .addAllAddedChanges(table.changeLog().entries().stream()
+                        .filter(change -> change.version() > knownVersion)
+                        .map(change -> encodeRange(change.range(), new CommitOrder(change.version(), 0)))
+                        .toList())
                 .setId(table.id())
                 .setName(table.name())
                 .setOwner(table.owner())
@@ -73,10 +72,8 @@ final class TableCodec {
         Tombstones inherited = base.tombstones()
                 .filter(tombstone -> message.getInheritsTombstones()
                         && !removedKeys.contains(tombstone.range().firstKey()));
-        List<ChangeLog.Entry> changes = Lists.transform(
-                message.getAddedChangesList(), range -> new ChangeLog.Entry(range.getVersion(), decodeRange(range)));
         ChangeLog changeLog = ChangeLog.createTrimmed(
-                message.getChangeLogBaseVersion(), base.changeLog().entries().plusAll(changes));
+                message.getChangeLogBaseVersion(), base.changeLog().entries().plusAll(decodeChanges(message)));
         TableSnapshot table = new TableSnapshot(
                 base.id(),
                 base.name(),
@@ -89,6 +86,11 @@ final class TableCodec {
                 CatalogMessages.toGrants(message.getGrantsList()));
         predecessorsByTableId.put(table.id(), table);
         return table;
+    }
+
+    static List<ChangeLog.Entry> decodeChanges(StoredTable message) {
+        return Lists.transform(
+                message.getAddedChangesList(), range -> new ChangeLog.Entry(range.getVersion(), decodeRange(range)));
     }
 
     private static void encodeTombstones(Tombstones known, Tombstones current, StoredTable.Builder message) {

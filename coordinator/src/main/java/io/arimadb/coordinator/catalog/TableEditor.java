@@ -142,9 +142,9 @@ final class TableEditor {
         switch (statement.getKindCase()) {
             case APPEND -> appendBlocks(table, statement.getAppend().getBlocksList(), order);
             case DELETE -> deleteRange(table, new Tombstone(BlockMessages.fromMessage(statement.getDelete()), order));
-            case TRUNCATE -> deleteRange(table, new Tombstone(KeyRange.ALL, order));
+            case TRUNCATE -> deleteAllRows(table, order);
             case DROP -> {
-                deleteRange(table, new Tombstone(KeyRange.ALL, order));
+                deleteAllRows(table, order);
                 applyTombstones(table.name());
                 next.tables = next.tables.minus(table.name());
             }
@@ -194,6 +194,18 @@ final class TableEditor {
 
     private void deleteRange(TableSnapshot table, Tombstone tombstone) {
         pendingTombstones.put(table.name(), tombstone);
+    }
+
+    /** The blocks that compactions have retired then have only deleted rows too, so no recovery needs them. */
+    private void deleteAllRows(TableSnapshot table, CommitOrder order) {
+        deleteRange(table, new Tombstone(KeyRange.ALL, order));
+        if (!isPreview) {
+            for (RetiredBlock block : previous.getRetiredBlocks()) {
+                if (block.tableId() == table.id() && block.isNeededForRecovery()) {
+                    next.blocks = next.blocks.markUnlisted(block.id());
+                }
+            }
+        }
     }
 
     /** Retires the blocks inside a pending tombstone's range, and stores the tombstones that cut other blocks. */

@@ -12,6 +12,7 @@ import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StagedRestore;
 import io.arimadb.rpc.proto.StoredCatalog;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.lang.reflect.InvocationTargetException;
 import java.util.List;
@@ -42,7 +43,7 @@ class CatalogRestoreTest {
         assertThat(table.id()).isGreaterThan(droppedId);
         assertThat(table.owner()).isEqualTo("alice");
         assertThat(table.version()).isEqualTo(2);
-        assertThat(table.getRangesChangedSince(1)).isEqualTo(KeyRangeSet.ALL);
+        assertThat(table.getRangesChangedSince(1)).isEqualTo(KeyRangeSet.of(new KeyRange(0, 9)));
         assertThat(table.grants()).containsExactly(GRANT);
         UserIdentity alice = UserIdentity.ofOwner(backup.getSearches(0).getDefinition());
         assertThat(state.getUsers()).contains(new User(alice, "verifier", false), loader);
@@ -56,6 +57,18 @@ class CatalogRestoreTest {
                 .contains(MODEL);
         assertThat(state.getOpenTransactions()).isEmpty();
         assertThat(fixture.submitSearch(alice, "load")).isEqualTo(2);
+    }
+
+    @Test
+    void backupWithoutAChangeLogMayHaveChangedAnyKey() {
+        StoredCatalog.Builder earlierFormat = backup.toBuilder();
+        earlierFormat.getTablesBuilder(0).clearAddedChanges().clearChangeLogBaseVersion();
+
+        CatalogRestore.publishBackup(target, createCommit(ADMINISTRATOR), earlierFormat.build());
+
+        TableSnapshot table = target.read().getTable("load");
+        assertThat(table.getRangesChangedSince(1)).isEqualTo(KeyRangeSet.ALL);
+        assertThat(table.getRangesChangedSince(2)).isEqualTo(KeyRangeSet.EMPTY);
     }
 
     @Test

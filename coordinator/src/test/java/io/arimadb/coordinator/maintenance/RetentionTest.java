@@ -13,9 +13,11 @@ import io.arimadb.storage.KeyRangeSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery from a stopped coordinator needs the blocks that its catalog lists. */
 class RetentionTest extends MaintenanceTestBase {
@@ -110,6 +112,43 @@ class RetentionTest extends MaintenanceTestBase {
         assertThat(cluster.listBlocks(1)).contains(blockId);
         cluster.catalog.limitFullyReplicatedIndex(Long.MAX_VALUE);
         runRoundsUntil(() -> !cluster.listBlocks(1).contains(blockId));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void compactedBlockHasTheLimitsOfADeletedOneOnceItsTableIsEmptied(boolean isTableDropped) throws IOException {
+        startCluster(1, 1);
+        BlockId blockId = insertKeys(1, 100);
+        cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 100))));
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        commit(
+                isTableDropped
+                        ? transaction -> transaction.dropTable(TABLE)
+                        : transaction -> transaction.truncateTable(TABLE));
+        runRounds(3);
+        assertThat(getReplicas(blockId)).containsExactly(1);
+
+        reportNearlyFullWorker();
+        runRounds(3);
+
+        assertThat(getReplicas(blockId)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-retained-deleted-rows.md", withExceptions = AssertionError.class)
+    void deletedRowsOfAListedBlockLeaveANearlyFullWorker() throws IOException {
+        startCluster(1, 1);
+        commit(transaction -> writeKeys(transaction, new Random(1).longs(10_000, 0, 1L << 40)));
+        long loadedBytes = sumBlockBytes(1);
+        cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(1L << 36, 1L << 40))));
+        compactor.compactTable(getTable());
+
+        reportNearlyFullWorker();
+        runRounds(6);
+
+        assertThat(sumBlockBytes(1)).isLessThan(loadedBytes);
     }
 
     @Test

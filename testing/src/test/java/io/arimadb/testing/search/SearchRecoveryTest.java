@@ -20,6 +20,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every search here must give the bits that a healthy cluster of another size gave for another load order. */
 class SearchRecoveryTest {
@@ -88,6 +89,37 @@ class SearchRecoveryTest {
                 assertThat(newSession.runSearch("(1,1,1)").getFirst().error())
                         .contains("timed out after waiting 5 s", "0 live workers");
             }
+        }
+    }
+
+    /** Like snapshots that differ in every chunk, the tables share none. The worker's memory holds one of them. */
+    @Test
+    @ExpectedToFail(value = "journal/bug-slow-under-faults.md", withExceptions = AssertionError.class)
+    void concurrentSearchesBuildEachChunkOnce() throws Exception {
+        int rowCount = 100_000;
+        List<String> tables = List.of("t1", "t2", "t3", "t4", "t5", "t6");
+        var settings = new TestLaunchSettings() {
+            @Override
+            public List<String> getCommandOptions(NodeSpec node) {
+                return node.role() == Role.WORKER ? List.of("--memory-budget=1M") : List.of();
+            }
+        };
+        try (var cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null, CHUNK_ROWS), settings);
+                var session = new SearchSession(cluster.connect(), "t1")) {
+            for (String table : tables) {
+                session.execute("SELECT * FROM arima_generate('%s', %d, ar => ARRAY[0.5])".formatted(table, rowCount));
+            }
+            cluster.getWorkers().getFirst().pause();
+            for (String table : tables) {
+                session.execute("SELECT * FROM arima_submit('%s', 'value', '(1,0,0..2)')".formatted(table));
+            }
+            cluster.getWorkers().getFirst().resume();
+            for (int searchId = 1; searchId <= tables.size(); searchId++) {
+                session.execute("SELECT * FROM arima_wait(%d)".formatted(searchId));
+            }
+
+            assertThat(SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total"))
+                    .isEqualTo(tables.size() * rowCount);
         }
     }
 

@@ -36,6 +36,9 @@ public final class BlockStore implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockStore.class);
     private static final int LOCK_STRIPE_COUNT = 256;
 
+    /** Covers a file's metadata and its last, partly used block of the file system. */
+    private static final long MIN_SEGMENT_FREE_BYTES = 1 << 20;
+
     /** A block's {@link BlockFile}, mapping, path and map entry. */
     static final long INDEX_BYTES_PER_BLOCK = 640;
 
@@ -272,8 +275,17 @@ public final class BlockStore implements AutoCloseable {
                     "a worker has reached its limit of %d blocks, whose index takes a third of its memory budget; add workers, or give them a larger heap"
                             .formatted(maxBlockCount));
         }
-        return Collections.min(directories, Comparator.comparingLong(BlockDirectory::getUsedBytes))
-                .reserveFile(id, byteCount);
+        return chooseDirectory(byteCount).reserveFile(id, byteCount);
+    }
+
+    /** Segments can be on different file systems, and a full one would stay the least used. */
+    private BlockDirectory chooseDirectory(int byteCount) {
+        List<BlockDirectory> candidates = directories.stream()
+                .filter(directory -> directory.getFreeBytes() >= byteCount + MIN_SEGMENT_FREE_BYTES)
+                .toList();
+        return candidates.isEmpty()
+                ? Collections.max(directories, Comparator.comparingLong(BlockDirectory::getFreeBytes))
+                : Collections.min(candidates, Comparator.comparingLong(BlockDirectory::getUsedBytes));
     }
 
     private synchronized void reserveIndex() {

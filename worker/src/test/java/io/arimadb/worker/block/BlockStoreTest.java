@@ -127,6 +127,16 @@ class BlockStoreTest {
     }
 
     @Test
+    void blockAvoidsASegmentWithoutFreeSpace() throws IOException {
+        // A missing directory reports no free space, as does a full file system.
+        Files.delete(directory.resolve("segment-1/blocks"));
+
+        store.write(SMALL_BYTES);
+
+        assertThat(store.getBlockCount(0)).isEqualTo(2);
+    }
+
+    @Test
     void fullFileSystemLeavesNoPartialBlock() throws IOException {
         Path fullDevice = Path.of("/dev/full");
         assumeTrue(Files.isWritable(fullDevice));
