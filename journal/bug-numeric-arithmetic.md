@@ -1,7 +1,7 @@
 # Arithmetic on stored numerics had binary errors
 
 K17, with no script, and the check of the epoch in the notes for `sql_small_silent_differences`. Found by models that compared
-queries with PostgreSQL. One part is open.
+queries with PostgreSQL.
 
 ## Symptom
 
@@ -19,18 +19,15 @@ The four operators compute on the shortest decimals of their operands. A sum is 
 the 15th digit of the sum of its absolute values. Rounding now moves a value to 15 digits only if that is at most one unit in the
 last place away. A computed argument is evaluated only where its FILTER holds, unless the filter is volatile or has a subquery.
 
-DuckDB evaluates a subquery for all rows, before a CASE around it. `CaseGuard` makes a zero divisor in the subquery NULL where the CASE
-does not reach it. It evaluates the condition only for a zero divisor. Of 608 generated queries of this form, 541 failed, and then one.
+A guard with a subquery, or around one, has [its own file](bug-guarded-errors.md).
 
 `variance` and `stddev` of totals near 100,000 were wrong from the 12th digit. `DecimalMoments` computes them from exact sums.
 
-Open: 22012 can still be raised if the CASE's condition has an aggregate, a subquery or a column that the divisor lacks, if a FILTER or
-its aggregate has a subquery, or if a join filters the inner query that divides. PostgreSQL promises no order for the last. These give an
-error, never a wrong result. A stored numeric also keeps its documented limit of 15 digits.
+A stored numeric keeps its documented limit of 15 digits.
 
 ## Test
 
-`NumericArithmeticTest`. Its `caseOnAnotherColumnGuardsADivisionInASubquery` and `filterWithASubqueryGuardsADivision` are expected to fail.
+`NumericArithmeticTest`.
 
 ## Cost
 

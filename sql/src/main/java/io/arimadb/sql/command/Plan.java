@@ -2,6 +2,7 @@ package io.arimadb.sql.command;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.query.BoundQuery;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
@@ -14,11 +15,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns null if the statement returns no rows
  * @param action takes one value for each of {@code parameterTypes}
+ * @param queryBinder the first step of {@code action} for a query, and null for any other statement
  */
 public record Plan(
         List<PgType> parameterTypes,
         @Nullable List<ResultColumn> columns,
-        Function<List<@Nullable Object>, Result> action) {
+        Function<List<@Nullable Object>, Result> action,
+        @Nullable Function<List<@Nullable Object>, BoundQuery> queryBinder) {
+    public Plan(
+            List<PgType> parameterTypes,
+            @Nullable List<ResultColumn> columns,
+            Function<List<@Nullable Object>, Result> action) {
+        this(parameterTypes, columns, action, null);
+    }
+
     /** Refuses parameters where the protocol cannot bind them: in a simple query and in COPY. */
     public static void checkNoParameters(List<PgType> parameterTypes) {
         if (!parameterTypes.isEmpty()) {

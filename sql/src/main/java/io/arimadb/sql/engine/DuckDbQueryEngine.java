@@ -9,6 +9,7 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.query.BoundQuery;
 import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
@@ -133,17 +134,15 @@ public final class DuckDbQueryEngine implements QueryEngine {
         }
 
         @Override
-        public RowCursor execute(List<@Nullable Object> parameters, QueryContext context) {
+        public BoundQuery bindParameters(List<@Nullable Object> parameters, QueryContext context) {
             StatementScope scope = new StatementScope(coordinator, context);
             try {
                 Map<Integer, Integer> scales = plan.findParameterScales(parameters);
                 if (!plan.isCurrent(scope) || !scales.equals(compiledScales)) {
                     recompilePlan(scales, scope);
                 }
-                return new ScopedCursor(
-                        plan.execute(
-                                parameters, new RemoteDatabase(processes, budget, context, plan.readsTables()), scope),
-                        scope);
+                return new BoundPlan(
+                        plan, parameters, new RemoteDatabase(processes, budget, context, plan.readsTables()), scope);
             } catch (RuntimeException | Error e) {
                 scope.close();
                 throw e;
@@ -157,6 +156,25 @@ public final class DuckDbQueryEngine implements QueryEngine {
             }
             plan = newPlan;
             compiledScales = scales;
+        }
+    }
+
+    private record BoundPlan(
+            QueryPlan plan, List<@Nullable Object> parameters, RemoteDatabase database, StatementScope scope)
+            implements BoundQuery {
+        @Override
+        public RowCursor execute() {
+            try {
+                return new ScopedCursor(plan.execute(parameters, database, scope), scope);
+            } catch (RuntimeException | Error e) {
+                scope.close();
+                throw e;
+            }
+        }
+
+        @Override
+        public void close() {
+            scope.close();
         }
     }
 

@@ -16,7 +16,7 @@ record TimeConverter(ColumnType keyType, ZoneId timeZone) {
     Object castKey(long key, PgType columnType) {
         PgType timeType = ColumnTypes.toPgType(keyType);
         if (columnType != timeType && columnType != PgType.TEXT) {
-            throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+            throw new ArimadbException(ErrorCode.RESULT_TYPE_CHANGED, "cached plan must not change result type");
         }
         if (keyType.isInteger()) {
             return Casts.castValue(

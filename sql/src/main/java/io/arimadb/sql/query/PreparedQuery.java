@@ -20,5 +20,10 @@ public interface PreparedQuery {
      *
      * @param parameters one value for each of {@link #getParameterTypes}, of the Java class that the type names
      */
-    RowCursor execute(List<@Nullable Object> parameters, QueryContext context);
+    default RowCursor execute(List<@Nullable Object> parameters, QueryContext context) {
+        return bindParameters(parameters, context).execute();
+    }
+
+    /** The first step of {@link #execute}, which takes the snapshot if the query reads tables. */
+    BoundQuery bindParameters(List<@Nullable Object> parameters, QueryContext context);
 }

@@ -36,6 +36,11 @@ public interface QueryContext {
     /** Returns the run-time parameters that SHOW ALL lists, by name. */
     Map<String, String> getSettings();
 
+    /** Returns the text of each open cursor and named portal, by name. */
+    default Map<String, String> getCursorQueries() {
+        return Map.of();
+    }
+
     SessionControl getSessionControl();
 
     /** Records a change that took effect outside the transaction, which a later error must not deny. */

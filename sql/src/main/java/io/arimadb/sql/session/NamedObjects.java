@@ -82,6 +82,11 @@ public final class NamedObjects<T> {
         return entry.value();
     }
 
+    /** Returns a copy without the unnamed object. */
+    Map<String, T> getNamedValues() {
+        return Map.copyOf(Maps.transformValues(Maps.filterKeys(entries, name -> !name.isEmpty()), Entry::value));
+    }
+
     /** Closes the object if it exists. */
     public void remove(String name) {
         Entry<T> entry = entries.remove(name);

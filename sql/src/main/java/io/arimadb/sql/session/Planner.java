@@ -65,7 +65,8 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
         return new Plan(
                 query.getParameterTypes(),
                 query.getColumns(),
-                parameters -> new Result("SELECT", query.execute(parameters, session)));
+                parameters -> new Result("SELECT", query.execute(parameters, session)),
+                parameters -> query.bindParameters(parameters, session));
     }
 
     private String changeUser(Statement.UserStatement statement) {

@@ -5,6 +5,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.command.Result;
+import io.arimadb.sql.query.BoundQuery;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.statement.Statement;
@@ -17,6 +18,10 @@ public final class Portal {
     private final PreparedStatement prepared;
     private final List<@Nullable Object> parameters;
     private final BitSet binaryColumns;
+
+    /** Null before {@link #takeSnapshot} and from the start of the query, whose cursor then owns the snapshot. */
+    private @Nullable BoundQuery boundQuery;
+
     private @Nullable Result result;
     private boolean isExhausted;
 
@@ -61,6 +66,12 @@ public final class Portal {
         result = null;
     }
 
+    /** Makes a query read the tables as they are now, whenever it starts. */
+    void takeSnapshot() {
+        var binder = prepared.plan().queryBinder();
+        boundQuery = binder == null ? null : binder.apply(parameters);
+    }
+
     /** Runs the statement, unless it has run. */
     @CanIgnoreReturnValue
     Result startStatement() {
@@ -71,7 +82,9 @@ public final class Portal {
             if (!(getStatement() instanceof Statement.Fetch)) {
                 Blocking.checkInterrupted();
             }
-            result = prepared.plan().action().apply(parameters);
+            BoundQuery query = boundQuery;
+            boundQuery = null;
+            result = query == null ? prepared.plan().action().apply(parameters) : new Result("SELECT", query.execute());
             isFailed = false;
         }
         return result;
@@ -107,6 +120,10 @@ public final class Portal {
     /** Releases the query's resources. */
     void close() {
         isFailed |= !isExhausted;
+        if (boundQuery != null) {
+            boundQuery.close();
+            boundQuery = null;
+        }
         closeRows();
     }
 

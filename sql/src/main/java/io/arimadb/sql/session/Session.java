@@ -1,5 +1,6 @@
 package io.arimadb.sql.session;
 
+import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
@@ -131,6 +132,14 @@ public final class Session implements QueryContext, AutoCloseable {
     public Plan planStatement(Statement statement, List<PgType> declaredTypes) {
         startStatement(statement);
         return new Planner(backend, this, settings, channel).planStatement(statement, declaredTypes);
+    }
+
+    /** Adds the portal of a Bind message. As in PostgreSQL, a query takes its snapshot now. */
+    public void bindPortal(String name, Portal portal, int byteCount) {
+        startStatement(portal.getStatement());
+        portals.put(name, portal, byteCount);
+        transactionStartTime = getTransactionStartTime();
+        portal.takeSnapshot();
     }
 
     /** Runs or resumes {@code portal}; the result has at most {@code maxRowCount} rows. */
@@ -410,6 +419,11 @@ public final class Session implements QueryContext, AutoCloseable {
     @Override
     public Map<String, String> getSettings() {
         return settings.getValuesByName();
+    }
+
+    @Override
+    public Map<String, String> getCursorQueries() {
+        return Maps.transformValues(portals.getNamedValues(), Portal::getDisplayText);
     }
 
     @Override

@@ -71,11 +71,10 @@ record ExtendedQueryHandler(
         List<ResultColumn> columns = prepared.plan().columns();
         BitSet binaryColumns = readBinaryFlags(message, columns == null ? 0 : columns.size());
         message.expectEnd();
-        session.getPortals()
-                .put(
-                        portalName,
-                        new Portal(prepared, parameters, binaryColumns),
-                        message.getByteCount() + (portalName.isEmpty() ? 0 : prepared.byteCount()));
+        session.bindPortal(
+                portalName,
+                new Portal(prepared, parameters, binaryColumns),
+                message.getByteCount() + (portalName.isEmpty() ? 0 : prepared.byteCount()));
         output.beginMessage(ServerMessage.BIND_COMPLETE).endMessage();
     }
 

@@ -111,6 +111,9 @@ CREATE VIEW "pg_catalog.pg_settings" AS
     SELECT setting_name AS name, setting_value AS setting FROM arimadb_scan('settings')
     UNION VALUES ('max_index_keys', '32');
 
+CREATE VIEW "pg_catalog.pg_cursors" AS
+    SELECT *, false AS is_holdable, false AS is_binary, false AS is_scrollable FROM arimadb_scan('cursors');
+
 CREATE VIEW "pg_catalog.pg_tables" AS
     SELECT 'public' AS schemaname, relation_name AS tablename, owner_name AS tableowner, NULL::VARCHAR AS tablespace,
         false AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity

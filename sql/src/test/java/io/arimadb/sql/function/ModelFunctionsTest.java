@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGStatement;
 
 /** Checks the functions on an AR(1) model against its closed forms, which the queries compute. */
 class ModelFunctionsTest extends SqlTestBase {
@@ -62,6 +63,21 @@ class ModelFunctionsTest extends SqlTestBase {
                 assertThat(result.getMetaData().getColumnTypeName(1))
                         .isEqualTo(argument.equals("?") ? "text" : "timestamp");
             }
+        }
+    }
+
+    @Test
+    void driverPreparesAForecastAgainWhenItsTimeTypeChanges() throws SQLException {
+        execute("CREATE TABLE u AS SELECT date '2020-01-01' + ts::int AS day, value FROM t WHERE ts < 100");
+        try (var statement = connection.prepareStatement(
+                "SELECT time FROM arima_forecast((SELECT max(fit_id) FROM arima_fits), 1)")) {
+            statement.unwrap(PGStatement.class).setPrepareThreshold(1);
+            statement.executeQuery().close();
+            execute("SELECT arima_fit('u', 'value', '(1,0,0)')");
+            ResultSet result = statement.executeQuery();
+
+            assertThat(result.next()).isTrue();
+            assertThat(result.getString(1)).isEqualTo("2020-04-10");
         }
     }
 

@@ -31,6 +31,7 @@ class QueryExecutionTest extends SqlTestBase {
             strings = {
                 "WITH RECURSIVE first AS (TABLE t), t AS (SELECT 42 AS ts) TABLE first",
                 "SELECT sum((SELECT extract(day FROM d))) FROM (VALUES (interval '30 days'), ('1 mon')) v(d) GROUP BY d",
+                "SELECT (SELECT sum((SELECT b.ts) + a.ts) FROM t b) FROM t a",
                 "SELECT ARRAY[interval '1 day'] @> ARRAY[interval '24 hours']",
                 "SELECT (SELECT d) FROM (VALUES (1, interval '1 day')) v(i, d) GROUP BY i, d"
             })

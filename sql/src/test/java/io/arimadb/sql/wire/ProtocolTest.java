@@ -74,6 +74,46 @@ class ProtocolTest extends SqlTestBase {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM t WHERE ts < 10",
+                "INSERT INTO t VALUES (4)",
+                "TRUNCATE t",
+                "DROP TABLE t; CREATE TABLE t (day date)"
+            })
+    void portalReadsTheSnapshotOfItsBind(String laterStatement) throws Exception {
+        execute("CREATE TABLE t (ts bigint); INSERT INTO t VALUES (1)");
+        runQuery("BEGIN; INSERT INTO t VALUES (2)");
+        client.exchangeMessages(
+                encodeParse("SELECT ts FROM t WHERE ts < 10"), encodeMessage('B', "p", "", ZERO, ZERO, ZERO), SYNC);
+        execute("INSERT INTO t VALUES (3)");
+        assertThat(runQuery(laterStatement)).endsWith("Z:T");
+
+        assertThat(client.exchangeMessages(encodeMessage('E', "p", 0), SYNC))
+                .containsExactly("D", "D", "C:SELECT 2", "Z:T");
+    }
+
+    @Test
+    void bindCallsNoFunction() throws Exception {
+        execute("CREATE TABLE t (ts bigint)");
+
+        assertThat(client.exchangeMessages(encodeParse("SELECT * FROM t, arima_generate('u', 100)"), BIND, SYNC))
+                .containsExactly("1", "2", "Z:I");
+        assertThat(queryRows("SELECT to_regclass('u')")).containsExactly("null");
+    }
+
+    /** psycopg 3 sends this query before it closes a cursor that it may not have declared. */
+    @Test
+    void pgCursorsListsTheOpenCursors() throws Exception {
+        String query = "SELECT 1 FROM pg_catalog.pg_cursors WHERE name = 'c'";
+
+        assertThat(runQuery("BEGIN; " + query)).endsWith("C:SELECT 0", "Z:T");
+        assertThat(runQuery("DECLARE c CURSOR FOR SELECT 1; " + query)).endsWith("C:SELECT 1", "Z:T");
+        assertThat(queryRows(query)).isEmpty();
+        assertThat(runQuery("CLOSE c; " + query)).endsWith("C:SELECT 0", "Z:T");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"SELECT * FROM generate_series(1, 10000000000)", "FETCH ALL FROM c"})
     void doesNotResumeAPortalAfterItsCancellation(String sql) throws Exception {
         runQuery("SET application_name = 'canceled portal'");

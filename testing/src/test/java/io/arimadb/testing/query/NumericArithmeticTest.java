@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares arithmetic on stored numerics with PostgreSQL's. The results are text, so that no tolerance applies. */
 class NumericArithmeticTest {
@@ -192,14 +191,12 @@ class NumericArithmeticTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-numeric-arithmetic.md", withExceptions = AssertionError.class)
     void caseOnAnotherColumnGuardsADivisionInASubquery() {
         matchesPostgres(
                 "SELECT CASE WHEN units <> 0 THEN (SELECT 12 / other.units FROM meter_totals other WHERE other.ts = m.ts) END FROM meter_totals m ORDER BY ts");
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-numeric-arithmetic.md", withExceptions = AssertionError.class)
     void filterWithASubqueryGuardsADivision() {
         matchesPostgres("SELECT sum(12 / units) FILTER (WHERE units > (SELECT 0)) FROM meter_totals");
     }

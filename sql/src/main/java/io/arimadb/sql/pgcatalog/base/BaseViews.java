@@ -147,6 +147,13 @@ public final class BaseViews {
                     .withColumn("setting_value", PgType.TEXT, Map.Entry::getValue),
             scope -> scope.getContext().getSettings().entrySet().stream());
 
+    private static final View<Map.Entry<String, String>> CURSORS = new View<>(
+            "cursors",
+            new RowType<Map.Entry<String, String>>()
+                    .withColumn("name", PgType.TEXT, Map.Entry::getKey)
+                    .withColumn("statement", PgType.TEXT, Map.Entry::getValue),
+            scope -> scope.getContext().getCursorQueries().entrySet().stream());
+
     private static final View<SqlFunction<?>> FUNCTIONS = new View<>(
             "functions",
             new RowType<SqlFunction<?>>()
@@ -170,7 +177,8 @@ public final class BaseViews {
             _ -> Functions.getFunctions().stream());
 
     private static final ImmutableMap<String, View<?>> VIEWS_BY_NAME = Maps.uniqueIndex(
-            List.<View<?>>of(RELATIONS, TYPES, USERS, GRANTS, SESSION, ACTIVITY, SETTINGS, FUNCTIONS), View::name);
+            List.<View<?>>of(RELATIONS, TYPES, USERS, GRANTS, SESSION, ACTIVITY, SETTINGS, CURSORS, FUNCTIONS),
+            View::name);
 
     private record Relation(
             long oid,

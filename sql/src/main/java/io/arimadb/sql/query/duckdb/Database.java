@@ -4,6 +4,7 @@ import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,4 +26,14 @@ public interface Database {
             Function<String, @Nullable String> parametersByName,
             Function<String, ScanSource> sourcesByName,
             ZoneId timeZone);
+
+    /** As the other overload. After a data error, an implementation may continue with the equivalent {@code guardedSql}. */
+    default RowCursor executeQuery(
+            String sql,
+            Optional<String> guardedSql,
+            Function<String, @Nullable String> parametersByName,
+            Function<String, ScanSource> sourcesByName,
+            ZoneId timeZone) {
+        return executeQuery(sql, parametersByName, sourcesByName, timeZone);
+    }
 }

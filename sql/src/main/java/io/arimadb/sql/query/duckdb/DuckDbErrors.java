@@ -39,6 +39,10 @@ final class DuckDbErrors {
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "a subquery, catalog function or volatile function in this position, such as the key of a RANGE frame, is not supported; compute it in the FROM clause"),
             new Rule(
+                    "Binder Error: Referenced table \"relation_",
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "a correlated reference in this position, such as an outer column beside a correlated subquery in an aggregate, is not supported"),
+            new Rule(
                     "Binder Error: subqueries in lambda",
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "a subquery as this argument is not supported"),

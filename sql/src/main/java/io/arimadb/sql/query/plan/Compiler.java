@@ -16,6 +16,7 @@ import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.Nodes;
 import io.arimadb.sql.query.translate.Environment;
+import io.arimadb.sql.query.translate.GuardRewriter;
 import io.arimadb.sql.query.translate.Literals;
 import io.arimadb.sql.query.translate.QueryTranslator;
 import io.arimadb.sql.query.translate.SqlType;
@@ -44,6 +45,7 @@ final class Compiler implements Environment {
     private final Map<String, Source> sources = new LinkedHashMap<>();
     private final Map<String, String> sourceNamesByLocation = new HashMap<>();
     private final Set<String> unqualifiedNames = new LinkedHashSet<>();
+    private final Map<String, List<ResultColumn>> columnsBySql = new HashMap<>();
     private final Map<Integer, Integer> scalesByParameter;
 
     Compiler(
@@ -141,10 +143,27 @@ final class Compiler implements Environment {
             if (describeQuery(translation.sql()).isEmpty()) {
                 var _ = describeQuery(Literals.replaceParametersWithNull(translation.sql()));
             }
+            Optional<String> guardedSql = translateWithGuards(query, translation.columns());
             return CompiledSelect.findIntegerRow(query, translation.columns())
                     .orElseGet(() -> new CompiledSelect(
-                            translation.columns(), execution -> execution.executeSql(translation.sql())));
+                            translation.columns(), execution -> execution.executeSql(translation.sql(), guardedSql)));
         });
+    }
+
+    /** Returns empty if {@code query} needs no guards, or if they exceed a limit or are not supported in it. */
+    private Optional<String> translateWithGuards(Node query, List<ResultColumn> columns) {
+        return tryCompile(() -> GuardRewriter.rewriteStatement(query, this::isUncorrelated)
+                        .map(guarded -> QueryTranslator.translateStatement(guarded, this)))
+                .flatMap(translation -> translation)
+                .filter(translation -> translation.columns().equals(columns))
+                .map(QueryTranslator.Translation::sql);
+    }
+
+    /** Returns false for a subquery that reads a common table or a catalog view, whose names only its statement resolves. */
+    private boolean isUncorrelated(Node subquery) {
+        return !subquery.containsMatch(node -> node.hasType("BASE_TABLE"))
+                && tryCompile(() -> QueryTranslator.translateStatement(subquery, this))
+                        .isPresent();
     }
 
     @Override
@@ -156,7 +175,7 @@ final class Compiler implements Environment {
 
     @Override
     public List<ResultColumn> describeQuery(String sql) {
-        return database.describeQuery(sql, this::describeSource);
+        return columnsBySql.computeIfAbsent(sql, _ -> database.describeQuery(sql, this::describeSource));
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one execution of a statement. It opens each source at most once, so side effects happen once. */
@@ -53,8 +54,8 @@ final class Execution {
         sources.forEach((name, source) -> openSources.put(name, source.open(this)));
     }
 
-    RowCursor executeSql(String sql) {
-        return database.executeQuery(sql, this::formatParameter, this::getScanSource, getTimeZone());
+    RowCursor executeSql(String sql, Optional<String> guardedSql) {
+        return database.executeQuery(sql, guardedSql, this::formatParameter, this::getScanSource, getTimeZone());
     }
 
     ScanSource getScanSource(String name) {

@@ -8,6 +8,7 @@ import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ public record RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryCo
     @Override
     public List<ResultColumn> describeQuery(String sql, Function<String, ScanSource> sourcesByName) {
         try (RetryingStatement statement =
-                openStatement(Message.of(MessageType.DESCRIBE, sql), _ -> null, sourcesByName)) {
+                openStatement(Message.of(MessageType.DESCRIBE, sql), null, _ -> null, sourcesByName)) {
             return statement.startStatement().getColumns(0);
         }
     }
@@ -32,8 +33,22 @@ public record RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryCo
             Function<String, @Nullable String> parametersByName,
             Function<String, ScanSource> sourcesByName,
             ZoneId timeZone) {
-        RetryingStatement statement =
-                openStatement(Message.of(MessageType.EXECUTE, sql, timeZone.getId()), parametersByName, sourcesByName);
+        return executeQuery(sql, Optional.empty(), parametersByName, sourcesByName, timeZone);
+    }
+
+    @Override
+    public RowCursor executeQuery(
+            String sql,
+            Optional<String> guardedSql,
+            Function<String, @Nullable String> parametersByName,
+            Function<String, ScanSource> sourcesByName,
+            ZoneId timeZone) {
+        Function<String, Message> requestFactory = text -> Message.of(MessageType.EXECUTE, text, timeZone.getId());
+        RetryingStatement statement = openStatement(
+                requestFactory.apply(sql),
+                guardedSql.map(requestFactory).orElse(null),
+                parametersByName,
+                sourcesByName);
         try {
             var _ = statement.startStatement();
             return statement;
@@ -45,6 +60,7 @@ public record RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryCo
 
     private RetryingStatement openStatement(
             Message startRequest,
+            @Nullable Message guardedRequest,
             Function<String, @Nullable String> parametersByName,
             Function<String, ScanSource> sourcesByName) {
         return new RetryingStatement(
@@ -56,6 +72,7 @@ public record RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryCo
                         budget,
                         parametersByName,
                         sourcesByName),
-                startRequest);
+                startRequest,
+                guardedRequest);
     }
 }

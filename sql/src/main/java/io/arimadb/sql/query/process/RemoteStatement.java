@@ -89,6 +89,10 @@ final class RemoteStatement implements AutoCloseable {
         return hasProcessFailure && lease.wasShared() && !hasSideEffect;
     }
 
+    boolean hasSideEffect() {
+        return hasSideEffect;
+    }
+
     /** A statement that is still computing is stopped in the background, so that its client gets the error at once. */
     @Override
     public void close() {

@@ -3,6 +3,7 @@ package io.arimadb.sql.query.process;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.query.RowCursor;
 import java.io.OutputStream;
@@ -16,17 +17,25 @@ import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A statement that is executed again if another user's statement may have made it fail. Its sources keep their snapshot
- * and repeat no side effect. A cursor continues only if the new execution starts with the rows that were already returned,
- * so its result is always that of one execution. See journal/bug-shared-query-process-memory.md.
+ * A statement that is executed again if another user's statement may have made it fail, or in its guarded form after a data
+ * error. Its sources keep their snapshot and repeat no side effect. A cursor continues only if the new execution starts with
+ * the rows that were already returned, so its result is always that of one execution. See
+ * journal/bug-shared-query-process-memory.md and journal/bug-guarded-errors.md.
  */
 final class RetryingStatement implements RowCursor {
     /** A retry in a dedicated process is the last, so this limit applies only while the pool has none to give. */
     private static final int MAX_RETRY_COUNT = 3;
 
     private final Function<Boolean, RemoteStatement> opener;
-    private final Message startRequest;
     private final RowChecksum fetchedRows = new RowChecksum();
+    private Message startRequest;
+
+    /** Replaces {@link #startRequest} after the first data error. */
+    private @Nullable Message guardedRequest;
+
+    /** The error that started the guarded execution. */
+    private @Nullable ArimadbException dataError;
+
     private @Nullable RemoteStatement statement;
 
     /** Later calls repeat it, since the position of {@link #statement} in its result is then unknown. */
@@ -52,7 +61,9 @@ final class RetryingStatement implements RowCursor {
     }
 
     /** @param opener connects to a query process, which is a dedicated one if its argument is true */
-    RetryingStatement(Function<Boolean, RemoteStatement> opener, Message startRequest) {
+    RetryingStatement(
+            Function<Boolean, RemoteStatement> opener, Message startRequest, @Nullable Message guardedRequest) {
+        this.guardedRequest = guardedRequest;
         this.opener = opener;
         this.startRequest = startRequest;
         statement = opener.apply(false);
@@ -104,14 +115,30 @@ final class RetryingStatement implements RowCursor {
                 return result;
             } catch (ArimadbException e) {
                 lastFailure = e;
-                if (!current.canRetry() || retryCount == MAX_RETRY_COUNT) {
-                    throw e;
+                if (guardedRequest != null && isDataError(e) && !current.hasSideEffect()) {
+                    startRequest = guardedRequest;
+                    guardedRequest = null;
+                    dataError = e;
+                    isSuspect = false;
+                } else if (!current.canRetry() || retryCount >= MAX_RETRY_COUNT) {
+                    lastFailure = dataError != null && isPlanError(e) ? dataError : e;
+                    throw lastFailure;
                 }
                 current.close();
                 statement = opener.apply(isSuspect);
                 attempt = () -> retry.apply(e);
             }
         }
+    }
+
+    private static boolean isDataError(ArimadbException error) {
+        return error.getCode() == ErrorCode.CARDINALITY_VIOLATION
+                || error.getCode().getSqlState().startsWith("22");
+    }
+
+    /** Returns whether {@code error} can result from the guarded form itself, which the user has not written. */
+    private static boolean isPlanError(ArimadbException error) {
+        return error.getCode().getSqlState().matches("0A000|42...|53200|XX000");
     }
 
     private Message sendStartRequest() {

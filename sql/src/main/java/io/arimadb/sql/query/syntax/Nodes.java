@@ -14,6 +14,55 @@ public final class Nodes {
         return createExpression("STAR", "STAR");
     }
 
+    public static Node createNull() {
+        return createLiteral("NULL_LITERAL", "");
+    }
+
+    public static Node createBoolean(boolean value) {
+        return createLiteral("BOOLEAN", Boolean.toString(value));
+    }
+
+    /** Returns the modifier {@code OFFSET 0}. */
+    public static Node createZeroOffset() {
+        return Node.create()
+                .setField("type", "LIMIT_MODIFIER")
+                .setField("limit_type", "ROW_COUNT")
+                .setField("offset", createLiteral("INTEGER", "0"));
+    }
+
+    public static Node createComparison(String type, Node left, Node right) {
+        return createExpression("COMPARISON", type).setField("left", left).setField("right", right);
+    }
+
+    public static Node createOperator(String type, List<Node> operands) {
+        return createExpression("OPERATOR", type).setField("children", operands);
+    }
+
+    public static Node createConjunction(List<Node> terms) {
+        return createExpression("CONJUNCTION", "CONJUNCTION_AND").setField("children", terms);
+    }
+
+    /** Returns a CASE that gives {@code result} for each of {@code conditions}. */
+    public static Node createCase(List<Node> conditions, Node result, Node defaultResult) {
+        return createExpression("CASE", "CASE_EXPR")
+                .setField(
+                        "case_checks",
+                        conditions.stream()
+                                .map(condition -> Node.create()
+                                        .setField("when_expr", condition)
+                                        .setField("then_expr", result))
+                                .toList())
+                .setField("else_expr", defaultResult);
+    }
+
+    /** Returns {@code (SELECT value FROM (SELECT inputColumn) WHERE condition)}. */
+    public static Node createScalarSubquery(Node value, Node inputColumn, Node condition) {
+        Node input = createSubquery(createSelect(inputColumn, Node.create().setField("type", "EMPTY"), List.of()));
+        return createSubquery(createSelect(value, input, List.of()).setField("where_clause", condition))
+                .setField("class", "SUBQUERY")
+                .setField("subquery_type", "SCALAR");
+    }
+
     /** Returns {@code SELECT expression}, in the scope of {@code commonTables}, which are listed outermost first. */
     public static Node createSelect(Node expression, List<Node> commonTables) {
         Node select = createSelect(
@@ -39,6 +88,11 @@ public final class Nodes {
                 .setField("select_list", List.of(expression))
                 .setField("from_table", fromTable)
                 .setField("aggregate_handling", "STANDARD_HANDLING");
+    }
+
+    private static Node createLiteral(String kind, String text) {
+        return createExpression("CONSTANT", "VALUE_CONSTANT")
+                .setField("literal", Node.create().setField("kind", kind).setField("text", text));
     }
 
     private static Node createExpression(String expressionClass, String type) {

@@ -54,12 +54,10 @@ final class CallTranslator {
                         || nodes.getLast().isCallOf(TokenRewriter.LIKE_ALL))) {
             return SubqueryTranslator.translateLikeArray(call, scope);
         }
-        if (call.hasClass("WINDOW") || BuiltInFunctions.isAggregate(call)) {
-            // A CASE around an aggregate does not select its input rows.
-            Scope inputScope = scope.withGuards(List.of());
-            return translateAggregate(call, translateArguments(call, inputScope), inputScope);
-        }
         List<Expr> arguments = translateArguments(call, scope);
+        if (call.hasClass("WINDOW") || BuiltInFunctions.isAggregate(call)) {
+            return translateAggregate(call, arguments, scope);
+        }
         Errors.checkSyntax(
                 !call.isTrue("distinct")
                         && !call.hasValue("filter")
@@ -71,7 +69,7 @@ final class CallTranslator {
         }
         return PgCatalog.hasFunction(name)
                 ? callCatalogMacro(name, arguments, scope)
-                : translateScalar(name, CaseGuard.guardDivisor(call, arguments, scope));
+                : translateScalar(name, arguments);
     }
 
     static Expr translateKeyword(String keyword, Scope scope) {
@@ -268,7 +266,10 @@ final class CallTranslator {
         Optional<String> conditionSql =
                 condition.map(node -> ExpressionTranslator.translateCondition(node, "FILTER", scope));
         String filter = conditionSql.map(sql -> " FILTER (WHERE " + sql + ")").orElse("");
-        Optional<String> guardSql = condition.filter(CaseGuard::isRepeatable).flatMap(_ -> conditionSql);
+        Optional<String> guardSql = condition
+                .filter(node -> !node.containsMatch(BuiltInFunctions::isVolatile)
+                        && (!node.containsMatch(Node::isQuery) || call.isTrue(GuardRewriter.REPEATS_FILTER)))
+                .flatMap(_ -> conditionSql);
         resolved = guardArguments(resolved, call, guardSql);
         boolean isDistinct = call.isTrue("distinct");
         if (isDistinct && call.hasClass("WINDOW")) {

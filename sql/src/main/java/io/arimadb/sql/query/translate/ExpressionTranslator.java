@@ -161,16 +161,11 @@ final class ExpressionTranslator {
     private static Expr translateBranches(Node node, List<String> conditionView, Scope scope) {
         List<String> conditions = new ArrayList<>();
         List<Expr> branches = new ArrayList<>();
-        Scope unmatchedScope = scope;
         for (Node check : node.getNodes("case_checks")) {
             conditions.add(conditionView.get(conditions.size()));
-            Node condition = check.getNode("when_expr");
-            branches.add(translateExpression(
-                    check.getNode("then_expr"),
-                    unmatchedScope.withGuard(new CaseGuard(condition, /* isTrue= */ true))));
-            unmatchedScope = unmatchedScope.withGuard(new CaseGuard(condition, /* isTrue= */ false));
+            branches.add(translateExpression(check.getNode("then_expr"), scope));
         }
-        branches.add(translateExpression(node.getNode("else_expr"), unmatchedScope));
+        branches.add(translateExpression(node.getNode("else_expr"), scope));
         List<Expr> results = Coercions.unifyValues(branches, "CASE");
         return Expr.of(
                 Streams.zip(

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parent the scope of the enclosing query
  * @param frameBounds null outside a SELECT
- * @param guards those of the enclosing CASE expressions of this query
  * @param depth the number of enclosing queries, which keeps the generated table aliases apart
  */
 record Scope(
@@ -24,36 +23,27 @@ record Scope(
         int depth,
         Map<String, Query> commonTables,
         Namespace names,
-        @Nullable FrameBounds frameBounds,
-        List<CaseGuard> guards) {
+        @Nullable FrameBounds frameBounds) {
     static Scope createRoot(Environment environment) {
-        return new Scope(environment, null, 0, Map.of(), Namespace.EMPTY, null, List.of());
+        return new Scope(environment, null, 0, Map.of(), Namespace.EMPTY, null);
     }
 
     Scope createChild() {
-        return new Scope(environment, this, depth + 1, commonTables, Namespace.EMPTY, null, List.of());
+        return new Scope(environment, this, depth + 1, commonTables, Namespace.EMPTY, null);
     }
 
     Scope withNames(Namespace newNames) {
-        return new Scope(environment, parent, depth, commonTables, newNames, frameBounds, guards);
+        return new Scope(environment, parent, depth, commonTables, newNames, frameBounds);
     }
 
     Scope withFrameBounds(FrameBounds newBounds) {
-        return new Scope(environment, parent, depth, commonTables, names, newBounds, guards);
-    }
-
-    Scope withGuards(List<CaseGuard> newGuards) {
-        return new Scope(environment, parent, depth, commonTables, names, frameBounds, newGuards);
-    }
-
-    Scope withGuard(CaseGuard guard) {
-        return withGuards(Stream.concat(guards.stream(), Stream.of(guard)).toList());
+        return new Scope(environment, parent, depth, commonTables, names, newBounds);
     }
 
     Scope withCommonTable(String name, Query query) {
         Map<String, Query> extended = new HashMap<>(commonTables);
         extended.put(name, query);
-        return new Scope(environment, parent, depth, extended, names, frameBounds, guards);
+        return new Scope(environment, parent, depth, extended, names, frameBounds);
     }
 
     /** Resolves {@code column} or {@code table.column} in the innermost query that has it. */

@@ -51,19 +51,7 @@ final class SelectTranslator {
     /** The text of an interval is not grouped with it. It is not needed for the only key, whose groups all differ. */
     private static Scope restrictToGroups(Node select, Scope scope) {
         List<Node> keys = select.getNodes("group_expressions");
-        List<Node> items = select.getNodes("select_list");
-        Set<String> keyNames = keys.stream()
-                .map(key -> key.findLiteral("INTEGER")
-                        .map(Ints::tryParse)
-                        .filter(position -> position >= 1 && position <= items.size())
-                        .map(position -> items.get(position - 1))
-                        .orElse(key))
-                .flatMap(key -> Stream.concat(
-                        Stream.of(key),
-                        items.stream()
-                                .filter(item -> key.getTexts("column_names").equals(List.of(item.getText("alias"))))))
-                .map(key -> Iterables.getLast(key.getTexts("column_names"), ""))
-                .collect(Collectors.toSet());
+        Set<String> keyNames = getGroupKeyNames(select);
         // Inside an aggregate, a subquery sees the rows of a group, whose intervals are equal but can differ.
         boolean hasDistinctValues = keys.size() == 1
                 && select.getChildren("cte_map", "from_table", "where_clause").stream()
@@ -79,6 +67,23 @@ final class SelectTranslator {
                                 ? new Query.Column(
                                         column.name(), column.value(), hasDistinctValues ? column.value() : null)
                                 : column));
+    }
+
+    /** Returns the names of the columns that are grouping keys themselves, also by position or alias. */
+    static Set<String> getGroupKeyNames(Node select) {
+        List<Node> items = select.getNodes("select_list");
+        return select.getNodes("group_expressions").stream()
+                .map(key -> key.findLiteral("INTEGER")
+                        .map(Ints::tryParse)
+                        .filter(position -> position >= 1 && position <= items.size())
+                        .map(position -> items.get(position - 1))
+                        .orElse(key))
+                .flatMap(key -> Stream.concat(
+                        Stream.of(key),
+                        items.stream()
+                                .filter(item -> key.getTexts("column_names").equals(List.of(item.getText("alias"))))))
+                .map(key -> Iterables.getLast(key.getTexts("column_names"), ""))
+                .collect(Collectors.toSet());
     }
 
     private static boolean mayReadColumn(Node query, Set<String> columnNames) {

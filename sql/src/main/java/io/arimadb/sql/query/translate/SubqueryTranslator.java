@@ -54,6 +54,18 @@ final class SubqueryTranslator {
         return QueryTranslator.translateQuery(subquery.getNode("subquery").getNode("node"), scope);
     }
 
+    /** The parser expands ANY (array) to a subquery, whose call of unnest has no position in the text. */
+    static boolean isArrayComparison(Node subquery) {
+        List<Node> selectList = getSelectList(subquery);
+        return selectList.size() == 1
+                && selectList.getFirst().isCallOf("unnest")
+                && !selectList.getFirst().hasLocation();
+    }
+
+    private static List<Node> getSelectList(Node subquery) {
+        return subquery.getNode("subquery").getNode("node").getNodes("select_list");
+    }
+
     private static SqlType getSingleType(Query query) {
         if (query.columns().size() != 1) {
             throw Errors.createUnsupportedError("a subquery of several columns as a value");
@@ -64,17 +76,9 @@ final class SubqueryTranslator {
     private static Expr translateAny(Node subquery, Scope scope) {
         Expr left = ExpressionTranslator.translateExpression(subquery.getNode("child"), scope);
         String operator = subquery.getComparisonOperator();
-        Node select = subquery.getNode("subquery").getNode("node");
-        List<Node> selectList = select.getNodes("select_list");
-        // The parser expands ANY (array) to a subquery, whose call of unnest has no position in the text.
-        if (selectList.size() == 1
-                && selectList.getFirst().isCallOf("unnest")
-                && !selectList.getFirst().hasLocation()) {
-            return compareWithElements(
-                    left,
-                    operator,
-                    ExpressionTranslator.translateExpression(
-                            selectList.getFirst().getArguments().getFirst(), scope));
+        if (isArrayComparison(subquery)) {
+            Node array = getSelectList(subquery).getFirst().getArguments().getFirst();
+            return compareWithElements(left, operator, ExpressionTranslator.translateExpression(array, scope));
         }
         Query query = translateBody(subquery, scope);
         List<Expr> operands = left.fields().isEmpty() ? List.of(left) : left.fields();

@@ -1,0 +1,15 @@
+# A portal took its snapshot at its first fetch
+
+Cases: `portal_snapshot_at_first_fetch`, `missing_pg_cursors`, `cached_forecast_fails_permanently`. Found by a model testing the clients.
+
+An asyncpg cursor that was opened before a DELETE of its transaction returned no rows, and one that was opened before a savepoint could
+return rolled-back rows. A query started at its Execute message, and PostgreSQL starts it at Bind. Bind now takes the snapshot of a
+query that reads tables, and Execute calls its functions. The snapshot is held from Bind until the portal is read or closed.
+Test: `ProtocolTest.portalReadsTheSnapshotOfItsBind`.
+
+psycopg 3 reads `pg_cursors` when it closes a cursor that it has not declared, so a streaming `pandas.read_sql` aborted its transaction.
+That view now lists the session's cursors. Test: `ProtocolTest.pgCursorsListsTheOpenCursors`.
+
+A prepared forecast whose fit had another time type than before failed without the routine name on which drivers prepare a statement
+again. `TimeConverter` now uses the same error as [other changed results](bug-cached-statement.md).
+Test: `ModelFunctionsTest.driverPreparesAForecastAgainWhenItsTimeTypeChanges`.

@@ -1,0 +1,122 @@
+package io.arimadb.testing.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.arimadb.testing.PostgresServer;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An expression raises its error only for the rows that pass the conditions that precede it. */
+class GuardedEvaluationTest {
+    private static ServerPair servers;
+
+    @BeforeAll
+    static void loadTables() throws SQLException {
+        assumeTrue(PostgresServer.isInstalled());
+        servers = new ServerPair();
+        servers.executeOnBoth("""
+                CREATE TABLE operands (ts bigint, n integer, price numeric, label text);
+                INSERT INTO operands SELECT i, i % 7 - 2, (i % 9 - 3) / 2.0, CASE WHEN i % 4 = 0 THEN 'x' ELSE i::text END
+                    FROM generate_series(1, 60) i;
+                CREATE TABLE lookup (ts bigint, k integer);
+                INSERT INTO lookup SELECT i, i FROM generate_series(1, 4) i""");
+    }
+
+    @AfterAll
+    static void dropTables() throws SQLException {
+        if (servers != null) {
+            servers.executeOnBoth("DROP TABLE IF EXISTS operands, lookup");
+            servers.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "n > 0 AND ln(n) > 1",
+                "n = 0 OR 12 / n > 1",
+                "nullif(n, 3) > 0 AND price > 0 AND ln(n) + ln(price) > 1",
+                "label = 'x' OR label::integer > 5",
+                "n > 0 AND ln(n) + random() < 9",
+                "n BETWEEN 1 AND 12 / n",
+                "n IN (0, 12 / n)",
+                "n <> 0 AND 12 / n = ANY (ARRAY[3, 24 / n])",
+                "n <> 0 AND (12 / n, 3) IN (SELECT k, k FROM lookup)",
+                "CASE WHEN n >= 4 THEN (SELECT count(*) FROM lookup WHERE k < (SELECT k FROM lookup WHERE k >= n)) END",
+                "n <= 0 OR EXISTS (SELECT 1 FROM lookup WHERE k > ln(n))",
+                "CASE WHEN price >= 0 THEN (SELECT sqrt(price)) END",
+                "CASE WHEN n > 0 THEN ceil(ln(n)) IN (SELECT k FROM lookup) END",
+                "CASE WHEN n <> 0 THEN ARRAY(SELECT k / n FROM lookup ORDER BY ts DESC) END::text",
+                "CASE WHEN n = 4 THEN (SELECT k FROM lookup WHERE k >= n) END",
+                "CASE WHEN (SELECT count(*) FROM lookup WHERE k > 9) > 0 THEN (SELECT 12 / count(*) FROM lookup WHERE k > 9) END",
+                "CASE WHEN n > 9 THEN (SELECT count(*) FROM operands WHERE label::integer > 5) END",
+                "coalesce(n, (SELECT 12 / n), (SELECT k FROM lookup))",
+                "(SELECT sum(12 / other.n) FROM operands other WHERE other.n = o.n + 3)",
+                "sum((SELECT 12 / n)) FILTER (WHERE n > 0) OVER (ORDER BY ts)"
+            })
+    void guardsAnExpression(String expression) {
+        guardsAClause("SELECT %s FROM operands o ORDER BY ts".formatted(expression));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM operands WHERE NOT (n > 0 AND ln(n) > 1)",
+                "SELECT count(*) FROM operands WHERE ln(n) > 1 AND n IN (3, 4)",
+                "SELECT count(*) FROM operands WHERE n + 0 > (SELECT min(k) FROM lookup) AND ln(n) > 1",
+                "SELECT count(*) FROM (SELECT 12 / n AS q FROM operands WHERE abs(n) > 0) quotients WHERE q > 3",
+                "WITH nonzero AS (SELECT * FROM operands WHERE abs(n) > 0) SELECT count(*) FROM nonzero WHERE 12 / n > 3",
+                "SELECT count(*) FROM operands o LEFT JOIN lookup l ON o.n > 0 AND ln(o.n) > l.k - 1",
+                "SELECT (SELECT sum(12 / n) FROM operands WHERE n = k) FROM lookup ORDER BY ts",
+                "SELECT (SELECT count(*) FROM operands WHERE n = k AND 12 / n > 3) FROM lookup ORDER BY ts",
+                "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY 12 / n) FILTER (WHERE n IN (SELECT k FROM lookup)) FROM operands",
+                "SELECT CASE WHEN sum(n) <> 0 THEN (SELECT 12 / n) END FROM operands GROUP BY n ORDER BY n",
+                "SELECT CASE WHEN count(*) > 1 AND ts / 30 >= 0 AND n <> 0 THEN (SELECT 12 / n) END FROM operands GROUP BY n, ts / 30 ORDER BY n, ts / 30",
+                "SELECT CASE WHEN n > 0 THEN (SELECT ln(n)) END, count(*) FROM operands GROUP BY 1 ORDER BY 1",
+                // The first execution returns many pages before it reaches the guarded row.
+                "SELECT i, i <> 50000 AND 12 / (i - 50000) >= 0 FROM generate_series(1, 60000) i"
+            })
+    void guardsAClause(String sql) {
+        ServerPair.Comparison comparison = servers.compareQuery(sql);
+
+        assertThat(comparison.expected().isSuccess()).as("%s", comparison).isTrue();
+        assertThat(comparison.hasEqualRows()).withFailMessage("%s", comparison).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-guarded-errors.md", withExceptions = AssertionError.class)
+    void outerQueryGuardsAColumnOfItsFromItem() {
+        guardsAClause("SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-guarded-errors.md", withExceptions = AssertionError.class)
+    void windowFunctionGuardsASubquery() {
+        guardsAnExpression("CASE WHEN min(n) OVER (PARTITION BY n) > 0 THEN (SELECT ln(n)) END");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "n >= 0 AND 12 / n > 1",
+                "nullif(n, 0) > 0 AND 12 / n > 1",
+                "n > 0 AND ln(n) > 1, 12 / n",
+                "CASE WHEN n >= 0 THEN (SELECT ln(n + 1) / n) END",
+                "CASE WHEN n = 4 THEN (SELECT 12 / count(*) FROM lookup WHERE k > 9) END",
+                "CASE WHEN n > 2 THEN (SELECT k FROM lookup WHERE k >= n) END",
+                "CASE WHEN count(*) OVER () > 1 THEN (SELECT 12 / n) END"
+            })
+    void raisesAnErrorThatIsReached(String expression) {
+        ServerPair.Comparison comparison = servers.compareQuery("SELECT %s FROM operands".formatted(expression));
+
+        assertThat(comparison.expected().isSuccess()).isFalse();
+        assertThat(comparison.actual().sqlState())
+                .isEqualTo(comparison.expected().sqlState());
+    }
+}
