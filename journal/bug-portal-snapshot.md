@@ -10,6 +10,10 @@ Test: `ProtocolTest.portalReadsTheSnapshotOfItsBind`.
 psycopg 3 reads `pg_cursors` when it closes a cursor that it has not declared, so a streaming `pandas.read_sql` aborted its transaction.
 That view now lists the session's cursors. Test: `ProtocolTest.pgCursorsListsTheOpenCursors`.
 
+`SELECT 1; BEGIN ISOLATION LEVEL REPEATABLE READ` left a failed block, where PostgreSQL is idle. BEGIN now applies its modes first.
+Test: `ProtocolTest.failedBeginStartsNoBlock`. In a psycopg pipeline, an error at Sync surfaces as "cannot exit pipeline mode while busy"
+with PostgreSQL too.
+
 A prepared forecast whose fit had another time type than before failed without the routine name on which drivers prepare a statement
 again. `TimeConverter` now uses the same error as [other changed results](bug-cached-statement.md).
 Test: `ModelFunctionsTest.driverPreparesAForecastAgainWhenItsTimeTypeChanges`.

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -134,9 +135,15 @@ final class NodeOptions {
             Thread.ofPlatform().daemon().name("parent-monitor").start(this::haltAfterParentExit);
         }
         MonitoringServer monitoring = new MonitoringServer(getBindHost(), httpPort, getClientTlsFiles());
+        TlsFiles tlsFiles = getTlsFiles();
+        CertificateExpiry expiry =
+                tlsFiles == null ? null : CertificateExpiry.readExpiry(tlsFiles, InstantSource.system());
         RunningNode node = starter.call();
         PrivateFiles.restrictData(dataDirectory);
-        monitoring.setHealthCheck(node.healthCheck);
+        monitoring.setHealthCheck(expiry == null ? node.healthCheck : () -> expiry.checkHealth(node.healthCheck));
+        if (expiry != null) {
+            Thread.ofPlatform().daemon().name("certificate-monitor").start(expiry::logWarnings);
+        }
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node)));
         LOG.info(
                 "Started {} in {} ms",

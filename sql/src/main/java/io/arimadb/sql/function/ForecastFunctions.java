@@ -45,7 +45,7 @@ final class ForecastFunctions {
                     VARIANCE),
             createRowType(PgType.TEXT),
             ForecastFunctions::computeForecastRows,
-            call -> createRowType(getTimeType(call)));
+            new SqlFunction.TimeColumns<>(ForecastFunctions::getTimeType, ForecastFunctions::createRowType));
 
     static final SqlFunction<BacktestResult> BACKTEST = new SqlFunction<>(
             "arima_backtest",

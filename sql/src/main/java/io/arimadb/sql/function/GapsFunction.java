@@ -37,7 +37,7 @@ final class GapsFunction {
                     MAX_ROWS),
             createRowType(PgType.TEXT),
             GapsFunction::listRows,
-            call -> createRowType(ColumnTypes.toPgType(getKeyType(call))));
+            new SqlFunction.TimeColumns<>(call -> ColumnTypes.toPgType(getKeyType(call)), GapsFunction::createRowType));
 
     record Row(Defect defect, TimeConverter converter) {
         long getCount(Defect.Kind kind) {

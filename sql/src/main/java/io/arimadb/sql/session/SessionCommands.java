@@ -56,8 +56,9 @@ record SessionCommands(Session session, Settings settings) {
     }
 
     private void beginBlock(Statement.Begin begin) {
-        session.beginBlock();
+        // As in PostgreSQL, a refused mode starts no block.
         begin.modes().forEach(session::applySetting);
+        session.beginBlock();
     }
 
     private void discardAll() {

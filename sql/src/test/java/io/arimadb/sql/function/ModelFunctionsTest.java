@@ -11,6 +11,8 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGStatement;
 
 /** Checks the functions on an AR(1) model against its closed forms, which the queries compute. */
@@ -64,6 +66,42 @@ class ModelFunctionsTest extends SqlTestBase {
                         .isEqualTo(argument.equals("?") ? "text" : "timestamp");
             }
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ts | 99 | 98 | 101
+            date '2020-01-01' + ts::int | 2020-4-9 | 2020-04-08 | 2020-04-11
+            timestamp '2020-01-01' + ts * interval '1 hour' | 2020-01-05 3:00 | 2020-01-05 02:00:00 | 2020-01-05 05:00:00
+            timestamptz '2020-01-01' + ts * interval '1 hour' | 2020-01-05 4:00+01 | 2020-01-05 02:00:00+00 | 2020-01-05 05:00:00+00
+            """)
+    void comparesTheForecastTimeInItsTypeIfTheFitIsAParameter(
+            String time, String bound, String firstTime, String lastTime) throws SQLException {
+        execute("CREATE TABLE u AS SELECT %s AS ts, value FROM t WHERE ts < 98".formatted(time));
+        String timedFitId = queryRows("SELECT fit_id FROM arima_fit('u', 'value', '(1,0,0)')")
+                .getFirst();
+        try (var statement = connection.prepareStatement("""
+                SELECT count(*) FILTER (WHERE time > '%s'), count(*) FILTER (WHERE time > ?), min(time), max(time)
+                FROM arima_forecast(?, 4)""".formatted(bound))) {
+            statement.setString(1, bound);
+            statement.setLong(2, Long.parseLong(timedFitId));
+            ResultSet result = statement.executeQuery();
+
+            assertThat(result.next()).isTrue();
+            assertThat(List.of(result.getInt(1), result.getInt(2))).containsOnly(2);
+            assertThat(List.of(result.getString(3), result.getString(4))).containsExactly(firstTime, lastTime);
+            assertThat(result.getMetaData().getColumnTypeName(3)).isEqualTo("text");
+        }
+    }
+
+    @Test
+    void forecastTimeOfANestedCallServesAsATimeAndAsText() throws SQLException {
+        String forecast = "arima_forecast((SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)', time_to => 998)), 2)";
+
+        assertThat(queryRows("SELECT time FROM %s ORDER BY time DESC".formatted(forecast)))
+                .containsExactly("1000", "999");
+        assertThat(queryRows("SELECT left(time, 2), time::integer + 1 FROM %s ORDER BY step".formatted(forecast)))
+                .containsExactly("99|1000", "10|1001");
     }
 
     @Test

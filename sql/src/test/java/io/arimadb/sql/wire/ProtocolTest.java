@@ -58,6 +58,11 @@ class ProtocolTest extends SqlTestBase {
     }
 
     @Test
+    void failedBeginStartsNoBlock() throws IOException {
+        assertThat(runQuery("SELECT 1; BEGIN ISOLATION LEVEL REPEATABLE READ")).endsWith("E:25001", "Z:I");
+    }
+
+    @Test
     void suspendsAPortalAtItsRowLimitAndClosesItAtSync() throws IOException {
         byte[] executeTwoRows = encodeMessage('E', "", 2);
 

@@ -16,7 +16,6 @@ import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.Nodes;
 import io.arimadb.sql.query.translate.Environment;
-import io.arimadb.sql.query.translate.GuardRewriter;
 import io.arimadb.sql.query.translate.Literals;
 import io.arimadb.sql.query.translate.QueryTranslator;
 import io.arimadb.sql.query.translate.SqlType;
@@ -143,27 +142,10 @@ final class Compiler implements Environment {
             if (describeQuery(translation.sql()).isEmpty()) {
                 var _ = describeQuery(Literals.replaceParametersWithNull(translation.sql()));
             }
-            Optional<String> guardedSql = translateWithGuards(query, translation.columns());
+            QueryVariants variants = QueryVariants.translateVariants(query, translation, this);
             return CompiledSelect.findIntegerRow(query, translation.columns())
-                    .orElseGet(() -> new CompiledSelect(
-                            translation.columns(), execution -> execution.executeSql(translation.sql(), guardedSql)));
+                    .orElseGet(() -> new CompiledSelect(translation.columns(), variants::executeQuery));
         });
-    }
-
-    /** Returns empty if {@code query} needs no guards, or if they exceed a limit or are not supported in it. */
-    private Optional<String> translateWithGuards(Node query, List<ResultColumn> columns) {
-        return tryCompile(() -> GuardRewriter.rewriteStatement(query, this::isUncorrelated)
-                        .map(guarded -> QueryTranslator.translateStatement(guarded, this)))
-                .flatMap(translation -> translation)
-                .filter(translation -> translation.columns().equals(columns))
-                .map(QueryTranslator.Translation::sql);
-    }
-
-    /** Returns false for a subquery that reads a common table or a catalog view, whose names only its statement resolves. */
-    private boolean isUncorrelated(Node subquery) {
-        return !subquery.containsMatch(node -> node.hasType("BASE_TABLE"))
-                && tryCompile(() -> QueryTranslator.translateStatement(subquery, this))
-                        .isPresent();
     }
 
     @Override

@@ -13,10 +13,12 @@ import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.translate.Literals;
 import io.arimadb.sql.type.PgType;
 import java.time.ZoneId;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one execution of a statement. It opens each source at most once, so side effects happen once. */
@@ -26,6 +28,7 @@ final class Execution {
     private final Map<String, Source> sources;
     private final List<Value> parameters;
     private final Map<String, ScanSource> openSources = new HashMap<>();
+    private final Set<PgType> timeTypes = EnumSet.noneOf(PgType.class);
 
     Execution(Database database, StatementScope scope, Map<String, Source> sources, List<Value> parameters) {
         this.database = database;
@@ -52,6 +55,16 @@ final class Execution {
     /** Opens the sources in the order of their registration, in which arguments precede the calls that use them. */
     void openSources() {
         sources.forEach((name, source) -> openSources.put(name, source.open(this)));
+    }
+
+    /** Records the type of a function's time columns that were prepared as text. */
+    void addTimeType(PgType type) {
+        timeTypes.add(type == PgType.INT2 || type == PgType.INT4 ? PgType.INT8 : type);
+    }
+
+    /** Returns the type of all such columns of the open sources, or TEXT if they have none in common. */
+    PgType getTimeType() {
+        return timeTypes.size() == 1 ? timeTypes.iterator().next() : PgType.TEXT;
     }
 
     RowCursor executeSql(String sql, Optional<String> guardedSql) {

@@ -42,7 +42,8 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
         });
         RowType<T> rowType = function.rowType();
         Parameter first = function.parameters().getFirst();
-        if (function.rowTypeResolver() != null) {
+        SqlFunction.TimeColumns<T> timeColumns = function.timeColumns();
+        if (timeColumns != null) {
             StatementScope scope = compiler.getScope();
             Object value = compiler.evaluateEarly(
                             requireNonNull(expressions.get(first)), requireNonNull(arguments.get(first)))
@@ -51,7 +52,11 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
                     .orElse(null);
             rowType = value == null
                     ? rowType
-                    : function.rowTypeResolver().apply(new FunctionCall(scope, Map.of(first.name(), value)));
+                    : timeColumns
+                            .rowTypeFactory()
+                            .apply(timeColumns
+                                    .typeResolver()
+                                    .apply(new FunctionCall(scope, Map.of(first.name(), value))));
         }
         return new FunctionSource<>(function, rowType, arguments);
     }
@@ -97,6 +102,20 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
         return rowType.getColumns();
     }
 
+    /** Returns the time columns that are text, since the first argument was unknown when the statement was prepared. */
+    List<String> getTextTimeColumnNames() {
+        SqlFunction.TimeColumns<T> timeColumns = function.timeColumns();
+        if (timeColumns == null) {
+            return List.of();
+        }
+        List<ResultColumn> typedColumns =
+                timeColumns.rowTypeFactory().apply(PgType.DATE).getColumns();
+        return getColumns().stream()
+                .filter(column -> column.type() == PgType.TEXT && !typedColumns.contains(column))
+                .map(ResultColumn::name)
+                .toList();
+    }
+
     @Override
     public ScanSource open(Execution execution) {
         Map<String, Object> values = new HashMap<>();
@@ -113,6 +132,9 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
         FunctionCall call = new FunctionCall(execution.getScope(), values);
         function.access().checkCall(function.name(), call);
         List<T> rows = function.body().apply(call);
+        if (function.timeColumns() != null && !getTextTimeColumnNames().isEmpty()) {
+            execution.addTimeType(function.timeColumns().typeResolver().apply(call));
+        }
         call.scope().checkUserExists();
         return rowType.toScanSource(rows.size(), rows::stream);
     }

@@ -70,7 +70,7 @@ public final class QueryPlan {
         return !readsTables()
                 && sources.values().stream()
                         .noneMatch(source -> source instanceof FunctionSource<?> call
-                                && call.function().rowTypeResolver() != null);
+                                && call.function().timeColumns() != null);
     }
 
     /** Returns whether each table still has the schema that the plan was compiled for. */

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.relation;
 
+import io.arimadb.sql.type.PgType;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A set-returning function implemented in Java. Its body runs once per execution of a statement, on the session's
  * thread and outside DuckDB, so it may block and have side effects.
  *
- * @param rowTypeResolver gives a more precise row type when the first argument is known as the statement is prepared
+ * @param timeColumns null unless some columns have a table's time type. They are text in {@code rowType}.
  */
 public record SqlFunction<T>(
         String name,
@@ -17,7 +18,11 @@ public record SqlFunction<T>(
         List<Parameter> parameters,
         RowType<T> rowType,
         Function<FunctionCall, List<T>> body,
-        @Nullable Function<FunctionCall, RowType<T>> rowTypeResolver) {
+        @Nullable TimeColumns<T> timeColumns) {
+    /** @param typeResolver needs only the first argument of the call */
+    public record TimeColumns<T>(
+            Function<FunctionCall, PgType> typeResolver, Function<PgType, RowType<T>> rowTypeFactory) {}
+
     public SqlFunction(
             String name,
             FunctionAccess access,

@@ -24,7 +24,13 @@ import java.util.stream.IntStream;
  * Translates one FROM clause, whose tables the analyzer has resolved. Each item gets a generated alias and unique column
  * names, so DuckDB's own rules for resolving names never apply.
  */
-final class FromTranslator {
+public final class FromTranslator {
+    /** A field of a source's table reference: the names of the columns that are cast to its {@link #CAST_TYPE}. */
+    public static final String CAST_COLUMNS = "cast_columns";
+
+    /** A field of a source's table reference: the name of a {@link PgType} constant. */
+    public static final String CAST_TYPE = "cast_type";
+
     private final Scope scope;
     private final List<String> relationAliases = new ArrayList<>();
 
@@ -134,10 +140,18 @@ final class FromTranslator {
             List<Query.Column> columns = scope.environment().getSourceColumns(sourceName).entrySet().stream()
                     .map(column -> new Query.Column(column.getKey(), Expr.of("", column.getValue())))
                     .toList();
-            return bindRelation(
-                    table,
-                    ScanSource.FUNCTION_NAME + "(" + SqlQuoting.quoteString(sourceName) + ")",
-                    new Query("", columns));
+            String scan = ScanSource.FUNCTION_NAME + "(" + SqlQuoting.quoteString(sourceName) + ")";
+            Query query = new Query("FROM " + scan, columns);
+            List<String> castNames = table.getTexts(CAST_COLUMNS);
+            return castNames.isEmpty()
+                    ? bindRelation(table, scan, query)
+                    : bindSubquery(
+                            table,
+                            query.convertColumns((column, index) ->
+                                    castNames.contains(columns.get(index).name())
+                                            ? CastTranslator.castValue(
+                                                    column, SqlType.of(PgType.valueOf(table.getText(CAST_TYPE))))
+                                            : column));
         }
         Node call = table.getNode("function");
         String name = call.getFunctionName();

@@ -22,6 +22,9 @@ public final class Literals {
     /** The client's {@code $1} becomes {@code $p1}, since DuckDB's numbered parameters must be consecutive. */
     public static final String PARAMETER_PREFIX = "p";
 
+    /** A field of a parameter that, if it is text, takes its type from each context as a string literal does. */
+    public static final String IS_TEXT_UNTYPED = "is_text_untyped";
+
     /** A longer number is a double, so that a product of two exact ones fits a DECIMAL. */
     private static final int MAX_EXACT_DIGIT_COUNT = 20;
 
@@ -74,7 +77,8 @@ public final class Literals {
                     ? CastTranslator.castValue(createNumber(scale.toString()), SqlType.of(declaredType))
                     : Expr.createTyped(createParameter(name, PgType.TEXT).sql(), new SqlType(declaredType, scale));
         }
-        if (declaredType != PgType.UNKNOWN) {
+        boolean isText = declaredType == PgType.TEXT || declaredType == PgType.VARCHAR;
+        if (declaredType != PgType.UNKNOWN && !(isText && parameter.isTrue(IS_TEXT_UNTYPED))) {
             return createParameter(name, declaredType);
         }
         return Expr.createUntyped(createParameter(name, PgType.TEXT).sql(), null, type -> {

@@ -25,7 +25,22 @@ public final class QueryTranslator {
 
     /** Translates {@code statement}, whose table references must be resolved and whose columns must have aliases. */
     public static Translation translateStatement(Node statement, Environment environment) {
-        Query query = translateQuery(statement, Scope.createRoot(environment));
+        return describeResult(translateQuery(statement, Scope.createRoot(environment)));
+    }
+
+    /** As {@link #translateStatement}, and casts each column that is text in {@code expectedColumns} to that type. */
+    public static Translation translateWithTextColumns(
+            Node statement, Environment environment, List<ResultColumn> expectedColumns) {
+        return describeResult(translateQuery(statement, Scope.createRoot(environment))
+                .convertColumns((column, index) -> {
+                    PgType type = expectedColumns.get(index).type();
+                    return SqlType.of(type).isString() || type == PgType.TEXT_ARRAY
+                            ? CastTranslator.castValue(column, SqlType.of(type))
+                            : column;
+                }));
+    }
+
+    private static Translation describeResult(Query query) {
         List<ResultColumn> columns = new ArrayList<>();
         for (Query.Column column : query.columns()) {
             if (column.value().getPgType() == PgType.RECORD) {

@@ -1,0 +1,15 @@
+# A forecast's time was compared as text
+
+No script. Found by a model testing the clients.
+
+With a bind parameter or another function call as `fit_id`, `time > '2024-04-09 9:00'` matched 6 rows instead of 35, and `ORDER BY time` put
+1000 before 999. The same held for the times of `arima_gaps`. A driver needs the result's types before the fit is known, so the column is text.
+
+`QueryVariants` now also translates such a query for each time type, with the column parsed and the result formatted again, and an
+execution chooses by the type that its function found. A text parameter is then read as a string literal is. Tests:
+`comparesTheForecastTimeInItsTypeIfTheFitIsAParameter` and `forecastTimeOfANestedCallServesAsATimeAndAsText` in `ModelFunctionsTest`.
+
+A query that is valid only for text, as with `left(time, 4)`, keeps its meaning, so its comparisons are still those of text. So are those of a
+statement whose functions return several time types. Refusing all comparisons was rejected, since it breaks `ORDER BY time`.
+
+Cost: four more translations when such a query is prepared.
