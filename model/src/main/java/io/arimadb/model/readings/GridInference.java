@@ -31,9 +31,6 @@ final class GridInference {
 
     private static final int MIN_WEEKDAY_COUNT = 4;
 
-    /** Rows around the clock fit few zones. Office hours fit many, which then have the same score. */
-    private static final int MAX_WEEKDAY_ZONE_COUNT = 8;
-
     private static final long MICROS_PER_HOUR = TimeGrid.MICROS_PER_DAY / 24;
 
     /** Time zones are from 12 hours behind UTC to 14 ahead, in steps of a quarter of an hour. */
@@ -135,6 +132,7 @@ final class GridInference {
                     sample,
                     spacings,
                     rounderStepCount);
+            // Weekdays come first to win a tie, since the sample's windows need not span a weekend.
             if (hasOnlyWeekdays(clock, localKeys, phase)) {
                 scores.add(scorer.apply(Kind.WEEKDAYS, phase));
             } else if (hasOnlyWeekdays(clock, localKeys, phase.moveEarlier())) {
@@ -184,11 +182,26 @@ final class GridInference {
     /** Returns zones without a row on a weekend. They show a clock change that has too few weekends on one side to move their typical end. */
     private Stream<String> listWeekdayZones(long median) {
         return findDayFraction(median).stream()
-                .filter(step -> step < TimeGrid.MIN_ZONED_STEP && !WeekendSearch.hasWeekendTime(sample))
+                .filter(step -> step < TimeGrid.MIN_ZONED_STEP
+                        && !WeekendSearch.hasWeekendTime(sample)
+                        && runsAroundTheClock(step))
                 .mapToObj(this::listBoundaryKeys)
                 .filter(boundaryKeys -> boundaryKeys.length >= 2 * MIN_WEEK_COUNT)
-                .flatMap(boundaryKeys -> ZoneInference.listWeekdayZones(boundaryKeys).stream())
-                .limit(MAX_WEEKDAY_ZONE_COUNT);
+                .flatMap(boundaryKeys -> ZoneInference.listWeekdayZones(boundaryKeys).stream());
+    }
+
+    /** Returns whether a third of the weekends skip only their two days. Office hours have no weekend rows in many zones. */
+    private boolean runsAroundTheClock(long step) {
+        long[] weekends = Arrays.stream(spacings).filter(this::canBeWeekend).toArray();
+        return 3
+                        * Arrays.stream(weekends)
+                                .filter(spacing -> spacing < 2 * keysPerDay + 3 * step / 2)
+                                .count()
+                >= weekends.length;
+    }
+
+    private boolean canBeWeekend(long spacing) {
+        return Math.abs(spacing - 11 * keysPerDay / 4) < 3 * keysPerDay / 4 + MICROS_PER_HOUR;
     }
 
     /** Returns the roundest interval that divides a day. */
@@ -217,8 +230,7 @@ final class GridInference {
     private long[] listWeekStartKeys() {
         return sample.windows().stream()
                 .flatMapToLong(window -> IntStream.range(1, window.length)
-                        .filter(i -> Math.abs(Readings.getDistance(window[i - 1], window[i]) - 11 * keysPerDay / 4)
-                                < 3 * keysPerDay / 4 + MICROS_PER_HOUR)
+                        .filter(i -> canBeWeekend(Readings.getDistance(window[i - 1], window[i])))
                         .mapToLong(i -> window[i]))
                 .toArray();
     }

@@ -43,26 +43,28 @@ record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
 
     /** Finds the most frequent remainder of the ascending {@code localKeys} or, if they jitter, the roundest. */
     static GridPhase find(long[] localKeys, long step, long keysPerDay) {
-        long[] remainders = Jitter.unwrapRemainders(localKeys, step);
-        Jitter jitter = Jitter.estimate(remainders, step, Jitter.getResolution(step));
+        long[] allRemainders = Jitter.unwrapRemainders(localKeys, step);
+        Jitter jitter = Jitter.estimate(allRemainders, step, Jitter.getResolution(step));
+        long[] remainders = removeExtraRows(localKeys, allRemainders, jitter.center());
+        long mode = findMode(Arrays.stream(remainders));
+        long modeCount = countEqual(remainders, mode);
+        boolean hasFrequentMode = 4 * modeCount > remainders.length;
+        long maxDistance = hasFrequentMode ? step / 3 : Math.min(step / 3, jitter.radius());
         long[] cluster = Arrays.stream(remainders)
-                .filter(remainder -> Math.abs(remainder - jitter.center()) <= step / 3)
+                .filter(remainder -> Math.abs(remainder - jitter.center()) <= maxDistance)
                 .sorted()
                 .toArray();
-        long median = cluster[cluster.length / 2];
-        long phase = findRoundTime(cluster, Long.MAX_VALUE, step, keysPerDay).orElse(median);
+        long phase = findRoundTime(cluster, Long.MAX_VALUE, step, keysPerDay).orElse(cluster[cluster.length / 2]);
         if (closesDay(cluster, phase, step, keysPerDay)) {
             phase -= MICROS_PER_MINUTE;
         }
-        long mode = findMode(Arrays.stream(remainders));
-        long modeCount = countEqual(remainders, mode);
         long repeatCount = IntStream.range(1, remainders.length)
                 .filter(i -> remainders[i] == remainders[i - 1])
                 .count();
         // Jitter in whole minutes has a frequent remainder too, but alternates between it and the round one.
         boolean alternates =
                 4 * repeatCount < 3L * remainders.length && 10 * countEqual(remainders, phase) >= modeCount;
-        if (step < 12 || (4 * modeCount > remainders.length && !alternates)) {
+        if (step < 12 || (hasFrequentMode && !alternates)) {
             phase = mode;
         }
         long earlierPhase = findRoundTime(cluster, phase - 1, step, keysPerDay).orElse(phase);
@@ -86,6 +88,17 @@ record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
                     long offset = Jitter.getOffset(key, phase, step);
                     return Math.abs(offset) <= tolerance ? key - offset : key;
                 })
+                .toArray();
+    }
+
+    /** Returns the {@code remainders} of the rows that have no neighbor in their interval nearer to {@code center}. */
+    private static long[] removeExtraRows(long[] localKeys, long[] remainders, long center) {
+        return IntStream.range(0, remainders.length)
+                .filter(row -> IntStream.of(row - 1, row + 1)
+                        .filter(other -> other >= 0 && other < remainders.length)
+                        .noneMatch(other -> localKeys[other] - remainders[other] == localKeys[row] - remainders[row]
+                                && Math.abs(remainders[other] - center) < Math.abs(remainders[row] - center)))
+                .mapToLong(row -> remainders[row])
                 .toArray();
     }
 

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /**
  * How well a grid explains a sample of times.
  *
- * @param cost the negative log-likelihood of their {@link Jitter} and gaps, plus penalties for a time zone and an interval that is not round
+ * @param cost the negative log-likelihood of their {@link Jitter} and gaps, plus a penalty for an interval that is not round
  * @param nearCount the times within an eighth of a step from a grid time
  * @param exactCount the times on the grid
  * @param isRegular whether the times follow the grid closely enough to use it
@@ -20,14 +20,11 @@ record GridScore(TimeGrid grid, double cost, long nearCount, long exactCount, bo
     static final Comparator<GridScore> PROXIMITY_ORDER =
             Comparator.comparingLong(GridScore::nearCount).thenComparingLong(GridScore::exactCount);
 
-    /** Jitter alone favors one wrong zone by this much in 1 of 10,000 series at most. */
-    static final double ZONE_COST = 7;
-
-    /** The cost of successive times that are not one step apart, before the logarithm of their missing times is added. */
+    /** The cost of successive times that are not one step apart. A cost by length would favor any zone that changes the length of nights. */
     private static final double GAP_COST = 4;
 
-    /** Weekdays and months are likelier than a fixed interval that fits as well. This outweighs a zone and an earlier phase together. */
-    private static final double FIXED_INTERVAL_COST = 2 * ZONE_COST;
+    /** Dates that jitter are likelier to follow months than a fixed interval that fits as well. */
+    private static final double MONTHS_COST = -14;
 
     /** Jitter of up to half a step needs this much more log-likelihood than random times have. */
     private static final double MIN_WIDE_JITTER_GAIN = 10;
@@ -44,17 +41,12 @@ record GridScore(TimeGrid grid, double cost, long nearCount, long exactCount, bo
         long[] offsets = new long[count];
         int row = 0;
         int adjacentCount = 0;
-        double gapCost = 0;
         for (long[] window : sample.windows()) {
             long previousIndex = 0;
             for (int i = 0; i < window.length; i++) {
                 long index = grid.getIndex(window[i]);
                 offsets[row++] = window[i] - grid.getKey(index);
-                if (i > 0 && index == previousIndex + 1) {
-                    adjacentCount++;
-                } else if (i > 0) {
-                    gapCost += GAP_COST + StrictMath.log(Math.max(1, (double) index - (double) previousIndex - 1));
-                }
+                adjacentCount += i > 0 && index == previousIndex + 1 ? 1 : 0;
                 previousIndex = index;
             }
         }
@@ -69,17 +61,17 @@ record GridScore(TimeGrid grid, double cost, long nearCount, long exactCount, bo
         long nearCount = Arrays.stream(offsets)
                 .filter(offset -> Math.abs(offset) <= step / TOLERANCE_DIVISOR)
                 .count();
-        boolean hasWideJitter = count * StrictMath.log((double) step) - jitter.cost() >= MIN_WIDE_JITTER_GAIN
+        boolean hasWideJitter = (!hasOnlyDates || grid.kind() == TimeGrid.Kind.MONTHS || step % grid.keysPerDay() == 0)
+                && count * StrictMath.log((double) step) - jitter.cost() >= MIN_WIDE_JITTER_GAIN
                 && (findShortestRange(offsets, Math.ceilDiv(2 * count, 3)) <= step / 4
-                        || findShortestRange(offsets, Math.ceilDiv(9 * count, 10)) <= step / 2);
+                        || findShortestRange(offsets, Math.ceilDiv(9 * count, 10)) <= step / 20.0 * 9);
         // A grid whose phase moves once still has most times one step apart.
         boolean hasEqualSpacings = 4 * countEqual(spacings, step) >= 3L * spacings.length;
         return new GridScore(
                 grid,
                 jitter.cost()
-                        + gapCost
-                        + (grid.zoneId().isEmpty() ? 0 : ZONE_COST)
-                        + (grid.kind() == TimeGrid.Kind.FIXED ? FIXED_INTERVAL_COST : 0)
+                        + GAP_COST * (spacings.length - adjacentCount)
+                        + (grid.kind() == TimeGrid.Kind.MONTHS ? MONTHS_COST : 0)
                         + (double) rounderStepCount * count,
                 nearCount,
                 countEqual(offsets, 0),
@@ -89,7 +81,7 @@ record GridScore(TimeGrid grid, double cost, long nearCount, long exactCount, bo
 
     /** Returns the score for a phase that is not the roundest, which loses to the roundest in any zone. */
     GridScore penalizePhase() {
-        return new GridScore(grid, cost + ZONE_COST + 1, nearCount, exactCount, isRegular);
+        return new GridScore(grid, cost + GAP_COST / 2, nearCount, exactCount, isRegular);
     }
 
     /** Returns the length of the shortest range that contains {@code count} of the sorted {@code offsets}. */

@@ -78,7 +78,7 @@ public final class ScheduleInference {
             return null;
         }
         List<Candidate> candidates = new ArrayList<>();
-        if (keyType == KeyType.TIMESTAMPTZ && grid.zoneId().isEmpty() && grid.kind() != Kind.MONTHS) {
+        if (keyType == KeyType.TIMESTAMPTZ && !grid.hasClockChanges() && grid.kind() != Kind.MONTHS) {
             ZoneInference.listZones(runStartKeys, TimeGrid.MICROS_PER_DAY).stream()
                     .findFirst()
                     .map(zoneId -> moveToZone(grid, zoneId, keys[keys.length - 1]))

@@ -1,7 +1,5 @@
 package io.arimadb.model.readings;
 
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.LongFunction;
 
@@ -64,8 +62,7 @@ public record SeriesColumns(KeyType keyType, LongFunction<String> keyFormatter, 
         if (grid.zoneId().isEmpty()) {
             return interval;
         }
-        boolean isFixed = ZoneId.of(grid.zoneId()) instanceof ZoneOffset;
-        return interval + (isFixed ? ", at UTC" : ", with the clock changes of ") + grid.zoneId();
+        return interval + (grid.hasClockChanges() ? ", with the clock changes of " : ", at UTC") + grid.zoneId();
     }
 
     static String formatCount(long count, String noun) {

@@ -89,6 +89,10 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
         return kind == Kind.FIXED && zoneId.isEmpty();
     }
 
+    boolean hasClockChanges() {
+        return !zoneId.isEmpty() && !(ZoneId.of(zoneId) instanceof ZoneOffset);
+    }
+
     /** Returns the grid time {@code stepCount} steps after the one nearest to {@code key}. */
     public long getKeyAfter(long key, long stepCount) {
         try {

@@ -24,6 +24,9 @@ final class ZoneInference {
 
     private static final int MAX_KEY_COUNT = 512;
 
+    /** Jitter alone raises the log-likelihood of one wrong zone by this much in at most 1 of 10,000 series. */
+    private static final double MIN_LIKELIHOOD_GAIN = 7;
+
     private final long[] keys;
     private final long period;
 
@@ -74,7 +77,7 @@ final class ZoneInference {
                         zoneIds -> computeCost(zoneIds.getFirst()),
                         Collectors.flatMapping(List::stream, Collectors.toList())));
         double bestCost = Collections.min(zonesByCost.keySet());
-        if (bestCost + GridScore.ZONE_COST >= computeCost("")) {
+        if (bestCost + MIN_LIKELIHOOD_GAIN >= computeCost("")) {
             return List.of();
         }
         List<String> bestZones =

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ScheduleTest {
@@ -76,6 +77,31 @@ class ScheduleTest {
                                 : schedule.getKeyAfter(keys[rowCount - 1], step))
                         .toArray())
                 .isEqualTo(Arrays.copyOfRange(keys, rowCount, rowCount + stepCount));
+    }
+
+    /** Each working day crosses midnight in UTC, and many zones have no row on a weekend. */
+    @ParameterizedTest
+    @CsvSource({
+        "Australia/Brisbane, 9, 17",
+        "America/Los_Angeles, 9, 17",
+        "Pacific/Auckland, 9, 17",
+        "Australia/Sydney, 8, 18",
+        "Asia/Tokyo, 8, 18",
+        "America/New_York, 6, 22"
+    })
+    void officeHoursKeepTheirOwnClock(String zoneId, int firstHour, int endHour) {
+        long[] keys =
+                listKeys(zoneId, 60, WEEKDAY.and(time -> time.getHour() >= firstHour && time.getHour() < endHour));
+        // Auckland differs from Sydney only from the end of September.
+        int rowCount = keys.length * 4 / 5;
+
+        Schedule schedule = ScheduleInference.inferSchedule(
+                toSeries(Arrays.copyOf(keys, rowCount), KeyType.TIMESTAMPTZ, OnGap.CONSECUTIVE));
+
+        assertThat(IntStream.rangeClosed(1, keys.length - rowCount)
+                        .mapToLong(step -> schedule.getKeyAfter(keys[rowCount - 1], step))
+                        .toArray())
+                .isEqualTo(Arrays.copyOfRange(keys, rowCount, keys.length));
     }
 
     @Test

@@ -174,6 +174,45 @@ class TimeGridTest {
                 .isEqualTo(24 * HOUR);
     }
 
+    @ParameterizedTest
+    @CsvSource({"20, 0", "53, 0", "20, 10", "53, 10"})
+    void extraRowsAtTheFullHourDoNotTakeTheGrid(int minute, int maxDelaySeconds) {
+        Random random = new Random(1);
+        long[] keys = LongStream.concat(
+                        LongStream.range(0, 1000)
+                                .map(i ->
+                                        i * HOUR + minute * MINUTE + random.nextLong(maxDelaySeconds + 1) * 1_000_000),
+                        LongStream.range(1, 200).map(i -> 5 * i * HOUR))
+                .sorted()
+                .toArray();
+
+        assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.ERROR).plan().grid().phase())
+                .isEqualTo(minute * MINUTE);
+    }
+
+    @Test
+    void jitteringMajorityKeepsItsPhaseBesideARounderMinority() {
+        Random random = new Random(1);
+        long[] keys = LongStream.range(0, 1000)
+                .map(i -> i * HOUR + (i < 200 ? 0 : 17 * MINUTE) + random.nextLong(10_000_000))
+                .toArray();
+
+        assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.ERROR).plan().grid().phase())
+                .isEqualTo(17 * MINUTE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DATE, 0", "TIMESTAMP, 0", "TIMESTAMP, 60"})
+    void threeDaysOfTheWeekHaveNoGrid(KeyType keyType, int maxDelaySeconds) {
+        Random random = new Random(1);
+        long[] keys = LongStream.range(0, 300)
+                .map(i ->
+                        (i / 3 * 7 + i % 3 * 2) * keyType.keysPerDay + random.nextLong(maxDelaySeconds + 1) * 1_000_000)
+                .toArray();
+
+        assertThat(toSeries(keys, keyType, OnGap.IGNORE).plan().grid().kind()).isEqualTo(TimeGrid.Kind.NONE);
+    }
+
     @Test
     void earlyRowAfterAnExtraRowKeepsItsGridTime() {
         long[] keys = LongStream.concat(
