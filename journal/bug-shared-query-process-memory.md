@@ -19,6 +19,9 @@ where a failure is final. A cursor skips the rows that it has returned, and cont
 **Cost.** The coordinator encodes each result row once more, for the checksum. A retry waits for a JVM to start, and the statement at fault runs twice.
 Dedicated processes count among the draining ones, so there are still at most twice as many processes as the pool's maximum.
 
-**Still open.** A cursor that has returned values of `random()` or `clock_timestamp()`, or rows of a view that has changed since, cannot continue, and fails as before.
-`SharedProcessTest.cursorOfRandomValuesSurvivesAKill` is expected to fail. A statement that has signaled a session is not repeated. While idle cursors hold all
+**Second fix.** `random()` and `gen_random_uuid()` draw from a generator that the coordinator seeds for each statement, so a retry repeats them
+(`SharedProcessTest.cursorOfRandomValuesSurvivesAKill`). DuckDB's `setseed` has 32 bits, with which UUIDs would collide. Each value now costs a call to Java.
+
+**Still open.** A cursor that has returned values of `clock_timestamp()`, or rows of a view that has changed since, cannot continue, and fails as before. Nor can one with several
+random expressions if the retry reads its table in pages of another size. `SharedProcessTest.cursorOfClockTimesSurvivesAKill` is expected to fail. A statement that has signaled a session is not repeated. While idle cursors hold all
 extra processes, a retry shares a process again, and the fourth failure in a row is final.

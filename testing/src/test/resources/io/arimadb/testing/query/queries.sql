@@ -86,6 +86,7 @@ SELECT date_trunc('day', ts) AS day, avg("Load MW") FROM demand GROUP BY date_tr
 SELECT site, count(*) / sum(count(*)) OVER (), sum(sum(value)) OVER (), round(max(value)) FROM readings GROUP BY 1 ORDER BY 1;
 SELECT date_trunc('day', max(ts)), round((SELECT 2.5::float8)), 99999999999999999999, (1, 2) < (1, 3) FROM demand WHERE true;
 SELECT DISTINCT x FROM (SELECT round(random() * 3) AS x FROM generate_series(1, 1000)) draws ORDER BY x;
+SELECT count(DISTINCT gen_random_uuid()), max(substr(gen_random_uuid()::text, 15, 1)), bool_and(random() <> random()), count(DISTINCT (SELECT random())) FROM generate_series(1, 3000);
 SELECT round(value), count(*) FROM readings GROUP BY round(value) ORDER BY round(value);
 SELECT extract(hour FROM ts), to_char(ts, 'MM') FROM demand GROUP BY extract(hour FROM ts), to_char(ts, 'MM') ORDER BY 1, 2;
 SELECT (max(ts) - min(ts)) / (count(*) - 1), count(*) / 2, interval '1 day' / (7 / 2) FROM demand;

@@ -9,7 +9,7 @@ enum MessageType {
     IDENTIFY,
     /** To the query process: the SQL. The result is the columns. */
     DESCRIBE,
-    /** To the query process: the SQL and the time zone. */
+    /** To the query process: the SQL, the time zone and the seed of its random values. */
     EXECUTE,
     /** To the query process. The result is some rows, and none at the end. */
     FETCH,

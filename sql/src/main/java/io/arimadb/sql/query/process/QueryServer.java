@@ -40,6 +40,7 @@ public final class QueryServer {
         List<ScalarFunction> allFunctions = ImmutableList.<ScalarFunction>builder()
                 .addAll(functions)
                 .add(ServedStatement.SIGNAL_SESSION)
+                .addAll(ServedStatement.RANDOM_FUNCTIONS)
                 .build();
         Executor executor = Executors.newCachedThreadPool(Thread.ofPlatform()
                 .name("statement-", 1)

@@ -43,7 +43,9 @@ public record RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryCo
             Function<String, @Nullable String> parametersByName,
             Function<String, ScanSource> sourcesByName,
             ZoneId timeZone) {
-        Function<String, Message> requestFactory = text -> Message.of(MessageType.EXECUTE, text, timeZone.getId());
+        byte[] seed = StatementRandom.createSeed();
+        Function<String, Message> requestFactory =
+                text -> Message.of(MessageType.EXECUTE, text, timeZone.getId(), seed);
         RetryingStatement statement = openStatement(
                 requestFactory.apply(sql),
                 guardedSql.map(requestFactory).orElse(null),

@@ -46,6 +46,22 @@ final class ServedStatement implements Runnable {
                     .callCoordinator(MessageType.SIGNAL_SESSION, arguments)
                     .getValue(0, Boolean.class));
 
+    /** These take DuckDB's {@code random()} as an unused argument, so that it calls them for each row. */
+    static final List<ScalarFunction> RANDOM_FUNCTIONS = List.of(
+            new ScalarFunction(
+                    "draw_double",
+                    List.of(PgType.FLOAT8),
+                    PgType.FLOAT8,
+                    true,
+                    (_, _) -> CURRENT.get().random.drawDouble()),
+            new ScalarFunction(
+                    "draw_uuid",
+                    List.of(PgType.FLOAT8),
+                    PgType.UUID,
+                    true,
+                    (_, _) -> CURRENT.get().random.drawUuid()));
+
+    private final StatementRandom random = new StatementRandom();
     private final EmbeddedDatabase database;
     private final SocketChannel channel;
     private final MessageWriter writer;
@@ -104,6 +120,7 @@ final class ServedStatement implements Runnable {
                             Message.encodeColumns(
                                     database.describeQuery(request.getValue(0, String.class), this::bindSource)));
                 case EXECUTE -> {
+                    random.setSeed(request.getValue(2, byte[].class));
                     cursor = database.executeQuery(
                             request.getValue(0, String.class),
                             name -> (String) callCoordinator(MessageType.GET_PARAMETER, name)

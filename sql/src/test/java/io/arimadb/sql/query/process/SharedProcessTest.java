@@ -18,7 +18,10 @@ import io.arimadb.sql.type.PgType;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -27,12 +30,14 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements of several users in a pool that has only one usable process. */
 class SharedProcessTest {
     private static final int ROW_COUNT = 100_000;
-    private static final String RANDOM_SQL = "SELECT random() FROM range(100000)";
+    private static final String CLOCK_SQL = "SELECT java_get_clock_micros(random()) FROM range(100000)";
 
     private QueryProcessPool pool;
     private Runnable scanListener = () -> {};
@@ -83,7 +88,7 @@ class SharedProcessTest {
 
     @Test
     void cursorNeverMixesTheRowsOfTwoExecutions() {
-        RowCursor cursor = killProcessOfRandomCursor();
+        RowCursor cursor = killProcessOfCursor(CLOCK_SQL);
 
         assertThatThrownBy(() -> readValues(cursor, ROW_COUNT)).hasMessageContaining("rows differed");
         assertThatThrownBy(cursor::next).hasMessageContaining("rows differed");
@@ -91,12 +96,30 @@ class SharedProcessTest {
 
     @Test
     @ExpectedToFail(value = "journal/bug-shared-query-process-memory.md", withExceptions = ArimadbException.class)
-    void cursorOfRandomValuesSurvivesAKill() {
-        assertThat(readValues(killProcessOfRandomCursor(), ROW_COUNT)).hasSize(ROW_COUNT - 1);
+    void cursorOfClockTimesSurvivesAKill() {
+        assertThat(readValues(killProcessOfCursor(CLOCK_SQL), ROW_COUNT)).hasSize(ROW_COUNT - 1);
     }
 
-    private RowCursor killProcessOfRandomCursor() {
-        RowCursor cursor = executeQuery("ann", RANDOM_SQL);
+    @ParameterizedTest
+    @ValueSource(strings = {"draw_double", "draw_uuid"})
+    void cursorOfRandomValuesSurvivesAKill(String functionName) {
+        String sql = "SELECT %s(random()) FROM range(100000)".formatted(functionName);
+
+        Set<Object> values = new HashSet<>(readValues(killProcessOfCursor(sql), ROW_COUNT));
+
+        assertThat(values).hasSize(ROW_COUNT - 1);
+        assertThat(readValues(executeQuery("ann", sql), 10)).hasSize(10).noneMatch(values::contains);
+    }
+
+    @Test
+    void randomUuidsHaveVersion4() {
+        assertThat(readValues(executeQuery("ann", "SELECT draw_uuid(random()) FROM range(100)"), 100))
+                .hasSize(100)
+                .allMatch(value -> value instanceof UUID id && id.version() == 4 && id.variant() == 2);
+    }
+
+    private RowCursor killProcessOfCursor(String sql) {
+        RowCursor cursor = executeQuery("ann", sql);
         assertThat(cursor.next()).isTrue();
         findSharedProcess().killAfterCancellation();
         return cursor;
