@@ -16,3 +16,7 @@ The fixes have no cost beyond those refusals.
 a series that the sampled times did not show. Any step back counted as the clock change. A model found this with generated files. If the times step back
 more than once, those that occur twice are now refused, and the others are the second occurrence
 (`refusesRepeatedHourThatAnotherSeriesPutsOutOfOrder`, `readsSingleHourOfUnorderedFileAsSecondOccurrence`).
+
+**With two or three rows a day, a final `00:00` was stored a day early** (`midnight_of_long_intervals`, found by a model testing the loader). Those rows
+made the file seem unordered, which disabled the check. It now also applies if a fifth of the rows are early (`refusesMidnightThatEndsDayOfFewRows`).
+Cost: `00:00` and `12:00` of descending dates need `--midnight start`.

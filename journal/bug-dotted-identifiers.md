@@ -9,17 +9,19 @@ for identifiers knew only cells of digits. Three checks now apply to a floating-
 |---|---|
 | `RowEncoder` refuses a fraction with a final zero in one of the `--series-columns` | `ReplacedSeriesTest.refusesIdentifierWithFinalZeroUnlessItIsText` |
 | `Replacement` deletes a stored row with a fraction in such a column only if the files have an identical row | `ReplacedSeriesTest.refusesToDeleteReadingsByFractionThatMayHaveLostItsFinalZero` |
-| If times repeat, `MergedIdentifierCheck` refuses one fraction in two texts, anywhere in the load's files, in a column with few values | `EqualNumbersTest.refusesEqualIdentifiersInFileSortedBySeries`, `ReplacedSeriesTest.refusesEqualIdentifiersInTwoFiles` |
+| `MergedIdentifierCheck` refuses one fraction in two texts at the same time and labels, anywhere in the load's files | `EqualNumbersTest.refusesEqualIdentifiersInFileSortedBySeries`, `ReplacedSeriesTest.refusesEqualIdentifiersInTwoFiles` |
 
 Cost: correcting a series such as 1.5 in a floating-point column needs `--column-type`, and two tests of `LoadCommandTest` now pass it. Files
-whose column has final zeros, fractions of different lengths and few values are read once more.
+whose times repeat, and whose column has final zeros and fractions of different lengths, are read twice more. Equal readings of two precisions at one
+time need `--column-type` if only numbers identify their series. Beyond 2^18 final zeros, a sample of them is compared.
 
 Failed attempts: refusing every fraction in a series column also refused new series and unchanged repetitions. Comparing the first 1,000 rows missed a
 file sorted by feeder, and at first refused the readings 0 and 0.0 of two zones (`loader_valid_files_refused`). Comparing only the rows of `KeySample`
-was rejected, as it would miss a feeder with few rows.
+was rejected, as it would miss a feeder with few rows. Ignoring the time in columns with few values (e2d80b84) missed short series and refused readings whose
+precision changed (`merged_identifiers_no_longer_refused`).
 
 ## Open
 
-If 1.10 is loaded without `--series-columns`, and not beside 1.1, it is stored as 1.1. Rows of 1.1 that another command appends join that series, and
+If 1.10 is loaded without `--series-columns`, and not at the times of 1.1, it is stored as 1.1. Rows of 1.1 that another command appends join that series, and
 rows with identical readings replace it (`ReplacedSeriesTest.keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns`). The first file is byte for
 byte that of a constant price of 1.10, and the second load is the repetition of the stored rows, so neither load can tell.

@@ -11,3 +11,7 @@ Cost: a file that changes from monthly to daily readings must write whole dates.
 A model reading the code found the same for `2024-01-01 - 2024-01-31`. A range of a week or more among single dates is now refused, and so is a range of
 dates among times of day. Among other ranges of dates it is stored at its start, since billing periods have any lengths; its time then repeats, which
 `load` reports and a fit refuses.
+
+A model testing that fix found that a subtotal with times of day has the same form as hourly ranges (`subtotal_range_of_same_form`). If times repeat,
+`SubtotalRangeCheck` reads a file of ranges again, and refuses a range of a day or more that has the start of a shorter one. Daily and hourly series in
+one such file need `--where`.

@@ -4,8 +4,11 @@ Found by a model reading the loader's code, without a script. Each test failed b
 
 | File | Cause | Fix | Test |
 |---|---|---|---|
-| The autumn hour with two identifier columns, or series of different intervals | Only one column could name a series, and only if most times repeated | `RepeatedHourSeries` takes the columns that give each series exactly two rows at each repeated time, and one at each sampled time | `ClockChangeTest.resolvesRepeatedHourOfSeveralSeries` |
-| An empty row at the skipped spring time, with a meter number | The number counted as a reading | A column is a label if one sampled time has all its sampled values. A row whose other numbers are all missing is skipped | `ClockChangeTest.numericIdentifierIsNoReadingAtSkippedTime` |
+| The autumn hour with two identifier columns, or series of different intervals | Only one column could name a series, and only if most times repeated | `--series-columns` names the series, and the refusal says so | `ClockChangeTest.resolvesRepeatedHourOfSeveralSeries` |
+| An empty row at the skipped spring time, with a meter number | The number counted as a reading | Columns of `--series-columns` do not count, and the refusal says so | `ClockChangeTest.numericIdentifierIsNoReadingAtSkippedTime` |
 | Months, years or days with a gap, at `00:00` | Steps that differ by a day looked like a midnight that ends its date | `KeyOrder` considers only steps shorter than a day | `AmbiguousInputTest.acceptsPeriodsOfUnequalLength` |
 
-Cost: a constant reading beside missing ones, at a time that does not exist, is skipped with a notice instead of being refused.
+Failed attempt (e2d80b84): inferring the identifiers from the rows. A model testing it found that readings of low resolution passed for labels and were
+dropped at the skipped time (`readings_at_skipped_time_dropped`), and that duplicated readings paired the repeated hour wrongly
+(`repeated_hour_paired_by_reading`). Both guesses are removed: `ClockChangeTest.refusesReadingsOfLowResolutionAtSkippedTime` and
+`refusesRepeatedHourOfOverlappingExports`.

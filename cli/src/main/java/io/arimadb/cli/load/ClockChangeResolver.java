@@ -115,7 +115,7 @@ final class ClockChangeResolver {
             } else if (row.hasReading()) {
                 throw createError(
                         row,
-                        "clocks skip this time in %s; if the file ignores clock changes, pass its offset, such as --time-zone=%s"
+                        "clocks skip this time in %s; if the file ignores clock changes, pass its offset, such as --time-zone=%s; if the numbers of this row only identify a series, name their columns with --replace --series-columns, or make them text with --column-type"
                                 .formatted(zone, transition.getOffsetBefore()));
             } else {
                 file.printNotice(
@@ -137,7 +137,7 @@ final class ClockChangeResolver {
             if (occurrences.size() > 2) {
                 throw createError(
                         row,
-                        "clocks in %s show this time twice, but it has %d rows; select one series with --where, or write UTC offsets"
+                        "clocks in %s show this time twice, but it has %d rows; select one series with --where, name the columns that identify a series with --replace --series-columns, or write UTC offsets"
                                 .formatted(zone, occurrences.size()));
             } else if (occurrences.stream().anyMatch(DeferredRow::isRepeat)) {
                 isSecond = row.isRepeat();

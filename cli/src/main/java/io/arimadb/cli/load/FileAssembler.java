@@ -1,9 +1,6 @@
 package io.arimadb.cli.load;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toSet;
 
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.Row;
@@ -16,10 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -118,8 +114,7 @@ final class FileAssembler {
         EncodedPart part = new EncodedPart(encoder.getFieldCount());
         if (!deferredRows.isEmpty()) {
             KeyParser parser = requireNonNull(encoder.getKeyParser());
-            markPlaceholders();
-            Function<Row, String> seriesFunction = findSeriesFunction(parser);
+            Function<Row, String> seriesFunction = findSeriesFunction();
             ClockChangeResolver resolver = new ClockChangeResolver(
                     encoder.getFile(),
                     parser,
@@ -139,26 +134,7 @@ final class FileAssembler {
         return part;
     }
 
-    /** A number that identifies a series is no reading. */
-    private void markPlaceholders() {
-        List<Set<String>> labels = IntStream.range(
-                        0, encoder.getFile().columnNames().size())
-                .mapToObj(keySample::findLabels)
-                .toList();
-        deferredRows.replaceAll(row -> {
-            Set<Integer> labelColumns = IntStream.range(0, labels.size())
-                    .filter(column -> labels.get(column).contains(row.row().getCell(column)))
-                    .boxed()
-                    .collect(toSet());
-            return new DeferredRow(
-                    row.row(),
-                    row.localTime(),
-                    row.isRepeat(),
-                    row.hasReading() && encoder.hasReading(row.row(), labelColumns));
-        });
-    }
-
-    private Function<Row, String> findSeriesFunction(KeyParser parser) {
+    private Function<Row, String> findSeriesFunction() {
         KeySample sample = keySample;
         if (keySample.getGroups().isEmpty()) {
             sample = new KeySample();
@@ -170,20 +146,9 @@ final class FileAssembler {
                 .filter(RepeatedTimes::isMajority)
                 .flatMap(repeats ->
                         repeats.findSeriesColumn(encoder.getFile().columnNames().size()));
-        Function<Row, String> function = row -> column.map(row::getCell).orElse("");
-        boolean hasExcessRows = deferredRows.stream()
-                .collect(groupingBy(row -> List.of(function.apply(row.row()), row.localTime()), counting()))
-                .values()
-                .stream()
-                .anyMatch(count -> count > 2);
-        return hasExcessRows
-                ? RepeatedHourSeries.findSeriesFunction(
-                                deferredRows,
-                                keySample,
-                                parser.getTimeParser().getZone().getRules(),
-                                encoder.getFile().columnNames().size())
-                        .orElse(function)
-                : function;
+        List<Integer> columns = Stream.concat(encoder.getSeriesSources().stream(), column.stream())
+                .toList();
+        return row -> String.join("\0", columns.stream().map(row::getCell).toList());
     }
 
     /** Returns whether the sampled times increase in one series and decrease in another. */

@@ -21,6 +21,7 @@ final class KeyOrder {
     /** Rows whose keys would continue their neighbors' steps if they were one day later. */
     private final List<Row> earlyRows = new ArrayList<>();
 
+    private long earlyRowCount;
     private long windowKeyCount;
     private long keyCount;
     private long previousKey;
@@ -78,6 +79,7 @@ final class KeyOrder {
         earlyFirstRow = windowKeyCount == 0 ? next.earlyFirstRow : earlyFirstRow;
         earlyLastRow = next.windowKeyCount == 0 ? earlyLastRow : next.earlyLastRow;
         next.earlyRows.forEach(this::addEarlyRow);
+        earlyRowCount += next.earlyRowCount;
         windowKeyCount += next.windowKeyCount;
         keyCount += next.keyCount;
         increasingStepCount += next.increasingStepCount;
@@ -100,7 +102,8 @@ final class KeyOrder {
     /** Refuses a file in which 00:00 ends its date, and reports an hour that repeats in a file without a zone. */
     void checkClockTimes(SourceFile file, KeyParser parser) {
         TimeParser timeParser = parser.getTimeParser();
-        if (timeParser.type() == ColumnType.DATE || getDirection() == 0) {
+        // With two or three rows a day, the early rows themselves hide the direction.
+        if (timeParser.type() == ColumnType.DATE || (getDirection() == 0 && 5 * earlyRowCount < windowKeyCount)) {
             return;
         }
         addEarlyRow(earlyFirstRow);
@@ -130,7 +133,13 @@ final class KeyOrder {
         long firstStep = keys[1] - keys[0];
         long middleStep = keys[2] - keys[1];
         long lastStep = keys[3] - keys[2];
-        if (isWithinDay(firstStep) && isOneDay(firstStep - middleStep) && isOneDay(lastStep - firstStep)) {
+        // With two rows a day, every step starts or ends at an early row.
+        long step = firstStep == lastStep ? middleStep + MICROS_PER_DAY : firstStep;
+        if (isWithinDay(step)
+                && isOneDay(step - middleStep)
+                && isOneDay(lastStep - step)
+                && (firstStep != lastStep || Math.abs(step) == MICROS_PER_DAY / 2)) {
+            earlyRowCount++;
             addEarlyRow(rows[2]);
         }
         if (windowKeyCount == WINDOW_SIZE

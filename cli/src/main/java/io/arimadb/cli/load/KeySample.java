@@ -1,12 +1,9 @@
 package io.arimadb.cli.load;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.arimadb.cli.load.file.Row;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -16,8 +13,6 @@ import java.util.TreeMap;
 final class KeySample {
     private static final int KEY_COUNT = 32;
     private static final int MAX_ROWS_PER_KEY = 2000;
-    /** Allows for series that do not cover all keys. */
-    private static final int MAX_VALUES_PER_ROW = 4;
 
     private final TreeMap<Long, List<Row>> rowsByHash = new TreeMap<>();
     private long maxHash = Long.MAX_VALUE;
@@ -41,30 +36,6 @@ final class KeySample {
     /** Returns the rows of each sampled key. */
     Collection<List<Row>> getGroups() {
         return rowsByHash.values();
-    }
-
-    /** Returns whether {@code column} has about as few values as an identifier. Readings have new ones at each key. */
-    boolean hasFewValues(int column) {
-        return collectValues(column).size()
-                <= MAX_VALUES_PER_ROW
-                        * getGroups().stream().mapToInt(List::size).max().orElse(0);
-    }
-
-    /** Returns the values of {@code column} if several keys are sampled and one has them all, and otherwise none. */
-    Set<String> findLabels(int column) {
-        Set<String> values = collectValues(column);
-        return getGroups().size() > 1
-                        && getGroups().stream()
-                                .anyMatch(rows -> RepeatedTimes.countValues(rows, column) == values.size())
-                ? values
-                : Set.of();
-    }
-
-    Set<String> collectValues(int column) {
-        return getGroups().stream()
-                .flatMap(List::stream)
-                .map(row -> row.getCell(column))
-                .collect(toSet());
     }
 
     private void addRowByHash(long hash, Row row) {

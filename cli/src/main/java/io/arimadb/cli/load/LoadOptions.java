@@ -250,7 +250,7 @@ final class LoadOptions {
     }
 
     /** Turns -999.0 and -999,90 into -999 and -999.9. Leaves 1,000, which may be a thousand. */
-    private static String removeTrailingZeros(String cell) {
+    static String removeTrailingZeros(String cell) {
         Matcher matcher = DECIMAL_NUMBER.matcher(cell);
         if (!matcher.matches()) {
             return cell;

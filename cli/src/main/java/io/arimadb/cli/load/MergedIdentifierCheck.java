@@ -1,39 +1,39 @@
 package io.arimadb.cli.load;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.arimadb.cli.load.file.Row;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
-/** Refuses files with several series in which a floating-point column would make identifiers such as 1.1 and 1.10 equal. */
+/** Refuses rows with the same time and labels in which a floating-point column would make 1.1 and 1.10 equal. */
 final class MergedIdentifierCheck {
-    /** Bounds the memory, if the sampled times hide that a column holds readings. */
-    private static final int MAX_NUMBER_COUNT = 1 << 18;
+    /** Beyond this many cells with a final zero, those with the lowest hashes are compared. */
+    private static final int MAX_CELL_COUNT = 1 << 18;
 
     private static final CharMatcher LETTERS = CharMatcher.forPredicate(Character::isLetter);
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
 
-    private record LabeledNumber(List<String> labels, double value) {}
+    /** {@code number} is {@code text} with a decimal point and no group separators. */
+    private record Cell(RowEncoder encoder, long rowNumber, String text, String number) {}
 
     private MergedIdentifierCheck() {}
 
-    /** Reads the files again only for a column that has final zeros, fractions of different lengths and few values. */
-    static void checkFiles(List<RowEncoder> encoders, Function<RowEncoder, KeySample> sampleFunction) {
+    /** Reads the files twice more, but only for a column that has final zeros and fractions of different lengths. */
+    static void checkFiles(List<RowEncoder> encoders) {
         for (int index = 0; index < encoders.getFirst().getFieldCount(); index++) {
             int column = index;
             List<RowEncoder> candidates = encoders.stream()
-                    .filter(encoder -> encoder.mayMergeIdentifiers(column)
-                            && sampleFunction.apply(encoder).hasFewValues(encoder.getSourceColumn(column)))
+                    .filter(encoder -> encoder.mayMergeIdentifiers(column))
                     .toList();
             if (hasFractionsOfDifferentLengths(candidates, column)
                     && candidates.stream()
                             .anyMatch(encoder ->
                                     encoder.getFile().forms().hasFinalZero(encoder.getSourceColumn(column)))) {
-                Map<LabeledNumber, String> textsByNumber = new HashMap<>();
-                candidates.forEach(encoder -> checkFile(encoder, sampleFunction.apply(encoder), column, textsByNumber));
+                checkColumn(candidates, column);
             }
         }
     }
@@ -48,29 +48,51 @@ final class MergedIdentifierCheck {
                 > 1;
     }
 
-    private static void checkFile(
-            RowEncoder encoder, KeySample sample, int column, Map<LabeledNumber, String> textsByNumber) {
-        SourceFile file = encoder.getFile();
-        List<Integer> labelColumns = IntStream.range(0, encoder.getFieldCount())
-                .map(encoder::getSourceColumn)
-                .filter(source -> source != ColumnMapping.ABSENT
-                        && source != encoder.getTimeColumn()
-                        && sample.hasFewValues(source))
-                .boxed()
-                .toList();
-        file.scanRows(row -> encoder.findFraction(row, column).ifPresent(text -> {
-            LabeledNumber number = new LabeledNumber(selectLabels(row, labelColumns), Double.parseDouble(text));
-            if (!textsByNumber.getOrDefault(number, text).equals(text)) {
+    private static void checkColumn(List<RowEncoder> encoders, int column) {
+        TreeMap<Long, Cell> cellsByHash = new TreeMap<>();
+        scanFractions(encoders, column, (hash, cell) -> {
+            if (cell.number.endsWith("0")) {
+                cellsByHash.putIfAbsent(hash, cell);
+            }
+            if (cellsByHash.size() > MAX_CELL_COUNT) {
+                cellsByHash.pollLastEntry();
+            }
+        });
+        scanFractions(encoders, column, (hash, cell) -> {
+            Cell other = cellsByHash.getOrDefault(hash, cell);
+            if (!other.number.equals(cell.number)) {
+                SourceFile file = other.encoder.getFile();
                 throw file.createCellError(
-                        row, encoder.getSourceColumn(column), encoder.describeIdentifierLoss(column));
+                        new Row(other.rowNumber, List.of()),
+                        file.columnNames().get(other.encoder.getSourceColumn(column)),
+                        other.text,
+                        other.encoder.describeIdentifierLoss(column));
             }
-            if (textsByNumber.size() < MAX_NUMBER_COUNT) {
-                textsByNumber.put(number, text);
-            }
-        }));
+        });
     }
 
-    private static List<String> selectLabels(Row row, List<Integer> columns) {
-        return columns.stream().map(row::getCell).filter(LETTERS::matchesAnyOf).toList();
+    /** Passes on each cell that is no integer, with a hash of its value and of its row's time and labels. */
+    private static void scanFractions(List<RowEncoder> encoders, int column, BiConsumer<Long, Cell> consumer) {
+        for (RowEncoder encoder : encoders) {
+            SourceFile file = encoder.getFile();
+            int source = encoder.getSourceColumn(column);
+            KeyParser parser = encoder.getKeyParser();
+            int clockColumn = parser == null ? encoder.getTimeColumn() : parser.getClockColumn();
+            file.scanRows(row -> encoder.findFraction(row, column).ifPresent(number -> {
+                Hasher hasher = Hashing.sipHash24()
+                        .newHasher()
+                        .putDouble(Double.parseDouble(number))
+                        .putUnencodedChars(row.getCell(clockColumn));
+                IntStream.range(0, encoder.getFieldCount())
+                        .map(encoder::getSourceColumn)
+                        .filter(other -> other != source && other != ColumnMapping.ABSENT)
+                        .filter(other -> other == encoder.getTimeColumn()
+                                || encoder.getSeriesSources().contains(other)
+                                || LETTERS.matchesAnyOf(row.getCell(other)))
+                        .forEach(other ->
+                                hasher.putUnencodedChars(row.getCell(other)).putChar('\0'));
+                consumer.accept(hasher.hash().asLong(), new Cell(encoder, row.number(), row.getCell(source), number));
+            }));
+        }
     }
 }

@@ -57,9 +57,10 @@ final class NullMarkers {
                     formatOption("--null", cell),
                     fileSeparator.normalizeNumber(marker));
         }
-        if (values.length > 0 && options.decimalSeparator == null && options.isMissing(cell)) {
+        if (values.length > 0 && options.isMissing(cell)) {
             throw new InvalidInputException(
-                    "the value equals a --null marker only if its separator marks decimals; pass --decimal-separator point or --decimal-separator comma");
+                    "the value equals a --null marker only if its separator marks decimals; if the value is missing, also pass %s; if it is a reading, write the marker as %se0",
+                    formatOption("--null", cell), LoadOptions.removeTrailingZeros(cell));
         }
     }
 }

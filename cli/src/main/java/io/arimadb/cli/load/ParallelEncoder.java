@@ -100,7 +100,8 @@ final class ParallelEncoder {
     private static void checkRepeatedTimes(
             List<RowEncoder> encoders, Function<RowEncoder, KeySample> sampleFunction, OptionalLong duplicateKey) {
         if (duplicateKey.isPresent()) {
-            MergedIdentifierCheck.checkFiles(encoders, sampleFunction);
+            MergedIdentifierCheck.checkFiles(encoders);
+            encoders.parallelStream().forEach(SubtotalRangeCheck::checkFile);
         }
         Set<List<String>> checkedColumns = new HashSet<>();
         boolean hasReportedRepeats = false;

@@ -60,7 +60,7 @@ record RepeatedTimes(List<List<Row>> groups, boolean isMajority) {
         return groups.stream().mapToInt(List::size).max().orElseThrow();
     }
 
-    static long countValues(List<Row> rows, int column) {
+    private static long countValues(List<Row> rows, int column) {
         return rows.stream().map(row -> row.getCell(column)).distinct().count();
     }
 }

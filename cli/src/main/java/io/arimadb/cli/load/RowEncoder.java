@@ -28,7 +28,6 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -41,7 +40,7 @@ final class RowEncoder {
     private final SourceFile file;
     private final DecimalSeparator decimalSeparator;
     private final NullMarkers nullMarkers;
-    private final boolean hasSeriesColumns;
+    private final List<Integer> seriesSources;
     private final List<Field> fields = new ArrayList<>();
     private final Field keyField;
     private final int periodColumn;
@@ -93,7 +92,10 @@ final class RowEncoder {
                         .map(Field::source)
                         .toList());
         nullMarkers = new NullMarkers(file.options(), decimalSeparator);
-        hasSeriesColumns = !seriesColumns.isEmpty();
+        seriesSources = seriesColumns.stream()
+                .map(sources::get)
+                .filter(source -> source != ColumnMapping.ABSENT)
+                .toList();
         fields.stream()
                 .filter(field -> field.source != ColumnMapping.ABSENT && field.source != periodColumn)
                 .forEach(this::checkForms);
@@ -135,10 +137,10 @@ final class RowEncoder {
                 && fields.get(tableColumn).type.isFloatingPoint();
     }
 
-    /** Returns whether a floating-point column may identify a series, as no option says which columns do. */
+    /** Returns whether a floating-point column may identify a series. */
     boolean mayMergeIdentifiers(int tableColumn) {
         Field field = fields.get(tableColumn);
-        return !hasSeriesColumns && field.source != ColumnMapping.ABSENT && mayHoldIdentifiers(field);
+        return field.source != ColumnMapping.ABSENT && mayHoldIdentifiers(field);
     }
 
     /** Returns a cell with a decimal point and no group separators, if it is a number but no integer. */
@@ -152,13 +154,17 @@ final class RowEncoder {
                 : Optional.of(separator.normalizeNumber(cell));
     }
 
-    /** Returns false if {@code row} has numeric cells outside the file's {@code labelColumns}, and all are missing. */
-    boolean hasReading(Row row, Set<Integer> labelColumns) {
+    /** Returns the indexes of the file's columns that --series-columns names. */
+    List<Integer> getSeriesSources() {
+        return seriesSources;
+    }
+
+    private boolean hasReading(Row row) {
         List<Field> readings = fields.stream()
                 .filter(field -> field.type.isNumeric()
                         && field.source != ColumnMapping.ABSENT
                         && field.source != periodColumn
-                        && !labelColumns.contains(field.source))
+                        && !seriesSources.contains(field.source))
                 .toList();
         return readings.isEmpty()
                 || readings.stream()
@@ -176,7 +182,7 @@ final class RowEncoder {
 
             @Override
             public void deferRow(Row row, LocalDateTime localTime, boolean isRepeat) {
-                part.deferredRows.add(new DeferredRow(row, localTime, isRepeat, hasReading(row, Set.of())));
+                part.deferredRows.add(new DeferredRow(row, localTime, isRepeat, hasReading(row)));
                 ZoneId zone = requireNonNull(keyParser).getTimeParser().getZone();
                 part.keyOrder.addToWindow(
                         row, DateTimes.toEpochMicros(localTime.atZone(zone).toInstant()));

@@ -2,6 +2,7 @@ package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static io.arimadb.cli.load.LoadedFile.loadWithAdvice;
+import static io.arimadb.cli.load.LoadedFile.loadWithSeriesColumns;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -298,7 +299,9 @@ class ClockChangeTest {
                 lines.add(LocalDateTime.ofInstant(time, offset) + "," + series.substring(0, 3) + ",at " + time);
             }
         }
-        LoadedFile loaded = loadIntoNewTable(writeFile("time,station,feeder,label", lines), NEW_YORK);
+        Path file = writeFile("time,station,feeder,label", lines);
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("--series-columns");
+        LoadedFile loaded = loadWithSeriesColumns(null, List.of(1, 2), file, NEW_YORK);
 
         assertThat(loaded.rows())
                 .hasSameSizeAs(lines)
@@ -350,12 +353,61 @@ class ClockChangeTest {
             }
         }
         Path file = writeFile("time,meter,mw,temperature", lines);
-        assertThat(loadIntoNewTable(file, NEW_YORK).rows())
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK))
+                .hasMessageContainingAll("--series-columns", "--column-type");
+        assertThat(loadWithSeriesColumns(null, List.of(1), file, NEW_YORK).rows())
                 .hasSize(5 * meterCount)
                 .noneMatch(row -> row.contains("NULL"));
+        assertThat(loadIntoNewTable(file, NEW_YORK, "--column-type=meter=text").rows())
+                .hasSize(5 * meterCount);
 
         Files.writeString(file, Files.readString(file).replace(",17,,", ",17,,4"));
+        assertThatThrownBy(() -> loadWithSeriesColumns(null, List.of(1), file, NEW_YORK))
+                .hasMessageContaining("clocks skip this time");
+    }
+
+    @Test
+    void refusesReadingsOfLowResolutionAtSkippedTime() throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (int hour = 0; hour < 12; hour++) {
+            for (int meter = 0; meter < 30; meter++) {
+                lines.add("2024-03-10 %02d:00,M%d,%d,%s"
+                        .formatted(hour, meter, (hour + meter) % 3, hour < 7 ? "" : lines.size()));
+            }
+        }
+        Path file = writeFile("time,meter,kwh,solar", lines);
+
         assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("clocks skip this time");
+    }
+
+    @Test
+    void refusesRepeatedHourOfOverlappingExports() throws Exception {
+        Path file = writeFile(
+                "time,v",
+                List.of(
+                        "2024-11-03 00:00,1",
+                        "2024-11-03 01:00,2",
+                        "2024-11-03 01:00,3",
+                        "2024-11-03 01:00,2",
+                        "2024-11-03 01:00,3",
+                        "2024-11-03 03:00,5",
+                        "2024-11-03 04:00,6"));
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("it has 4 rows");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, false", "8, true", "12, false", "12, true"})
+    void refusesMidnightThatEndsDayOfFewRows(int stepHours, boolean isReversed) throws Exception {
+        List<String> lines = IntStream.range(0, 60)
+                .mapToObj(index -> {
+                    LocalDateTime time = LocalDateTime.parse("2024-01-01T00:00").plusHours((index + 1L) * stepHours);
+                    return time.minusDays(time.getHour() == 0 ? 1 : 0) + "," + index;
+                })
+                .toList();
+        Path file = writeFile("time,v", isReversed ? lines.reversed() : lines);
+
+        loadWithAdvice(file).assertIsSeries("2024-01-01T%02d:00".formatted(stepHours), 60 * stepHours, 60);
     }
 
     @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,9 +91,11 @@ class EqualNumbersTest {
     @Test
     void doesNotTakeThousandsForDecimalsOfMarker() throws Exception {
         Path file = writeFile("ts\tmw\n1\t20\n2\t999,000");
-        assertThatThrownBy(() -> loadIntoNewTable(file, "--null=999"))
-                .hasMessageContainingAll("line 3", "--decimal-separator");
-        assertThat(loadIntoNewTable(file, "--null=999", "--decimal-separator=point")
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--null=999")).hasMessageContaining("line 3");
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--null=999", "--decimal-separator=point"))
+                .hasMessageContainingAll("line 3", "as 999e0");
+        assertThat(loadWithAdvice(file, "--null=999").rows()).containsExactly("1|20", "2|NULL");
+        assertThat(loadIntoNewTable(file, "--null=999e0", "--decimal-separator=point")
                         .rows())
                 .containsExactly("1|20", "2|999000");
         assertThat(loadIntoNewTable(file, "--null=999", "--decimal-separator=comma")
@@ -107,14 +110,36 @@ class EqualNumbersTest {
         Path file = writeFile(
                 "ts,feeder,mw\n" + formatRows(feeder, "%d", 3000) + formatRows(otherFeeder, "%d", otherRowCount));
         assertThatThrownBy(() -> loadIntoNewTable(file, "--time-column=ts"))
-                .hasMessageContainingAll("line 3002", "--column-type feeder=text");
+                .hasMessageContainingAll(feeder.endsWith("0") ? "line 2," : "line 3002,", "--column-type feeder=text");
         assertThat(loadWithAdvice(file, "--time-column=ts").rows()).hasSize(3000 + otherRowCount);
     }
 
     @Test
-    void acceptsEqualReadingsOfNumberedSeries() throws Exception {
+    void acceptsEqualReadingsOfNumberedSeriesIfOptionNamesThem() throws Exception {
         Path file = writeFile("ts,feeder,mw\n" + formatRows("1.5", "%d.5", 3000) + formatRows("2.5", "%d.50", 3000));
-        assertThat(loadIntoNewTable(file).rows()).hasSize(6000);
+        assertThat(LoadedFile.loadWithSeriesColumns(null, List.of(1), file).rows())
+                .hasSize(6000);
+    }
+
+    @Test
+    void acceptsReadingsWhosePrecisionChangesOverTime() throws Exception {
+        Path file = writeFile("ts,meter,kwh\n1,7,0.1\n1,8,0.1\n2,7,0.10\n2,8,0.10\n");
+        assertThat(loadIntoNewTable(file, "--time-column=ts").rows()).hasSize(4);
+    }
+
+    @Test
+    void refusesEqualIdentifiersBesideAnotherSeriesColumn() throws Exception {
+        Path file = writeFile("ts,site,feeder,mw\n1,N,1.1,5\n1,N,1.10,6\n2,N,1.1,7\n2,N,1.10,9");
+        assertThatThrownBy(() -> LoadedFile.loadWithSeriesColumns(null, List.of(1), file))
+                .hasMessageContaining("identifiers could become equal");
+    }
+
+    @Test
+    void refusesEqualIdentifiersAmongManyShortSeries() throws Exception {
+        Path file = writeFile(IntStream.range(0, 40)
+                .mapToObj(index -> index + "," + index + ".5,1\n")
+                .collect(joining("", "ts,feeder,mw\n", "50,1.1,1\n50,1.10,1")));
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
     }
 
     private static String formatRows(String feeder, String readingFormat, int rowCount) {

@@ -32,6 +32,11 @@ record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
     }
 
     static LoadedFile loadIntoTable(TableSchema existingSchema, Path path, String... arguments) throws Exception {
+        return loadWithSeriesColumns(existingSchema, List.of(), path, arguments);
+    }
+
+    static LoadedFile loadWithSeriesColumns(
+            TableSchema existingSchema, List<Integer> seriesColumns, Path path, String... arguments) throws Exception {
         LoadOptions options = new LoadOptions();
         Main.createCommandLine(options).parseArgs(arguments);
         options.validate();
@@ -39,7 +44,7 @@ record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
         SourceFile file = SourceFile.open(path, options, List.of(), existingSchema, notices::add);
         TableSchema schema = existingSchema == null ? SchemaInference.inferSchema(file) : existingSchema;
         LoadedFile result = new LoadedFile(schema, new ArrayList<>(), new ArrayList<>());
-        RowEncoder encoder = new RowEncoder(file, schema, List.of());
+        RowEncoder encoder = new RowEncoder(file, schema, seriesColumns);
         ParallelEncoder.encodeFiles("Test", List.of(encoder), (_, rows) -> result.decodeRows(rows.getBytes()));
         result.notices.addAll(notices);
         return result;

@@ -98,15 +98,17 @@ class LoadCommandTest {
         loadFiles(options + " --series-columns feeder", template.formatted(second, 3, 4))
                 .checkSuccess();
         assertRefusal(loadFiles(options, template.formatted(first, 5, 6)), "--series-columns feeder");
-        String seriesOptions =
-                " --series-columns feeder" + (second.equals("2.5") ? " --column-type feeder=float8" : "");
+        // Only a load that changes rows of a fraction needs the type.
+        String typeOption = " --column-type feeder=float8";
+        String seriesOptions = " --series-columns feeder" + (first.equals("1.5") ? typeOption : "");
         assertThat(loadFiles(options + seriesOptions, template.formatted(first, 5, 6))
                         .checkSuccess())
                 .contains("Deleted 2 rows", "Loaded 2 rows");
         assertThat(readValues(table)).containsExactly(3.0, 5.0, 4.0, 6.0);
         String[] bothSeries = {template.formatted(first, 1, 2), template.formatted(second, 7, 8)};
         assertRefusal(loadFiles(options, bothSeries), "--series-columns feeder");
-        loadFiles(options + seriesOptions, bothSeries).checkSuccess();
+        loadFiles(options + " --series-columns feeder" + (second.equals("2.5") ? typeOption : ""), bothSeries)
+                .checkSuccess();
         assertThat(readValues(table)).containsExactly(1.0, 7.0, 2.0, 8.0);
         loadFiles(options + "-range" + seriesOptions, "ts,feeder,mw\n0,%1$s,0\n3,%1$s,9\n".formatted(first))
                 .checkSuccess();
