@@ -20,7 +20,6 @@ been destroyed, so they must continue, and refusing such a recovery would lose t
 instead. It is admitted only once a majority has answered, and a coordinator with a record that is newer than the recovery does not answer
 (`RecoveryGuard`). The operator then empties the recovered directory, or recovers again.
 
-Only clocks can order the two. If another coordinator's clock is ahead by more than the time between its stop and the recovery, the recovery must be
-repeated. If it is behind, its commits within that difference after the recovery can still be overwritten.
+Only [clocks](bug-recover-depends-on-clocks.md) can order the two.
 
 `UnwitnessedRecoveryTest` expected the others to wait, which is impossible. It now expects their commits to survive, and failed before the fix.

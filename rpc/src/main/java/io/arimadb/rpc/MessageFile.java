@@ -33,6 +33,10 @@ public record MessageFile<T extends MessageLite>(int magic, int version, Parser<
     private static final Logger LOGGER = LoggerFactory.getLogger(MessageFile.class);
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
+    public static long getFileSize(MessageLite message) {
+        return (long) HEADER_BYTES + message.getSerializedSize() + Integer.BYTES;
+    }
+
     /** Writes and syncs {@code file}. Use a temporary name, then {@link #publishFile}. */
     public void writeMessage(Path file, T message) throws IOException {
         writeContent(Files.newOutputStream(file), message);

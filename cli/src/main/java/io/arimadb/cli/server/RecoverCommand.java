@@ -63,7 +63,7 @@ public final class RecoverCommand implements Callable<Integer> {
             WorkerSurvey survey = surveyor.surveyWorkers(
                     workerAddresses.stream().map(NodeAddress::parse).toList());
             CatalogState survivor = UncommittedTail.chooseState(states, survey);
-            CatalogState recovered = recovery.createRecoveredState(survivor, survey.latestPosition());
+            CatalogState recovered = recovery.createRecoveredState(survivor, surveyor.getLatestPosition(survey));
             LossReport.describeLoss(survivor, recovered, recovery.countUnreadableEntries(), survey)
                     .forEach(System.out::println);
             if (acceptsLoss) {

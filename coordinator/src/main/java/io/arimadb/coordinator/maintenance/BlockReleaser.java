@@ -77,7 +77,7 @@ final class BlockReleaser {
             CoordinatorProgress progress = coordinators.get(id);
             CatalogState committed = committedStatesByCoordinatorId
                     .computeIfAbsent(id, _ -> new CommittedState())
-                    .advanceState(state, progress.commitIndex());
+                    .advanceState(state, progress.savedCommitIndex());
             releasableIds.stream()
                     .filter(blockId -> !committed.isReleasable(blockId))
                     .forEach(retainedIds::add);

@@ -19,7 +19,9 @@ public final class UncommittedTail {
     /** @param states the last one that is known to be committed, and then the state after each later entry */
     public static CatalogState chooseState(List<CatalogState> states, WorkerSurvey survey) {
         CatalogState last = states.getLast();
-        if (survey.latestPosition().getTerm() <= last.getLineage().position().getTerm()) {
+        boolean hasLaterTerm =
+                survey.latestPosition().getTerm() > last.getLineage().position().getTerm();
+        if (!hasLaterTerm && survey.hasQuorum(last.getReplicationFactor())) {
             return last;
         }
         int committedIndex = IntStream.range(0, states.size())
@@ -27,7 +29,14 @@ public final class UncommittedTail {
                         survey.isCommitted(states.get(index).getLineage().position()))
                 .max()
                 .orElse(0);
-        return chooseByBlocks(states.subList(committedIndex, states.size()), survey);
+        if (hasLaterTerm) {
+            return chooseByBlocks(states.subList(committedIndex, states.size()), survey);
+        }
+        // The blocks that a removal retires are retained for this coordinator, but those that it adds may be gone.
+        return states.get(IntStream.range(committedIndex, states.size() - 1)
+                .filter(index -> removesRows(states.get(index), states.get(index + 1)))
+                .findFirst()
+                .orElse(states.size() - 1));
     }
 
     /** Of the entries that a later leader lacked, only insertions of stored blocks are kept, since that leader may have been rolled back. */

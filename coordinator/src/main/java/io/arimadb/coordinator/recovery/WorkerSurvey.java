@@ -26,6 +26,12 @@ public record WorkerSurvey(
         return failures.isEmpty();
     }
 
+    /** Returns whether too few workers gave no answer to have witnessed a commit, or to hold all replicas of a block. */
+    boolean hasQuorum(int replicationFactor) {
+        return isComplete()
+                || failures.size() < Math.min(replicationFactor, Math.ceilDiv(workerIds.size() + failures.size(), 2));
+    }
+
     /** Returns whether the workers know that the record at {@code position} was committed. */
     boolean isCommitted(CatalogPosition position) {
         return position.getIncarnation() != 0

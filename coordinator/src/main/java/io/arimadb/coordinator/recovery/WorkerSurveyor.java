@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,13 @@ public final class WorkerSurveyor implements AutoCloseable {
             }
         } while (addresses.addAll(expectedIdsByAddress.keySet()));
         return createSurvey(addresses);
+    }
+
+    /** Returns the latest of {@code survey}'s commit and the recoveries that a worker has saved. A new recovery must follow it. */
+    public CatalogPosition getLatestPosition(WorkerSurvey survey) {
+        return answers.values().stream()
+                .map(answer -> answer.summary.getCatalog().getRecovery())
+                .reduce(survey.latestPosition(), BinaryOperator.maxBy(CatalogPositions.ORDER));
     }
 
     /**

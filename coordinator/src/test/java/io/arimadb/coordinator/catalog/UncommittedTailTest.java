@@ -20,7 +20,7 @@ class UncommittedTailTest {
     private static final long SAME_TERM = 0;
     private static final long LATER_TERM = 2;
 
-    private final InMemoryCatalog catalog = new InMemoryCatalog(1);
+    private final InMemoryCatalog catalog = new InMemoryCatalog(2);
     private final CatalogFixture fixture = new CatalogFixture(catalog);
     private final List<CatalogState> states = new ArrayList<>();
     private BlockId committedId;
@@ -102,6 +102,21 @@ class UncommittedTailTest {
         assertThat(states.indexOf(UncommittedTail.chooseState(states, survey))).isEqualTo(1);
     }
 
+    @Test
+    void keepsNoUnprovenRemovalUnlessEnoughWorkersRuleOutALaterLeader() {
+        var _ = recordState(() -> fixture.appendRows(TABLE, 100, 199));
+        var _ = recordState(() -> {
+            var _ = fixture.compactTable(TABLE, 0, 199);
+        });
+        var _ = recordState(() -> fixture.appendRows(TABLE, 200, 299));
+
+        assertThat(chooseIndexInSameTerm(Set.of(), List.of("worker 1", "worker 2")))
+                .isEqualTo(1);
+        assertThat(chooseIndexInSameTerm(Set.of(3), List.of("worker 1", "worker 2")))
+                .isEqualTo(1);
+        assertThat(chooseIndexInSameTerm(Set.of(1, 3), List.of("worker 2"))).isEqualTo(3);
+    }
+
     /** The replacement's block is missing either because it was aborted, or because it was committed and later compacted. */
     @Test
     void witnessedLineageDecidesWhetherAReplacementWasCommitted() {
@@ -144,6 +159,13 @@ class UncommittedTailTest {
         Lineage lineage = positionedStates.get(lastCommittedIndex).getLineage().withPosition(latest);
         return positionedStates.indexOf(UncommittedTail.chooseState(
                 positionedStates, new WorkerSurvey(latest, lineage, Set.of(1, 2), Set.of(storedIds), List.of())));
+    }
+
+    private int chooseIndexInSameTerm(Set<Integer> answeringWorkerIds, List<String> failures) {
+        return states.indexOf(UncommittedTail.chooseState(
+                states,
+                new WorkerSurvey(
+                        CatalogPosition.getDefaultInstance(), Lineage.EMPTY, answeringWorkerIds, Set.of(), failures)));
     }
 
     /** Returns the table's newest block after {@code commit}. */

@@ -12,7 +12,10 @@ import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.cli.server.Health;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.WitnessServiceGrpc;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.Programs;
@@ -207,6 +210,31 @@ class RecoveryTest {
         await().atMost(TIMEOUT)
                 .ignoreExceptionsInstanceOf(SQLException.class)
                 .until(() -> runSql(0, "SELECT count(value) FROM load"), List.of("500")::equals);
+    }
+
+    @Test
+    void recoveryFollowsAnEarlierOneWhoseClockWasAhead() throws Exception {
+        cluster = ProcessCluster.start(1, 1);
+        ProcessNode coordinator = cluster.getCoordinators().getFirst();
+        ProcessNode worker = cluster.getWorkers().getFirst();
+        createTable();
+        coordinator.kill();
+        Path positionFile = worker.getDataDirectory().resolve("catalog-position");
+        CatalogPosition earlier = CatalogPosition.newBuilder()
+                .setClusterId(
+                        CatalogPositions.FILE_FORMAT.readMessage(positionFile).getClusterId())
+                .setTerm(Instant.now().plus(Duration.ofHours(1)).toEpochMilli())
+                .build();
+        try (RpcChannels channels = new RpcChannels(null)) {
+            var _ = WitnessServiceGrpc.newBlockingStub(channels.getChannel(
+                            new NodeAddress(LocalCluster.HOST, worker.getSpec().rpcPort())))
+                    .saveRecovery(earlier);
+        }
+
+        assertThat(runRecover(coordinator, "--accept-loss").checkSuccess()).contains("Start all coordinators as usual");
+
+        assertThat(CatalogPositions.FILE_FORMAT.readMessage(positionFile).getTerm())
+                .isGreaterThan(earlier.getTerm());
     }
 
     private static Instant readWitnessedTime(ProcessNode worker) throws IOException {

@@ -2,6 +2,7 @@ package io.arimadb.worker.membership;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.GuardedTask;
@@ -29,6 +30,9 @@ import java.util.function.Supplier;
  */
 public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplBase implements AutoCloseable {
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
+    /** More than any position has, and so few that the length of the padding takes one byte. */
+    private static final int PADDED_POSITION_BYTES = 120;
+
     private static final MessageFile<CatalogSummary> SUMMARY_FORMAT =
             new MessageFile<>(0x41525753, 1, CatalogSummary.parser());
 
@@ -53,6 +57,7 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
         this.clusterId = clusterId;
         file = dataDirectory.resolve("catalog-position");
         savedPosition = RpcCalls.call(() -> CatalogPositions.FILE_FORMAT.findMessage(file))
+                .map(position -> position.toBuilder().clearPadding().build())
                 .orElse(CatalogPosition.getDefaultInstance());
         latestPosition = savedPosition;
         summaryFile = dataDirectory.resolve("catalog-summary");
@@ -176,10 +181,22 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
         synchronized (fileLock) {
             if (CatalogPositions.isAfter(required, savedPosition)) {
                 CatalogPosition position = latestPosition;
-                CatalogPositions.FILE_FORMAT.replaceFile(file, position);
+                writePosition(position);
                 savedPosition = position;
             }
             return savedPosition;
+        }
+    }
+
+    /** Overwrites the file in place, since on a full disk the DROP that frees space must be witnessed too. */
+    private void writePosition(CatalogPosition position) throws IOException {
+        CatalogPosition padded = position.toBuilder()
+                .setPadding(ByteString.copyFrom(new byte[PADDED_POSITION_BYTES - position.getSerializedSize()]))
+                .build();
+        if (file.toFile().length() == MessageFile.getFileSize(padded)) {
+            CatalogPositions.FILE_FORMAT.overwriteFile(file, padded);
+        } else {
+            CatalogPositions.FILE_FORMAT.replaceFile(file, padded);
         }
     }
 }

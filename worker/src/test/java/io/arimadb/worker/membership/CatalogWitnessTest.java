@@ -13,6 +13,7 @@ import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.WitnessServiceGrpc;
 import io.arimadb.rpc.proto.WitnessSummary;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -31,11 +32,34 @@ class CatalogWitnessTest {
             CatalogPosition latest = createPosition("own", 7);
 
             assertThat(stub.savePosition(latest)).isEqualTo(latest);
-            assertThat(CatalogPositions.FILE_FORMAT.readMessage(directory.resolve("catalog-position")))
+            assertThat(CatalogPositions.FILE_FORMAT.readMessage(directory.resolve("catalog-position")).toBuilder()
+                            .clearPadding()
+                            .build())
                     .isEqualTo(latest);
             assertThat(stub.savePosition(createPosition("own", 6))).isEqualTo(latest);
             assertThatThrownBy(() -> stub.savePosition(createPosition("other", 8)))
                     .hasMessageContaining("belongs to cluster \"other\"");
+            assertThat(witness.getLatestPosition()).isEqualTo(latest);
+        }
+    }
+
+    @Test
+    void savesPositionsWhileNoFileCanBeCreated(@TempDir Path directory) throws IOException {
+        // Release 0.5.0 wrote the file without padding.
+        CatalogPositions.FILE_FORMAT.replaceFile(directory.resolve("catalog-position"), createPosition("own", 7));
+        CatalogPosition latest = createPosition("own", Long.MAX_VALUE);
+        try (CatalogWitness witness = new CatalogWitness(directory, () -> "own", () -> 1);
+                RpcServer server = RpcServer.start(HOST, 0, null, List.of(witness));
+                RpcChannels channels = new RpcChannels(null)) {
+            var stub = WitnessServiceGrpc.newBlockingStub(channels.getChannel(new NodeAddress(HOST, server.getPort())));
+            assertThat(witness.getLatestPosition()).isEqualTo(createPosition("own", 7));
+            var _ = stub.savePosition(createPosition("own", 8));
+            Files.createDirectory(directory.resolve("catalog-position.tmp"));
+
+            assertThat(stub.savePosition(latest)).isEqualTo(latest);
+        }
+
+        try (CatalogWitness witness = new CatalogWitness(directory, () -> "own", () -> 1)) {
             assertThat(witness.getLatestPosition()).isEqualTo(latest);
         }
     }

@@ -13,7 +13,11 @@ import io.arimadb.rpc.proto.StoredDiskHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * What this coordinator knows that each coordinator's disk once held. Coordinators exchange and persist it, so that one
@@ -21,7 +25,7 @@ import java.util.Optional;
  */
 final class DiskHistoryStore {
     private static final MessageFile<StoredDiskHistory> FORMAT =
-            new MessageFile<>(0x41524448, 3, StoredDiskHistory.parser());
+            new MessageFile<>(0x41524448, 4, StoredDiskHistory.parser());
 
     private final Path file;
     private final int coordinatorId;
@@ -29,22 +33,31 @@ final class DiskHistoryStore {
     private final Object fileLock = new Object();
     private final boolean expectsSyncedIndex;
     private final boolean isNew;
+    private final Map<Integer, Long> logBounds = new HashMap<>();
     private long ownBootCount;
+    private long positionTimeMicros;
     private CatalogPosition position;
     private boolean hasLostEntries;
     private StoredDiskHistory saved;
+    /** The bounds that the file has or is about to have. */
+    private final Set<Integer> savedBoundIds = new HashSet<>();
 
     DiskHistoryStore(Path file, int coordinatorId, int coordinatorCount) throws IOException {
         this.file = file;
         this.coordinatorId = coordinatorId;
         history.addAllBootCounts(Collections.nCopies(coordinatorCount, 0L))
-                .addAllCommitIndexes(Collections.nCopies(coordinatorCount, -1L));
+                .addAllCommitIndexes(Collections.nCopies(coordinatorCount, -1L))
+                .addAllSavedCommitIndexes(Collections.nCopies(coordinatorCount, -1L));
         saved = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
         expectsSyncedIndex = saved.getHasSyncedIndex();
         isNew = !saved.hasHistory();
         position = saved.getPosition();
         hasLostEntries = saved.getHasLostEntries();
         ownBootCount = saved.getOwnBootCount();
+        positionTimeMicros =
+                saved.getPositionTimeMicros() == 0 ? position.getTimeMicros() : saved.getPositionTimeMicros();
+        logBounds.putAll(saved.getLogBoundsMap());
+        savedBoundIds.addAll(logBounds.keySet());
         if (saved.hasHistory()) {
             history.setClusterId(saved.getHistory().getClusterId());
             mergeHistory(saved.getHistory());
@@ -97,6 +110,11 @@ final class DiskHistoryStore {
             hasNewBoot |= other.getBootCounts(id) > history.getBootCounts(id);
             history.setBootCounts(id, Math.max(history.getBootCounts(id), other.getBootCounts(id)));
             history.setCommitIndexes(id, Math.max(history.getCommitIndexes(id), other.getCommitIndexes(id)));
+            recordSavedIndex(
+                    id,
+                    other.getSavedCommitIndexesCount() == 0
+                            ? other.getCommitIndexes(id)
+                            : other.getSavedCommitIndexes(id));
         }
         recordConfirmation(other.getConfirmedCommit());
         return hasNewBoot;
@@ -129,15 +147,40 @@ final class DiskHistoryStore {
         return position;
     }
 
+    /** Returns when this coordinator reached {@link #getPosition}, by its own clock. */
+    synchronized long getPositionTimeMicros() {
+        return positionTimeMicros;
+    }
+
+    /** See {@link PeerLogBounds}. */
+    synchronized Map<Integer, Long> getLogBounds() {
+        return Map.copyOf(logBounds);
+    }
+
+    synchronized void putLogBound(int peerId, long transactionId) {
+        logBounds.put(peerId, transactionId);
+        savedBoundIds.add(peerId);
+    }
+
+    synchronized void removeLogBound(int peerId) {
+        logBounds.remove(peerId);
+    }
+
+    synchronized boolean hasSavedLogBound(int peerId) {
+        return savedBoundIds.contains(peerId);
+    }
+
     synchronized long getOwnCommitIndex() {
         return history.getCommitIndexes(coordinatorId);
     }
 
     /** {@code state} must be durable in the local log. One that lacks the recorded position does not replace it. */
-    synchronized void recordProgress(CatalogState state) {
+    synchronized void recordProgress(CatalogState state, long timeMicros) {
         recordProgress(state.getClusterId(), state.getLogIndex());
-        if (state.getLineage().accountsFor(position)) {
+        if (state.getLineage().accountsFor(position)
+                && !state.getLineage().position().equals(position)) {
             position = state.getLineage().position();
+            positionTimeMicros = timeMicros;
         }
     }
 
@@ -212,8 +255,16 @@ final class DiskHistoryStore {
             if (!current.equals(saved)) {
                 FORMAT.replaceFile(file, current);
                 saved = current;
+                recordSavedIndex(coordinatorId, current.getHistory().getCommitIndexes(coordinatorId));
+            }
+            synchronized (this) {
+                savedBoundIds.removeIf(id -> !current.containsLogBounds(id) && !logBounds.containsKey(id));
             }
         }
+    }
+
+    private synchronized void recordSavedIndex(int id, long commitIndex) {
+        history.setSavedCommitIndexes(id, Math.max(history.getSavedCommitIndexes(id), commitIndex));
     }
 
     private synchronized StoredDiskHistory createMessage() {
@@ -223,6 +274,8 @@ final class DiskHistoryStore {
                 .setPosition(position)
                 .setHasLostEntries(hasLostEntries)
                 .setHasSyncedIndex(true)
+                .putAllLogBounds(logBounds)
+                .setPositionTimeMicros(positionTimeMicros)
                 .build();
     }
 }

@@ -4,6 +4,7 @@ import static io.arimadb.coordinator.catalog.raft.CatalogFiles.GROUP_ID;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -145,6 +146,16 @@ final class LocalRaftServer implements AutoCloseable {
     /** Returns the latest server, which may have stopped. It does not block. */
     Optional<DivisionInfo> findInfo() {
         return Optional.ofNullable(division).map(RaftServer.Division::getInfo);
+    }
+
+    /** Describes a failed write of the log, until the server is restarted. It does not block. */
+    Optional<String> findWriteFailure() {
+        return Optional.ofNullable(division)
+                .flatMap(current -> getStateMachine(current).findLogFailure())
+                .map(cause -> "cannot write its catalog in %s: %s"
+                        .formatted(
+                                config.dataDirectory(),
+                                Throwables.getRootCause(cause).getMessage()));
     }
 
     Optional<RaftServer.Division> findDivision() {

@@ -64,6 +64,7 @@ final class PeerMonitor implements AutoCloseable {
         node.getAdmission().updateStage(local, statuses);
         node.raiseTerm();
         node.compareLiveWorkers(local, statuses);
+        node.getLogBounds().recordRound(statuses, unreachableIds, local.getLastEntryIndex(), node.getLocalState());
         node.saveHistory();
         if (node.getAdmission().getStage() == Admission.Stage.SURVEYING && warningLimiter.tryAcquire()) {
             LOGGER.warn(

@@ -21,6 +21,7 @@ import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +71,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     private long joinedRecoveryTerm;
 
-    private RaftCatalog(CoordinatorConfig config, Duration timeout) throws IOException {
+    private RaftCatalog(CoordinatorConfig config, Duration timeout, InstantSource clock) throws IOException {
         super(config.coordinatorId());
         this.config = config;
         this.timeout = timeout;
@@ -78,6 +79,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         node = new RaftNode(
                 config,
                 peers,
+                clock,
                 this,
                 this::publishState,
                 leaderServices::requestCheck,
@@ -88,11 +90,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     /** Opens the local log and returns. Joining the cluster continues in the background, and calls wait for it. */
     public static RaftCatalog start(CoordinatorConfig config) {
-        return start(config, DEFAULT_TIMEOUT);
+        return start(config, DEFAULT_TIMEOUT, InstantSource.system());
     }
 
-    static RaftCatalog start(CoordinatorConfig config, Duration timeout) {
-        RaftCatalog catalog = RpcCalls.call(() -> new RaftCatalog(config, timeout));
+    static RaftCatalog start(CoordinatorConfig config, Duration timeout, InstantSource clock) {
+        RaftCatalog catalog = RpcCalls.call(() -> new RaftCatalog(config, timeout, clock));
         try {
             catalog.node.openLog();
         } catch (IOException | RuntimeException e) {
@@ -125,9 +127,9 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         node.setLiveWorkerCount(supplier);
     }
 
-    /** Describes a stalled disk on this coordinator, or a catalog that lacks commits. It does not block. */
+    /** Describes a stalled or unwritable disk on this coordinator, or a catalog that lacks commits. It does not block. */
     public Optional<String> findFault() {
-        return node.findFailure().or(node::findStall).or(node::findOutdatedRecovery);
+        return node.findFailure().or(node::findDiskFault).or(node::findOutdatedRecovery);
     }
 
     /** Asks every coordinator for its status. This needs no majority. */
@@ -433,7 +435,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private String describeUnavailability() {
         Optional<String> fault = findFault();
         if (fault.isPresent()) {
-            return "is unavailable: " + fault.get();
+            return fault.equals(node.getServer().findWriteFailure()) ? fault.get() : "is unavailable: " + fault.get();
         }
         try {
             node.checkWritable();

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
@@ -70,6 +71,9 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
                 if (request.getLeaderTerm() >= term) {
                     node.getRollbackGuard().checkEntries(division, request.getEntriesList());
                 }
+                if (request.getEntriesCount() > 0) {
+                    removeLogBound(request.getServerRequest());
+                }
                 return division.getRaftServer().appendEntries(limitCommitIndex(request));
             });
         });
@@ -82,6 +86,7 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
             return handleMessage(true, division -> {
                 admission.checkLeader(
                         Math.max(request.getLeaderTerm(), division.getInfo().getCurrentTerm()));
+                removeLogBound(request.getServerRequest());
                 return snapshotReceiver.receivePart(division, request);
             });
         });
@@ -124,6 +129,10 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
                 : request.toBuilder()
                         .setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1))
                         .build();
+    }
+
+    private void removeLogBound(RaftRpcRequestProto header) throws IOException {
+        node.getLogBounds().removeBound(Integer.parseInt(header.getRequestorId().toStringUtf8()));
     }
 
     private MessageLite handleVote(RequestVoteRequestProto request) throws IOException {

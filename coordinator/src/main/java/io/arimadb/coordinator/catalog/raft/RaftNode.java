@@ -23,6 +23,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -71,6 +74,8 @@ final class RaftNode implements AutoCloseable {
     private final WorkerReachGuard reachGuard = new WorkerReachGuard(System::nanoTime);
     private final Supplier<CatalogState> localState;
     private final DiskHistoryStore history;
+    private final PeerLogBounds logBounds;
+    private final InstantSource clock;
     private final Admission admission;
     private final RaftTransport transport;
     private final MessageSerializer serializer = new MessageSerializer();
@@ -89,6 +94,7 @@ final class RaftNode implements AutoCloseable {
     RaftNode(
             CoordinatorConfig config,
             PeerClient peers,
+            InstantSource clock,
             Catalog catalog,
             Consumer<CatalogState> stateListener,
             Runnable roleListener,
@@ -96,6 +102,7 @@ final class RaftNode implements AutoCloseable {
             throws IOException {
         this.config = config;
         this.peers = peers;
+        this.clock = clock;
         localState = catalog::getLocalState;
         this.stateListener = stateListener;
         int coordinatorCount = config.peers().size();
@@ -104,6 +111,7 @@ final class RaftNode implements AutoCloseable {
         files = new CatalogFiles(directory.toRealPath());
         history = new DiskHistoryStore(files.getHistoryFile(), config.coordinatorId(), coordinatorCount);
         peers.setClusterId(history::getClusterId);
+        logBounds = new PeerLogBounds(history, coordinatorCount);
         rollbackGuard =
                 new RollbackGuard(config.coordinatorId(), history, catalog.getWitnessReports(), catalog::getLocalState);
         admission = new Admission(
@@ -172,6 +180,14 @@ final class RaftNode implements AutoCloseable {
         return server.getDivision();
     }
 
+    CatalogState getLocalState() {
+        return localState.get();
+    }
+
+    PeerLogBounds getLogBounds() {
+        return logBounds;
+    }
+
     WorkerWitnesses getWitnesses() {
         return witnesses;
     }
@@ -238,11 +254,14 @@ final class RaftNode implements AutoCloseable {
 
     /** Describes why this coordinator must refuse statements and cannot lead. */
     Optional<String> findFailure() {
-        return divergenceGuard.findDivergence().or(rollbackGuard::findRollback).or(stallGuard::findWithdrawal);
+        return divergenceGuard
+                .findDivergence()
+                .or(rollbackGuard::findRollback)
+                .or(() -> stallGuard.findWithdrawal().map(this::describeStall));
     }
 
-    Optional<String> findStall() {
-        return stallGuard.findStall();
+    Optional<String> findDiskFault() {
+        return server.findWriteFailure().or(stallGuard::findStall);
     }
 
     Optional<String> findMissingCommit() {
@@ -292,7 +311,10 @@ final class RaftNode implements AutoCloseable {
         return IntStream.range(0, config.peers().size())
                 .mapToObj(id -> new CoordinatorProgress(
                         history.getHistory().getCommitIndexes(id),
-                        transport.getLastSentTransactionId(id, localState.get())))
+                        history.getHistory().getSavedCommitIndexes(id),
+                        Math.min(
+                                transport.getLastSentTransactionId(id, localState.get()),
+                                logBounds.getBound(id, getLeaderEpoch()))))
                 .toList();
     }
 
@@ -304,8 +326,10 @@ final class RaftNode implements AutoCloseable {
         CoordinatorStatus.Builder status = getStatusForRead().toBuilder();
         TermIndex lastEntry = server.getLastEntry(getDivision());
         recovery.filter(position -> RollbackGuard.toEntry(position).equals(lastEntry))
-                .ifPresent(status::setRecovery);
+                .ifPresent(position ->
+                        status.setRecovery(position).setRecoveryAgeMicros(getTimeMicros() - position.getTimeMicros()));
         return status.setLiveWorkerCount(liveWorkerCount.get())
+                .putAllLogBounds(history.getLogBounds())
                 .setLostEntries(history.hasLostEntries())
                 .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())
@@ -335,6 +359,7 @@ final class RaftNode implements AutoCloseable {
                 .setCommitIndex(commitIndex)
                 .setHistory(history.getHistory())
                 .putAllWitnessedPositions(rollbackGuard.getWitnessedPositions())
+                .setCommitAgeMicros(getTimeMicros() - history.getPositionTimeMicros())
                 .setDiskDelayMillis(stallGuard.getDelay().toMillis())
                 .build();
     }
@@ -359,10 +384,13 @@ final class RaftNode implements AutoCloseable {
         history.checkClusterId(peer.getHistory().getClusterId());
         if (peer.hasRecovery()) {
             RecoveryGuard.checkRecovery(
-                    peer.getRecovery(), history.getPosition(), getDivision().getRaftLog());
+                    withTime(peer.getRecovery(), getTimeMicros() - peer.getRecoveryAgeMicros()),
+                    withTime(history.getPosition(), history.getPositionTimeMicros()),
+                    getDivision().getRaftLog());
         }
-        if (recovery.filter(own -> peer.getWitnessedPositionsMap().values().stream()
-                        .anyMatch(commit -> RecoveryGuard.outdatesRecovery(commit, own)))
+        CatalogPosition peerCommit =
+                withTime(RollbackGuard.getOwnPosition(peer), getTimeMicros() - peer.getCommitAgeMicros());
+        if (recovery.filter(own -> RecoveryGuard.outdatesRecovery(peerCommit, own))
                 .isPresent()) {
             isRecoveryOutdated = true;
         }
@@ -456,8 +484,26 @@ final class RaftNode implements AutoCloseable {
 
     private void publishState(CatalogState state) {
         transport.propagateCommitIndex();
-        history.recordProgress(state);
+        // Before its admission, a coordinator only loads its own snapshot, which is no sign of a running cluster.
+        history.recordProgress(
+                state,
+                admission.getStage() == Admission.Stage.SURVEYING
+                        ? state.getLineage().position().getTimeMicros()
+                        : getTimeMicros());
         stateListener.accept(state);
+    }
+
+    /** After a failed write, the log makes no progress either. */
+    private String describeStall(String stall) {
+        return server.findWriteFailure().orElse(stall);
+    }
+
+    private long getTimeMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant());
+    }
+
+    private static CatalogPosition withTime(CatalogPosition position, long timeMicros) {
+        return position.toBuilder().setTimeMicros(timeMicros).build();
     }
 
     private static Acknowledgement checkReply(@Nullable RaftClientReply reply, @Nullable Throwable failure) {

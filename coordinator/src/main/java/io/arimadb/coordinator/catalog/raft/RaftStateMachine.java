@@ -53,7 +53,7 @@ final class RaftStateMachine extends BaseStateMachine {
     private final UnconfirmedChanges unconfirmedChanges;
     private final Consumer<CatalogState> stateListener;
     private final Runnable roleListener;
-    private volatile boolean hasLogFailed;
+    private volatile @Nullable Throwable logFailure;
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
     private @Nullable Future<PendingSnapshot> pendingSnapshot;
     private boolean hasUnreportedSnapshot;
@@ -185,7 +185,7 @@ final class RaftStateMachine extends BaseStateMachine {
 
     @Override
     public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto failedEntry) {
-        hasLogFailed = true;
+        logFailure = cause;
     }
 
     synchronized boolean isWritingSnapshot() {
@@ -193,7 +193,11 @@ final class RaftStateMachine extends BaseStateMachine {
     }
 
     boolean hasLogFailed() {
-        return hasLogFailed;
+        return logFailure != null;
+    }
+
+    Optional<Throwable> findLogFailure() {
+        return Optional.ofNullable(logFailure);
     }
 
     @Override

@@ -292,7 +292,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         FollowerLink link = requireNonNull(links.get(RaftPeerId.valueOf(header.getReplyId())));
         try {
             checkPermission(header, () -> node.checkFollower(getRecipientId(header)));
-            if (link.isAwaitingReply()) {
+            if (link.isAwaitingReply() || node.getLogBounds().hasBound(getRecipientId(header))) {
                 // Its reply does not count as a response: a leader whose entries are refused must step down.
                 var _ = waitForReply(sendEntries(createKeepalive(header, term)), () -> {});
             }
@@ -300,6 +300,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             link.recordFailure();
             throw e;
         }
+        node.getLogBounds().removeBound(getRecipientId(header));
         link.recordRequest(lastIndex);
         return link;
     }

@@ -9,7 +9,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
  * Keeps a recovery from overwriting commits that the other coordinators made after it, whose loss the operator has not accepted. No message
- * orders the two, so clocks must. See journal/bug-recover-start-order.md.
+ * orders the two, so their ages must, each by the clock of its own coordinator. All times here are converted to the local clock. See journal/bug-recover-start-order.md.
  */
 final class RecoveryGuard {
     static final String REFUSAL =

@@ -53,6 +53,11 @@ final class RollbackGuard {
         return positions;
     }
 
+    static CatalogPosition getOwnPosition(CoordinatorStatus status) {
+        return status.getWitnessedPositionsOrDefault(
+                getWitnessName(status.getCoordinatorId()), CatalogPosition.getDefaultInstance());
+    }
+
     void mergeReports(CoordinatorStatus peer) {
         peer.getWitnessedPositionsMap().forEach(reports::reportPosition);
     }

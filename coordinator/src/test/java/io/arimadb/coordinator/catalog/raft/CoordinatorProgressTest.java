@@ -5,7 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorProgressTest extends RaftCatalogTestBase {
     @Test
@@ -30,6 +33,61 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
         cluster.startNodes(followerId);
         long lastId = cluster.getCatalog(followerId).read().getLastTransactionId();
         assertThat(getBound(followerId)).isGreaterThanOrEqualTo(lastId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void boundOutlastsElectionsAndRestartsUntilTheCoordinatorReturns(int offsetFromLeader) throws IOException {
+        startCluster(3);
+        int stoppedId = (cluster.waitForLeader() + offsetFromLeader) % 3;
+        int[] runningIds = {(stoppedId + 1) % 3, (stoppedId + 2) % 3};
+        long receivedId = beginTransaction();
+        assertThat(cluster.getCatalog(stoppedId).read().isTransactionOpen(receivedId))
+                .isTrue();
+        cluster.stopNodes(stoppedId);
+        for (int id : runningIds) {
+            await().atMost(CatalogCluster.TIMEOUT)
+                    .until(() -> cluster.getCatalog(id).getNode().getLogBounds().hasBound(stoppedId));
+        }
+        long unsentId = beginTransaction();
+
+        cluster.stopNodes(runningIds);
+        cluster.startNodes(runningIds);
+
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> getBound(stoppedId) < unsentId);
+        assertThat(getBound(stoppedId)).isGreaterThanOrEqualTo(receivedId);
+        cluster.startNodes(stoppedId);
+        long lastId = cluster.getCatalog(stoppedId).read().getLastTransactionId();
+        cluster.stopNodes(0, 1, 2);
+        cluster.startNodes(runningIds);
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> {
+            long bound = getBound(stoppedId);
+            assertThat(bound).isGreaterThanOrEqualTo(lastId);
+            return bound < Long.MAX_VALUE
+                    && cluster.getCatalog(runningIds[0])
+                            .getNode()
+                            .getLogBounds()
+                            .hasBound(stoppedId);
+        });
+    }
+
+    @Test
+    void savedCommitIndexIsOneThatARecoveryKeeps() throws IOException {
+        startCluster(3);
+        Path historyFile =
+                CatalogFiles.inDataDirectory(cluster.getDataDirectory(1)).getHistoryFile();
+        for (int index = 0; index < 10; index++) {
+            createUser(1, "user" + index);
+            long savedIndex =
+                    cluster.getCatalog(0).getCoordinatorProgress().get(1).savedCommitIndex();
+
+            assertThat(new DiskHistoryStore(historyFile, 1, 3).getOwnCommitIndex())
+                    .isGreaterThanOrEqualTo(savedIndex);
+        }
+        long commitIndex = cluster.getCatalog(1).read().getLogIndex();
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() ->
+                        cluster.getCatalog(0).getCoordinatorProgress().get(1).savedCommitIndex() >= commitIndex);
     }
 
     private long beginTransaction() {

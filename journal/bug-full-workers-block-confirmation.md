@@ -1,0 +1,13 @@
+# With a coordinator down, full workers stopped every statement
+
+Case `full_workers_block_confirmation.py`, found by a model that tested the core.
+
+**Symptom.** A load that filled the workers' file systems ended with `40003` instead of `53100`. DROP TABLE then failed too, or freed nothing.
+
+**Cause.** A worker saved its catalog position in a new file, for which the blocks had left no space. So no commit could be witnessed.
+
+**Fix.** The position is padded to a fixed size and overwritten in place. Earlier releases ignore the padding, so the file's format stays 1.
+
+**Test.** `CatalogWitnessTest.savesPositionsWhileNoFileCanBeCreated`.
+
+**Cost.** Workers now also assume that a sector is written atomically. A file system that copies on write can still refuse the write.
