@@ -13,6 +13,10 @@ queries each table, and fit listings their searches. The views of the cluster an
 
 Decommissioning a worker that is down succeeds without witnesses after 5 s, since it may be the only way to regain a quorum of them.
 
+**Regression.** With 551b6c8b, forecasts from the newest rows and the diagnostics confirmed only their fit, and then read the table unconfirmed. A model
+that tested the fix found this (`analysis_reads_unconfirmed_commit.py`). The caller now confirms the table, and so does the leader when it takes its snapshot.
+A waiting read also accepts another coordinator's confirmation, and `/health` no longer waits for any.
+
 **Rejected on paper.** Serving the last confirmed state would keep every table readable. But a coordinator that is down may have confirmed and
 acknowledged the commit, so that state can be stale. And a client that checks after `40003` would find its rows missing, and load them twice.
 

@@ -183,7 +183,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
     /** A coordinator is healthy if its catalog and query processes have no fault and it can complete a linearizable read. */
     private static Health checkHealth(Coordinator coordinator, SqlServer sqlServer) {
         try (TaskGroup<CatalogState> group = new TaskGroup<>()) {
-            group.start(coordinator.getCatalog()::read);
+            group.start(coordinator.getCatalog()::readUnconfirmed);
             Future<CatalogState> read = group.pollFinished(HEALTH_TIMEOUT);
             Optional<String> fault = coordinator.findFault().or(sqlServer::findFault);
             if (fault.isPresent()) {

@@ -4,6 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesKey;
@@ -64,8 +65,10 @@ final class Analysis {
                 catalog,
                 CatalogCommands.beginTransaction(List.of(request.getSeries().getTableId())));
         try {
-            TableSnapshot table =
-                    catalog.getLocalState().getTable(selection.series().tableName());
+            CatalogState state = catalog.getLocalState();
+            String tableName = selection.series().tableName();
+            catalog.confirmRead(state, current -> current.findTable(tableName));
+            TableSnapshot table = state.getTable(tableName);
             if (table.id() != request.getSeries().getTableId()) {
                 throw new ArimadbException(
                         ErrorCode.SERIALIZATION_FAILURE,

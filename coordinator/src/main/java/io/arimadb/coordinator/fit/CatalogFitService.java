@@ -250,6 +250,10 @@ public final class CatalogFitService implements FitService {
                 .overlaps(new KeyRange(fit.request().series().keyRange().firstKey(), getRangeEnd(fit)));
     }
 
+    private TableSnapshot readTable(String tableName) {
+        return catalog.read(state -> state.findTable(tableName)).getTable(tableName);
+    }
+
     private CatalogState readSearches(FitFilter filter) {
         return catalog.read(state -> filter.selectSearches(state).stream()
                 .map(search -> SearchRows.selectSources(state, search))
@@ -276,7 +280,7 @@ public final class CatalogFitService implements FitService {
     }
 
     private AnalysisRequest.Builder buildSeriesAnalysis(SearchRequest series) {
-        TableSnapshot table = catalog.read().getTable(series.series().tableName());
+        TableSnapshot table = readTable(series.series().tableName());
         return AnalysisRequest.newBuilder().setSeries(SearchDefinitions.createDefinition(series, table));
     }
 
@@ -303,8 +307,7 @@ public final class CatalogFitService implements FitService {
     }
 
     private TableSnapshot getSourceTable(FitRow fit) {
-        TableSnapshot table =
-                catalog.getLocalState().getTable(fit.request().series().tableName());
+        TableSnapshot table = readTable(fit.request().series().tableName());
         if (!Objects.equals(fit.sourceTableId(), table.id())) {
             throw new ArimadbException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,

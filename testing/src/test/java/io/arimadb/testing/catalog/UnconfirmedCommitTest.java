@@ -3,9 +3,11 @@ package io.arimadb.testing.catalog;
 import static io.arimadb.testing.catalog.Queries.runSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.common.TaskGroup;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.TestLaunchSettings;
@@ -41,8 +43,15 @@ class UnconfirmedCommitTest {
 
             assertThat(runQueries(cluster, 0, queries)).isEqualTo(expectedCells);
             assertThat(runQueries(cluster, 1, queries)).isEqualTo(expectedCells);
-            assertThatThrownBy(() -> runSql(cluster, 1, "SELECT * FROM fitted LIMIT 0"))
-                    .hasMessageContaining("cannot be read yet");
+            assertThat(cluster.getCoordinators().subList(0, 2)).allMatch(ProcessNode::isHealthy);
+            assertThat(TaskGroup.mapConcurrently(
+                            List.of(
+                                    "SELECT * FROM fitted LIMIT 0",
+                                    "SELECT * FROM arima_acf('fitted', 'value')",
+                                    "SELECT * FROM arima_residual_acf(%s)".formatted(fitId),
+                                    "SELECT * FROM arima_forecast(%s, 2, from_newest_rows => true)".formatted(fitId)),
+                            query -> String.valueOf(catchThrowable(() -> runSql(cluster, 1, query)))))
+                    .allSatisfy(failure -> assertThat(failure).contains("cannot be read yet"));
             String downWorkerQuery = "SELECT DISTINCT worker_id FROM arimadb_segments WHERE NOT live ORDER BY 1";
             List<String> downWorkerIds = runSql(cluster, 1, downWorkerQuery);
             assertThat(downWorkerIds).hasSize(2);

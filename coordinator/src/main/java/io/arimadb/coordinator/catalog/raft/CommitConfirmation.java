@@ -101,6 +101,15 @@ final class CommitConfirmation {
         peers.listPeerIds().forEach(this::sendToPeer);
     }
 
+    /** As {@link #sendIfNeeded}, but also accepts another coordinator's confirmation. */
+    void sendUnlessAnnounced() {
+        if (history.getConfirmedCommit().getLogIndex() >= position.getLogIndex()) {
+            result.complete(true);
+        } else {
+            sendIfNeeded();
+        }
+    }
+
     private void sendToPeer(int peerId) {
         boolean isReconfirmation = isWitnessed;
         if (!result.isDone()

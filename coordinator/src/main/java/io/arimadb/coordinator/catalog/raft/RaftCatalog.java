@@ -272,7 +272,8 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     private boolean tryConfirmLocalState(Duration confirmationTimeout) {
         CommitConfirmation confirmation = node.createConfirmation(arePeersLate);
-        boolean isConfirmed = retryUntilDone(confirmation.getResult(), confirmation::sendIfNeeded, confirmationTimeout);
+        boolean isConfirmed =
+                retryUntilDone(confirmation.getResult(), confirmation::sendUnlessAnnounced, confirmationTimeout);
         if (isConfirmed) {
             node.announceConfirmation();
         }

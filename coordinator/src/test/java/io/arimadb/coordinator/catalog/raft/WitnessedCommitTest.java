@@ -14,6 +14,7 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.rpc.proto.FitOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -224,6 +225,23 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         assertStaysUnconfirmed(changedRead);
         assertThat(changedRead.join().findUser("pending")).isPresent();
         assertThat(commit.join()).isTrue();
+    }
+
+    @Test
+    void waitingReadAcceptsTheConfirmationOfAnotherCoordinator() throws IOException {
+        startClusterWithWorker(3);
+        cluster.stopNodes(2);
+        worker.isDown = true;
+        var _ = startCommit("pending");
+        CatalogPosition position = waitUntilApplied(1, "pending");
+        var read = startCall(cluster.getCatalog(1)::read);
+        worker.waitForRefusals();
+
+        CoordinatorStatus.Builder announcement = cluster.getCatalog(0).getStatus().toBuilder();
+        announcement.getHistoryBuilder().getConfirmedCommitBuilder().setLogIndex(position.getLogIndex());
+        cluster.getCatalog(1).getNode().mergeStatus(announcement.build());
+
+        assertThat(read.join().findUser("pending")).isPresent();
     }
 
     @Test
