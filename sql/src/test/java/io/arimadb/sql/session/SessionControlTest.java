@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Listing, canceling and terminating sessions. The inherited connection is an administrator's. */
@@ -66,6 +68,38 @@ class SessionControlTest extends SqlTestBase {
         failure.join();
         waitForActivity();
         assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT pg_terminate_backend(pid) FROM :sessions ORDER BY xact_start LIMIT 1",
+                "SELECT pg_terminate_backend(pid) FROM :sessions ORDER BY xact_start OFFSET 1",
+                "SELECT count(*) FROM (SELECT pg_terminate_backend(pid) FROM :sessions) s",
+                "SELECT state = 'active' AND pg_terminate_backend(pid) FROM :sessions",
+                "SELECT CASE WHEN state = 'active' THEN (SELECT pg_terminate_backend(pid)) END FROM :sessions",
+                "SELECT count(pg_terminate_backend(pid)) FILTER (WHERE state = (SELECT 'active')) FROM :sessions",
+                "SELECT pid FROM :sessions AND pg_cancel_backend(pid)"
+            })
+    void refusesASignalThatCouldReachOtherSessionsThanInPostgres(String template) throws SQLException {
+        assertSqlError(
+                "0A000", () -> execute(template.replace(":sessions", "pg_stat_activity WHERE pid = " + analystId)));
+        assertThat(queryRows(analyst, "SELECT 1")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "count(pg_terminate_backend(pid)) FROM :sessions LIMIT 1",
+                "count(*) FILTER (WHERE pg_terminate_backend(pid)) FROM :sessions",
+                "pg_terminate_backend(pid)::int FROM (SELECT pid FROM :sessions ORDER BY xact_start LIMIT 1) s",
+                "CASE WHEN pid > 0 OR pid < 0 THEN pg_terminate_backend(pid) ELSE pg_cancel_backend(pid) END::int FROM :sessions",
+                "pg_terminate_backend((SELECT pid FROM :sessions))::int LIMIT 1"
+            })
+    void signalsFromTheOutermostSelectList(String template) throws SQLException {
+        assertThat(queryRows("SELECT " + template.replace(":sessions", "pg_stat_activity WHERE pid = " + analystId)))
+                .containsExactly("1");
+        waitForActivity();
     }
 
     @Test

@@ -34,6 +34,7 @@ public final class QueryPlan {
             Database database,
             StatementScope scope) {
         Node query = new SqlParser(database).parseQuery(sql);
+        SignalCalls.checkPositions(query);
         Compiler compiler = new Compiler(
                 database,
                 scope,

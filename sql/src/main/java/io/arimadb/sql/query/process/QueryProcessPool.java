@@ -202,9 +202,18 @@ public final class QueryProcessPool implements AutoCloseable {
 
     private synchronized Lease waitForProcess(UserIdentity user, boolean readsTables, long startNanos) {
         while (!isClosed) {
-            Optional<Member> own = findOwnProcess(user, readsTables);
-            Optional<Member> chosen =
-                    own.isPresent() ? own.filter(member -> member.canStart(readsTables)) : chooseProcess(user);
+            // Other users' statements in a shared process do not count against this user's limits.
+            List<Lease> own = listOwnLeases(user, readsTables);
+            boolean hasOwnSlot = own.size() < QueryProcess.MAX_STATEMENT_COUNT;
+            boolean isWithinLimits =
+                    hasOwnSlot && own.stream().filter(Lease::isActive).count() < MAX_ACTIVE_TABLE_QUERY_COUNT;
+            Optional<Member> chosen = isWithinLimits
+                    ? own.stream()
+                            .map(lease -> lease.member)
+                            .filter(Member::hasSlot)
+                            .findFirst()
+                            .or(() -> chooseProcess(user))
+                    : Optional.empty();
             if (chosen.isPresent() && !chosen.get().process.hasSocket()) {
                 members.forEach(Member::checkSocket);
                 continue;
@@ -213,15 +222,14 @@ public final class QueryProcessPool implements AutoCloseable {
                 return addLease(chosen.get(), user, readsTables);
             }
             Optional<String> fault = launcher.findFault();
-            if (fault.isPresent() && own.isEmpty()) {
+            if (fault.isPresent() && isWithinLimits) {
                 throw new ArimadbException(ErrorCode.INSUFFICIENT_RESOURCES, fault.get());
             }
-            boolean isFull = own.map(member -> !member.hasSlot())
-                    .orElseGet(() -> isAtMaximum() && members.stream().noneMatch(Member::hasSlot));
+            boolean isFull = !hasOwnSlot || (isAtMaximum() && members.stream().noneMatch(Member::hasSlot));
             Duration remaining =
                     (isFull ? STATEMENT_SLOT_TIMEOUT : QUEUE_TIMEOUT).minusNanos(System.nanoTime() - startNanos);
             if (!remaining.isPositive()) {
-                throw createRefusal(user, isFull, own.isPresent());
+                throw createRefusal(user, isFull, !isWithinLimits);
             }
             waitForChange();
         }
@@ -330,11 +338,12 @@ public final class QueryProcessPool implements AutoCloseable {
                 "the query process of user \"%s\" has reached the limit of %s".formatted(user, limit));
     }
 
-    private Optional<Member> findOwnProcess(UserIdentity user, boolean readsTables) {
+    private List<Lease> listOwnLeases(UserIdentity user, boolean readsTables) {
         return members.stream()
-                .filter(member -> member.hasLease(user, readsTables))
                 .filter(Member::isUsable)
-                .findFirst();
+                .flatMap(member -> member.leases.stream())
+                .filter(lease -> lease.user.equals(user) && lease.readsTables == readsTables)
+                .toList();
     }
 
     private Optional<Member> chooseProcess(UserIdentity user) {

@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.coordinator.catalog.UserIdentity;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryProcessPoolTest {
     /** Fails as DuckDB's driver does on a file system that is mounted noexec, which a test cannot mount. */
@@ -45,6 +48,38 @@ class QueryProcessPoolTest {
             assertThat(shared.isAlive()).isTrue();
             cursors.forEach(QueryProcessPool.Lease::releaseProcess);
             await().atMost(Duration.ofMinutes(2)).until(() -> !shared.isAlive());
+        }
+    }
+
+    /** A lease that is computing counts as a running query, and one that reads no table only as an open one. */
+    @ParameterizedTest
+    @CsvSource({"true, 16", "false, 255"})
+    void oneUsersStatementsDoNotCountAgainstAnotherUser(boolean readsTables, int leaseCount, @TempDir Path directory) {
+        try (var pool = new QueryProcessPool(QueryProcessMain.class, directory, directory, 3)) {
+            List<UserIdentity> readers = IntStream.range(0, 3)
+                    .mapToObj(index -> new UserIdentity("reader" + index, index))
+                    .toList();
+            readers.forEach(reader -> pool.acquireProcess(reader, readsTables));
+            for (int index = 0; index < leaseCount; index++) {
+                var _ = pool.acquireProcess(new UserIdentity("other", 3), readsTables);
+            }
+
+            for (UserIdentity reader : readers) {
+                assertThat(pool.acquireProcess(reader, readsTables).getProcess().isAlive())
+                        .isTrue();
+            }
+        }
+    }
+
+    @Test
+    void userCannotPassTheLimitOfOpenStatementsInASecondProcess(@TempDir Path directory) {
+        try (var pool = new QueryProcessPool(QueryProcessMain.class, directory, directory, 3)) {
+            for (int index = 0; index < QueryProcess.MAX_STATEMENT_COUNT; index++) {
+                var _ = pool.acquireProcess(UserIdentity.FIRST_ADMINISTRATOR, false);
+            }
+
+            assertThatThrownBy(() -> pool.acquireProcess(UserIdentity.FIRST_ADMINISTRATOR, false))
+                    .hasMessageContaining("256 open queries");
         }
     }
 
