@@ -79,7 +79,7 @@ final class CommitConfirmation {
         return record.getCommand().hasFinishFits() || (isRequired(record) && !decommissionsDownWorker(record));
     }
 
-    /** Such a record may be the only way to regain a quorum of workers, and its loss would only undo itself. */
+    /** Such a record must not depend on the workers that are down. Its loss would only undo itself. */
     static boolean decommissionsDownWorker(CatalogRecord record) {
         CatalogCommand.DecommissionWorker command = record.getCommand().getDecommissionWorker();
         return command.getDownWorkerIdsList().contains(command.getWorkerId());

@@ -218,17 +218,17 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
         InstallSnapshotRequestProto.SnapshotChunkProto part = request.getSnapshotChunk();
         long lastIndex = part.getTermIndex().getIndex();
+        AppendEntriesRequestProto keepalive = createKeepalive(request.getServerRequest(), request.getLeaderTerm());
         try {
             FollowerLink link = prepareLink(request.getServerRequest(), request.getLeaderTerm(), lastIndex);
             if (part.getRequestIndex() == 0 && lastIndex < link.findCatchUpIndex(lastIndex + 1)) {
-                var _ = prepareSnapshot(
-                        link, lastIndex + 1, createKeepalive(request.getServerRequest(), request.getLeaderTerm()));
+                var _ = prepareSnapshot(link, lastIndex + 1, keepalive);
                 throw new IOException("the snapshot of log index %d has been superseded".formatted(lastIndex));
             }
             return InstallSnapshotReplyProto.parseFrom(waitForDelivery(
                     link,
                     createStub(request.getServerRequest(), request).installSnapshot(wrapRequest(request)),
-                    () -> {}));
+                    () -> sendKeepalive(keepalive, link)));
         } catch (IOException e) {
             if (part.getDone()) {
                 suspectFiles.add(SuspectFile.SNAPSHOT);

@@ -64,7 +64,7 @@ final class WorkerWitnesses {
                 removedCount++;
             }
             if (worker.id() >= Math.min(lastKnownId, state.getWorkers().size())
-                    && savedCount < Math.min(witnessCount, getConfirmationCount(state, witnessCount + removedCount))) {
+                    && savedCount < getConfirmationCount(state, witnessCount + removedCount)) {
                 return false;
             }
         }

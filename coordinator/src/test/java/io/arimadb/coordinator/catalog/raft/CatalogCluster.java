@@ -1,13 +1,16 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -107,6 +110,25 @@ final class CatalogCluster implements AutoCloseable {
                 .until(this::findLeader, Optional::isPresent)
                 .orElseThrow()
                 .getCoordinatorId();
+    }
+
+    /** Repeats {@code command} until one leader has committed it in its epoch, and returns the index of its last record. */
+    @CanIgnoreReturnValue
+    long executeOnLeader(CatalogCommand command) {
+        return await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(
+                        () -> {
+                            RaftCatalog leader = getCatalog(waitForLeader());
+                            long epoch = leader.getNode().getLeaderEpoch();
+                            checkState(epoch != 0);
+                            leader.executeAsLeader(epoch, command);
+                            return leader.getLocalState()
+                                    .getLineage()
+                                    .position()
+                                    .getLogIndex();
+                        },
+                        _ -> true);
     }
 
     Optional<CoordinatorStatus> findLeader() {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +83,22 @@ class CatchUpTest extends RaftCatalogTestBase {
             cluster.getLink(id, followerId)
                     .setBytesPerSecond(recordBytes / (RaftSettings.REQUEST_TIMEOUT.toSeconds() + 2));
         }
+
+        cluster.startNodes(followerId);
+
+        assertUserExists("acknowledged", followerId);
+    }
+
+    @Test
+    void snapshotPartMayTakeLongerThanTheElectionTimeoutOfALeaderThatNeedsTheFollower() {
+        appendLargeRecord(2_500_000);
+        createUser(runningIds[0], "acknowledged");
+        long catchUpIndex = cluster.getCatalog(runningIds[0]).read().getLogIndex();
+        cluster.executeOnLeader(CatalogCommands.markBlocksUnlisted(List.of(), catchUpIndex));
+        int leaderId = cluster.waitForLeader();
+        cluster.getCatalog(leaderId).raiseCatchUpIndex(catchUpIndex);
+        cluster.stopNodes(3 - leaderId - followerId);
+        cluster.getLink(leaderId, followerId).setBytesPerSecond(300_000);
 
         cluster.startNodes(followerId);
 

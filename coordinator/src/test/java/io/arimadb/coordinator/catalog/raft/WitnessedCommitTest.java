@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -165,6 +164,36 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
             assertThat(commit.join()).isTrue();
             worker.isDown = true;
             createUser(0, "confirmed-by-the-new-worker");
+        }
+    }
+
+    /** An old disk still lists the removed worker, whose answer would complete its survey. */
+    @Test
+    void removalOfADownWorkerDoesNotLetNewOnesConfirmCommits() throws IOException {
+        startClusterWithWorker(3);
+        createUser(0, "kept");
+        cluster.stopNodes(2);
+        worker.isDown = true;
+        try (Closer replacements = Closer.create()) {
+            List<FakeWitness> added = List.of(new FakeWitness(), new FakeWitness(), new FakeWitness());
+            for (FakeWitness replacement : added) {
+                replacements.register(replacement::close);
+                replacement.registerWorker(cluster.getCatalog(0), "new", "disk" + replacement.getAddress());
+            }
+            cluster.getCatalog(0)
+                    .execute(CatalogCommands.decommissionWorker(UserIdentity.FIRST_ADMINISTRATOR, 1, List.of(1)));
+            cluster.executeOnLeader(CatalogCommands.removeWorker(1));
+
+            var commit = startCommit("pending");
+
+            CatalogPosition position = waitUntilApplied(0, "pending");
+            await().atMost(CatalogCluster.TIMEOUT)
+                    .until(() -> commit.isDone()
+                            || added.stream()
+                                    .noneMatch(witness -> CatalogPositions.isAfter(position, witness.savedPosition)));
+            assertThatThrownBy(() -> commit.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            cluster.startNodes(2);
+            assertThat(commit.join()).isTrue();
         }
     }
 
@@ -365,20 +394,7 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
                         .getSearch(searchId)
                         .firstFitId())
                 .build()));
-        return await().atMost(CatalogCluster.TIMEOUT)
-                .ignoreExceptions()
-                .until(
-                        () -> {
-                            RaftCatalog leader = cluster.getCatalog(cluster.waitForLeader());
-                            long epoch = leader.getNode().getLeaderEpoch();
-                            checkState(epoch != 0);
-                            leader.executeAsLeader(epoch, command);
-                            return leader.getLocalState()
-                                    .getLineage()
-                                    .position()
-                                    .getLogIndex();
-                        },
-                        _ -> true);
+        return cluster.executeOnLeader(command);
     }
 
     /** Starts the worker after it has refused many calls, during which {@code read} must not return. */
