@@ -20,8 +20,9 @@ writes the snapshot. No verdict is made while the follower answers. On a slow li
 
 The record's new field does not affect the state, so the catalog's format stays 6. The verdicts of release 0.5.0 lack it, and count from the next verdict on.
 
-**Regression.** No keepalives accompanied a part of a snapshot. On a slow link, a leader that needed the follower stepped down and began again, without end.
-5f5e5b21 made this common, as a model that tested it found (`slow_link_snapshot_never_arrives.py`). They are now sent, and `CatchUpTest` covers it.
+**Regression.** A part of a snapshot had 1 MiB. On a slow link, a leader that needed the follower stepped down and began again, without end.
+5f5e5b21 made this common, as a model that tested it found (`slow_link_snapshot_never_arrives.py`). Keepalives alone did not help, since they queue
+behind the part. A part now has 19 KiB, which the slowest link carries in one heartbeat interval, at the cost of one round trip each. `CatchUpTest` covers it.
 
 **Rejected on paper.** `recover` could fall back to the last state that is whole. The follower would have to keep that state beside its log, and the
 fallback would give up the models and rows that it had already received.

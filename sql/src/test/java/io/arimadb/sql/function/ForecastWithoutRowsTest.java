@@ -22,9 +22,9 @@ class ForecastWithoutRowsTest extends SqlTestBase {
                 .getFirst());
         Coordinator coordinator = EmbeddedCluster.getShared().getCoordinator();
         Forecast forecast = coordinator.getFits().forecast(fitId, 1, 0.95, false, null, _ -> {});
-        ReadView withoutWorkers = Reflection.newProxy(ReadView.class, (_, method, _) -> {
+        ReadView withoutWorkers = Reflection.newProxy(ReadView.class, (_, method, arguments) -> {
             if (method.getName().equals("findUnconfirmedTable")) {
-                return coordinator.getCatalog().read().findTable("t");
+                return coordinator.getCatalog().read().findTable((String) arguments[0]);
             }
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "cannot read rows of table");
         });

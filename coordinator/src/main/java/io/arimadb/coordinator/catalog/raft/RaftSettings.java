@@ -79,7 +79,9 @@ final class RaftSettings {
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SEGMENT_BYTES);
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
-        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.ONE_MB);
+        // Keepalives queue behind a part, and a leader that steps down meanwhile begins the transfer again.
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
+                properties, SizeInBytes.valueOf(MIN_BYTES_PER_SECOND * HEARTBEAT_INTERVAL.toMillis() / 1000));
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
         // Ratis can only count entries, so it asks after each batch, and RaftStateMachine decides.
         RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);

@@ -90,7 +90,7 @@ class CatchUpTest extends RaftCatalogTestBase {
     }
 
     @Test
-    void snapshotPartMayTakeLongerThanTheElectionTimeoutOfALeaderThatNeedsTheFollower() {
+    void snapshotMayTakeLongerThanTheElectionTimeoutOfALeaderThatNeedsTheFollower() {
         appendLargeRecord(2_500_000);
         createUser(runningIds[0], "acknowledged");
         long catchUpIndex = cluster.getCatalog(runningIds[0]).read().getLogIndex();
