@@ -22,7 +22,7 @@ final class FakeWitness extends WitnessServiceGrpc.WitnessServiceImplBase implem
     final AtomicInteger refusalCount = new AtomicInteger();
     volatile CatalogPosition savedPosition = CatalogPosition.getDefaultInstance();
     volatile boolean isDown;
-    /** Whether it reports no position, as if its disk were rolled back before every survey. */
+    /** Whether it forgets its position, as if its disk were rolled back before every survey. */
     volatile boolean losesPositions;
 
     private final RpcServer server = RpcServer.start("127.0.0.1", 0, null, List.of(this));
@@ -42,10 +42,13 @@ final class FakeWitness extends WitnessServiceGrpc.WitnessServiceImplBase implem
     }
 
     @Override
-    public void getPosition(Acknowledgement request, StreamObserver<CatalogPosition> observer) {
+    public synchronized void getPosition(Acknowledgement request, StreamObserver<CatalogPosition> observer) {
         RpcCalls.respond(observer, () -> {
             checkRunning();
-            return losesPositions ? CatalogPosition.getDefaultInstance() : savedPosition;
+            if (losesPositions) {
+                savedPosition = CatalogPosition.getDefaultInstance();
+            }
+            return savedPosition;
         });
     }
 
