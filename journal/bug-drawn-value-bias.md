@@ -1,6 +1,6 @@
 # Drawn runs moved coefficients by many standard errors
 
-Case `numerics_drawn_value_bias.py` (K10), found by a model that tested the numerics. **The bias of a slow MA root is fixed; the error on merged feeders is open.**
+Case `numerics_drawn_value_bias.py` (K10), found by a model that tested the numerics. **The bias of a slow MA root of an integrated series is fixed; that of a stationary one, and the error on merged feeders, are open.**
 
 A cell has the shifts from the complete series' fit, in reported standard errors, over four to six patterns with 10% of 4 million rows missing. For
 the feeders, order (3,1,0), it is the first coefficient. The last row's standard errors include the draws' noise, which adds 4%.
@@ -17,11 +17,34 @@ the feeders, order (3,1,0), it is the first coefficient. The last row's standard
 Standard errors also omitted the noise of the draws.
 
 **Fix.** A plain order's window with over 3% missing and a run of 16 or more gets 64 lags. With `s` the readings' share of the rows, the variance
-of a coefficient is multiplied by `1 / s + 1 - s` instead of `1 / s`. A root slower than about 0.97 must still be biased, by the same cause.
+of a coefficient is multiplied by `1 / s + 1 - s` instead of `1 / s`.
 
 **Test.** `GapSamplerTest.runsDoNotBiasASlowMaRoot`. `statisticsCountOnlyTheReadings` expects the new standard error.
 
 **Cost.** A search with 10% missing in runs of 25 took about twice as long on a loaded machine, and three to four times as long again with 128 lags.
+
+## Roots slower than 0.97
+
+64 lags still cut off a root of 0.98, and more lags add estimation error. So a window whose weights beyond lag 8 add up to over 0.25 in magnitude is drawn again
+with 255 lags, whose added weights are linear between eight knots. A cell has the shifts of the MA coefficient for three series of a million rows, before and after.
+
+| Series | 10% missing singly | In runs of 25 | In runs of 900 |
+|---|---|---|---|
+| `(0,1,1)`, -0.98 | 2.8 to 3.4, then -0.3 to 0.1 | 1.0 to 1.4, then -0.1 to 0.1 | 3.8 to 5.9, then 0.9 to 1.8 |
+| `(1,1,1)`, 0.5 and -0.98 | 0.5 to 1.0, then -0.2 to 0.1 | 0.9 to 1.1, then -0.3 to 0.3 | 3.5 to 4.8, then 0.6 to 1.0 |
+| `(0,1,1)`, -0.995 | 0.1 to 1.0, then -0.1 to 0.3 | 1.1 to 1.5, then -0.1 to 0.6 | 4.1 to 5.0, then 2.0 to 4.9 |
+| `(0,0,1)`, -0.98 | 176 to 181, then 114 to 123 | 20 to 142, then 0.3 to 146 | 7 to 201, then 0.7 to 196 |
+
+Constant weights between the knots did not help a series with a trend, which is drawn from its differences. A reach of 511 lags was worse on runs of 900.
+
+**Test.** `GapSamplerTest.gapsDoNotBiasAnMaRootBeyondTheShortLags`.
+
+**Cost.** The draws of such a series took about three times as long, and seven times if the weights are negative. Those of feeders and of vic_elec barely changed.
+
+**Open.** The last row is a series of differences, whose sum is nearly constant. Its coefficient moves by up to 0.04, because each error of a draw stays in that sum. With 1% missing, fourteen rounds
+of fitting and drawing lowered the shift from 105 standard errors to 2 to 5; with 10% they do not suffice. `GapSamplerTest.gapsDoNotBiasASlowMaRootOfAStationarySeries` is expected to fail.
+
+## Jumps between feeders
 
 **Open.** A few jumps between feeders are a third of the sum of squares, and one of them is worth three standard errors. A long run hides how large its jump
 was. Drawing through it loses the jump. Fewer drawn rows concentrate the daily cycle into it. Detecting the shift from the two sides' block means, and keeping it in one

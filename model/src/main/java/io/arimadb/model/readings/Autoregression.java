@@ -2,6 +2,7 @@ package io.arimadb.model.readings;
 
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * A least-squares autoregression with an intercept, on a subset of the lags.
@@ -45,6 +46,33 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
             intercept += weights[i] * means[i];
         }
         return new Autoregression(lags, weights, intercept, Math.sqrt(Math.max(0, sumOfSquares) / equationCount));
+    }
+
+    /**
+     * Fits weights that are linear between adjacent {@code knots}, and 0 at the last.
+     *
+     * @param sums for all lags below the last knot
+     * @param knots ascending lags, starting with 0 and 1
+     */
+    static Autoregression fitPiecewiseLinear(LaggedSums sums, int[] knots) {
+        int lagCount = knots[knots.length - 1];
+        double[][] basis = new double[knots.length][lagCount];
+        for (int knot = 0; knot < knots.length - 1; knot++) {
+            for (int lag = knots[knot]; lag < knots[knot + 1]; lag++) {
+                basis[knot + 1][lag] = (double) (lag - knots[knot]) / (knots[knot + 1] - knots[knot]);
+                basis[knot][lag] = 1 - basis[knot + 1][lag];
+            }
+        }
+        Autoregression atKnots =
+                fit(sums.combineLags(Arrays.copyOf(basis, knots.length - 1)), Arrays.copyOf(knots, knots.length - 1));
+        double[] weights = new double[lagCount];
+        for (int knot = 0; knot < atKnots.weights.length; knot++) {
+            for (int lag = 0; lag < lagCount; lag++) {
+                weights[lag] += atKnots.weights[knot] * basis[knot][lag];
+            }
+        }
+        return new Autoregression(
+                IntStream.range(0, lagCount).toArray(), weights, atKnots.intercept, atKnots.deviation);
     }
 
     private int getMaxLag() {

@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.arimadb.model.generator.RandomSequence;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Draws the missing values of consecutive rows from their distribution given the readings, under an autoregression of those
@@ -38,6 +39,22 @@ final class ConditionalDraw {
     private static final int MIN_SPANNED_GAP_LENGTH = 16;
 
     private static final int MAX_SPANNED_GAP_LENGTH = 288;
+
+    /** The weights from this lag on add up to about 0.4 or more if an MA root is 0.9 or slower. */
+    private static final int FIRST_TAIL_LAG = 9;
+
+    private static final double MIN_TAIL_WEIGHT = 0.25;
+
+    /** The last knot is within a window's margin. A longer reach adds more estimation error than it removes bias. */
+    private static final int[] LONG_MEMORY_KNOTS = {24, 32, 48, 64, 96, 128, 192, 255};
+
+    private static final int MIN_LONG_MEMORY_ROW_COUNT = 2048;
+
+    /** The share of the short model's bias that may remain. */
+    private static final double LONG_MEMORY_BIAS_TOLERANCE = 0.05;
+
+    /** Negative tail weights show a spectrum near 0 at low frequencies. The draws' errors fill it in, so the alternation converges slowly. */
+    private static final double SPECTRAL_ZERO_CONTRACTION = 0.8;
 
     private final int period;
 
@@ -166,9 +183,9 @@ final class ConditionalDraw {
             fitAndDraw(Arrays.copyOf(lags, START_LAG_COUNT + 1), differenceCount, true, iteration++);
             baseline.rejectOutliers(values);
         }
-        // An isolated missing value enters about three residuals, and a fit inherits that share of the last one's bias.
-        double contraction = isDirect ? 0 : Math.min(3.0 * missingRows.length / rowCount, 0.7);
+        double contraction = isDirect ? 0 : getContraction();
         double deviation = 0;
+        double tailWeight = 0;
         for (double bias = 1; bias > BIAS_TOLERANCE && iteration < MAX_ITERATION_COUNT; ) {
             if (drawsHead) {
                 reverseRows();
@@ -176,12 +193,52 @@ final class ConditionalDraw {
                 reverseRows();
                 baseline.rejectOutliers(values);
             }
-            double nextDeviation = fitAndDraw(lags, differenceCount, isDirect, iteration++);
+            Autoregression model = fitAndDraw(lags, differenceCount, isDirect, iteration++);
+            double nextDeviation = model.deviation();
+            tailWeight = Arrays.stream(model.weights()).skip(FIRST_TAIL_LAG).sum();
             baseline.rejectOutliers(values);
             // Under a strong season, the line's error is many times the deviation, which then keeps falling.
             bias = contraction * Math.max(bias, nextDeviation > 0 ? deviation / nextDeviation - 1 : 0);
             deviation = nextDeviation;
         }
+        if (period == 1 && rowCount >= MIN_LONG_MEMORY_ROW_COUNT && Math.abs(tailWeight) > MIN_TAIL_WEIGHT) {
+            redrawWithLongMemory(
+                    baseline,
+                    lags,
+                    differenceCount,
+                    iteration,
+                    tailWeight < 0 ? SPECTRAL_ZERO_CONTRACTION : getContraction());
+        }
+    }
+
+    /** Alternates fitting and drawing with {@code lags} and interpolated weights between and after them. A few parameters then reach as far as a slow MA root. */
+    private void redrawWithLongMemory(
+            GapBaseline baseline, int[] lags, int differenceCount, int firstIteration, double contraction) {
+        int[] knots = IntStream.concat(
+                        Arrays.stream(lags).flatMap(lag -> IntStream.of(lag, lag + 1)),
+                        Arrays.stream(LONG_MEMORY_KNOTS))
+                .distinct()
+                .sorted()
+                .toArray();
+        int[] allLags = IntStream.range(0, knots[knots.length - 1]).toArray();
+        int[] ranges = {allLags.length - 1, rowCount - differenceCount};
+        int iteration = firstIteration;
+        for (double bias = 1; bias > LONG_MEMORY_BIAS_TOLERANCE; bias *= contraction) {
+            double center = differenceCount == 0 ? 0 : computeDifferences(differenceCount);
+            LaggedSums sums = LaggedSums.compute(differenceCount == 0 ? values : differences, allLags, ranges, buffer);
+            redrawValues(
+                    Autoregression.fitPiecewiseLinear(sums, knots).integrate(differenceCount, center), iteration++);
+            baseline.rejectOutliers(values);
+        }
+    }
+
+    /** An isolated missing value enters about three residuals, and a fit inherits that share of the last one's bias. */
+    private double getContraction() {
+        return Math.min(3.0 * missingRows.length / rowCount, 0.7);
+    }
+
+    private void redrawValues(Autoregression model, int iteration) {
+        model.redrawValues(values, rowCount, missingRows, i -> RandomSequence.getFillNoise(seeds[i], iteration));
     }
 
     private double getCompleteShare(int headRowCount) {
@@ -215,17 +272,17 @@ final class ConditionalDraw {
         Arrays.setAll(missingRows, i -> rowCount - 1 - missingRows[i]);
     }
 
-    /** Returns the deviation of the model's residuals. */
-    private double fitAndDraw(int[] lags, int differenceCount, boolean isDirect, int iteration) {
+    /** Returns the model of the differences. */
+    private Autoregression fitAndDraw(int[] lags, int differenceCount, boolean isDirect, int iteration) {
         int maxLag = lags[lags.length - 1];
         int[] ranges = isDirect
                 ? listCompleteRanges(maxLag + differenceCount, differenceCount)
                 : new int[] {maxLag, rowCount - differenceCount};
         double center = differenceCount == 0 ? 0 : computeDifferences(differenceCount);
         LaggedSums sums = LaggedSums.compute(differenceCount == 0 ? values : differences, lags, ranges, buffer);
-        Autoregression model = Autoregression.fit(sums, lags).integrate(differenceCount, center);
-        model.redrawValues(values, rowCount, missingRows, i -> RandomSequence.getFillNoise(seeds[i], iteration));
-        return model.deviation();
+        Autoregression model = Autoregression.fit(sums, lags);
+        redrawValues(model.integrate(differenceCount, center), iteration);
+        return model;
     }
 
     private int chooseDifferenceCount() {

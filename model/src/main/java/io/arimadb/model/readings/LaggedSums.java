@@ -3,6 +3,7 @@ package io.arimadb.model.readings;
 import static io.arimadb.model.readings.WindowSums.DISTANCES_PER_SCAN;
 
 import java.util.Arrays;
+import org.hipparchus.util.MathArrays;
 
 /**
  * The normal equations of an autoregression: sums over its equations, each of which has a row and that row's lagged values.
@@ -64,6 +65,26 @@ record LaggedSums(int equationCount, double[] sums, double[][] products) {
             }
         }
         return new LaggedSums(equationCount, sums, products);
+    }
+
+    /** Returns the sums for regressors that are linear combinations of the lags, with one row of {@code basis} each. */
+    LaggedSums combineLags(double[][] basis) {
+        double[] combinedSums = new double[basis.length];
+        double[][] combinedProducts = new double[basis.length][];
+        for (int row = 0; row < basis.length; row++) {
+            double[] lagProducts = new double[sums.length];
+            for (int i = 0; i < sums.length; i++) {
+                for (int j = 0; j < sums.length && basis[row][i] != 0; j++) {
+                    lagProducts[j] += basis[row][i] * products[Math.max(i, j)][Math.min(i, j)];
+                }
+            }
+            combinedSums[row] = MathArrays.linearCombination(basis[row], sums);
+            combinedProducts[row] = new double[row + 1];
+            for (int other = 0; other <= row; other++) {
+                combinedProducts[row][other] = MathArrays.linearCombination(basis[other], lagProducts);
+            }
+        }
+        return new LaggedSums(equationCount, combinedSums, combinedProducts);
     }
 
     /** Returns the value before each range's start ({@code side} 0) or end (1), then each one's predecessor, and so on. */

@@ -172,6 +172,32 @@ class GapSamplerTest {
                 seed -> createRunMask(rowCount, runLength, seed));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1", "900"})
+    void gapsDoNotBiasAnMaRootBeyondTheShortLags(int runLength) {
+        int rowCount = 500_000;
+        assertUnbiased(
+                Order.of(0, 1, 1),
+                false,
+                2,
+                1.2,
+                seed -> TestSeries.integrateValues(TestSeries.simulateArma(rowCount, seed, List.of(), List.of(-0.98))),
+                seed -> createRunMask(rowCount, runLength, seed));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-drawn-value-bias.md", withExceptions = AssertionError.class)
+    void gapsDoNotBiasASlowMaRootOfAStationarySeries() {
+        int rowCount = 50_000;
+        assertUnbiased(
+                Order.of(0, 0, 1),
+                false,
+                1,
+                3,
+                seed -> TestSeries.simulateArma(rowCount, seed, List.of(), List.of(-0.98)),
+                seed -> createRunMask(rowCount, 1, seed));
+    }
+
     @Test
     @ExpectedToFail(value = "journal/bug-drawn-value-bias.md", withExceptions = AssertionError.class)
     void longRunsThatHideJumpsBetweenFeedersStayWithinThreeStandardErrors() {
