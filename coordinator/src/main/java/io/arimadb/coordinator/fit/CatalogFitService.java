@@ -153,6 +153,7 @@ public final class CatalogFitService implements FitService {
 
     @Override
     public Forecast forecast(
+            UserIdentity user,
             long fitId,
             int stepCount,
             double level,
@@ -166,7 +167,7 @@ public final class CatalogFitService implements FitService {
         RecentVariance variance;
         if (fromNewestRows) {
             AnalysisResult.Forecast message = runAnalysis(
-                            buildAnalysis(fit, Long.MAX_VALUE).setForecast(buildHorizon(stepCount, level)),
+                            buildAnalysis(user, fit, Long.MAX_VALUE).setForecast(buildHorizon(stepCount, level)),
                             warningListener)
                     .getForecast();
             forecast = AnalysisResults.toForecast(message);
@@ -195,9 +196,13 @@ public final class CatalogFitService implements FitService {
 
     @Override
     public BacktestResult runBacktest(
-            long fitId, Backtest backtest, @Nullable VarianceMode varianceMode, Consumer<String> warningListener) {
+            UserIdentity user,
+            long fitId,
+            Backtest backtest,
+            @Nullable VarianceMode varianceMode,
+            Consumer<String> warningListener) {
         FitRow fit = getCompleteFit(fitId);
-        AnalysisRequest.Builder request = buildAnalysis(fit, getRangeEnd(fit));
+        AnalysisRequest.Builder request = buildAnalysis(user, fit, getRangeEnd(fit));
         request.getBacktestBuilder()
                 .setHorizon(buildHorizon(backtest.stepCount(), backtest.level()))
                 .setOriginCount(backtest.originCount())
@@ -225,14 +230,14 @@ public final class CatalogFitService implements FitService {
     }
 
     @Override
-    public List<CorrelogramLag> computeResidualCorrelogram(long fitId, int maxLag) {
-        return computeCorrelogram(buildResidualAnalysis(getCompleteFit(fitId)), maxLag, _ -> {});
+    public List<CorrelogramLag> computeResidualCorrelogram(UserIdentity user, long fitId, int maxLag) {
+        return computeCorrelogram(buildResidualAnalysis(user, getCompleteFit(fitId)), maxLag, _ -> {});
     }
 
     @Override
-    public long writeResiduals(long fitId, Transaction transaction, String tableName) {
+    public long writeResiduals(UserIdentity user, long fitId, Transaction transaction, String tableName) {
         FitRow fit = getCompleteFit(fitId);
-        AnalysisRequest.Builder request = buildResidualAnalysis(fit);
+        AnalysisRequest.Builder request = buildResidualAnalysis(user, fit);
         Column timeColumn = getSourceTable(fit).schema().getTimeColumn();
         transaction.createTable(
                 tableName,
@@ -284,8 +289,8 @@ public final class CatalogFitService implements FitService {
         return AnalysisRequest.newBuilder().setSeries(SearchDefinitions.createDefinition(series, table));
     }
 
-    private AnalysisRequest.Builder buildResidualAnalysis(FitRow fit) {
-        return buildAnalysis(fit, getRangeEnd(fit));
+    private AnalysisRequest.Builder buildResidualAnalysis(UserIdentity user, FitRow fit) {
+        return buildAnalysis(user, fit, getRangeEnd(fit));
     }
 
     /** Returns the fit's {@code time_to}, or without one the time of its last reading. */
@@ -295,9 +300,11 @@ public final class CatalogFitService implements FitService {
     }
 
     /** Selects the rows from the start of the fit's range to {@code lastKey}. */
-    private AnalysisRequest.Builder buildAnalysis(FitRow fit, long lastKey) {
+    private AnalysisRequest.Builder buildAnalysis(UserIdentity user, FitRow fit, long lastKey) {
         TableSnapshot table = getSourceTable(fit);
         SearchDefinition.Builder series = SearchDefinitions.createDefinition(fit.request(), table).toBuilder()
+                .setOwner(user.name())
+                .setOwnerId(user.id())
                 .clearOrders()
                 .addOrders(fit.order().toString());
         series.getKeyRangeBuilder().setLastKey(lastKey);

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Order searches and their models, on any coordinator. Calls block; an interruption never cancels a fit. A
- * {@code warningListener} is told, on the calling thread, of gaps and of rows off the time grid.
+ * {@code warningListener} is told, on the calling thread, of gaps and of rows off the time grid. An analysis of a model counts against
+ * the limits of the calling {@code user}, whoever owns the model.
  */
 public interface FitService {
     /** Validates the request, pins the table's snapshot and returns the search id. */
@@ -55,6 +56,7 @@ public interface FitService {
      * @param varianceMode null for the fit's default, here and in {@link #runBacktest}
      */
     Forecast forecast(
+            UserIdentity user,
             long fitId,
             int stepCount,
             double level,
@@ -64,7 +66,11 @@ public interface FitService {
 
     /** Tests the model's forecasts on the table's rows after the fit's last row. */
     BacktestResult runBacktest(
-            long fitId, Backtest backtest, @Nullable VarianceMode varianceMode, Consumer<String> warningListener);
+            UserIdentity user,
+            long fitId,
+            Backtest backtest,
+            @Nullable VarianceMode varianceMode,
+            Consumer<String> warningListener);
 
     /** Returns ACF, PACF and Ljung-Box tests of the rows that {@code series} selects, differenced as its one order says. */
     List<CorrelogramLag> computeSeriesCorrelogram(SearchRequest series, int maxLag, Consumer<String> warningListener);
@@ -73,14 +79,14 @@ public interface FitService {
     SeriesDefects listDefects(SearchRequest series, int maxCount, Consumer<String> warningListener);
 
     /** Returns ACF, PACF and Ljung-Box tests of the model's residuals on the table's current rows in the fitted range. */
-    List<CorrelogramLag> computeResidualCorrelogram(long fitId, int maxLag);
+    List<CorrelogramLag> computeResidualCorrelogram(UserIdentity user, long fitId, int maxLag);
 
     /**
      * Creates, in {@code transaction}, a table of the source's time column and {@code residual}, which the workers fill.
      *
      * @return the number of rows
      */
-    long writeResiduals(long fitId, Transaction transaction, String tableName);
+    long writeResiduals(UserIdentity user, long fitId, Transaction transaction, String tableName);
 
     /** Returns whether a write that committed before this call may have changed the fit's range since its snapshot. */
     boolean hasChangedRows(long fitId);

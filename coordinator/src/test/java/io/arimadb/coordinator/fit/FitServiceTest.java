@@ -92,7 +92,7 @@ class FitServiceTest {
         assertRefused(
                 ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "too few rows",
-                () -> fits.forecast(2, 1, 0.95, false, null, _ -> {}));
+                () -> fits.forecast(ADMINISTRATOR, 2, 1, 0.95, false, null, _ -> {}));
         assertThat(fits.listFits(new FitFilter(3L, null)))
                 .extracting(FitRow::rank)
                 .containsExactly(1);
@@ -157,10 +157,11 @@ class FitServiceTest {
         assertThat(waitForSearch(searchId).getFirst().result().model())
                 .usingRecursiveComparison()
                 .isEqualTo(expected);
-        assertThat(fits.forecast(1, 5, 0.9, false, null, _ -> {}))
+        assertThat(fits.forecast(ADMINISTRATOR, 1, 5, 0.9, false, null, _ -> {}))
                 .isEqualTo(new Forecast(
                         ColumnType.BIGINT, 999, ROW_INDEX_GRID, null, Forecaster.forecast(expected, 5, 0.9)));
-        assertRefused(ErrorCode.UNDEFINED_TABLE, "load", () -> fits.forecast(1, 5, 0.9, true, null, _ -> {}));
+        assertRefused(
+                ErrorCode.UNDEFINED_TABLE, "load", () -> fits.forecast(ADMINISTRATOR, 1, 5, 0.9, true, null, _ -> {}));
     }
 
     @Test
@@ -324,16 +325,16 @@ class FitServiceTest {
         TimedSeries allRows = LocalSeriesSource.createTimedSeries(1500);
         Backtest backtest = new Backtest(10, 50, 0.8, 7);
 
-        assertThat(fits.forecast(1, 5, 0.9, true, null, _ -> {}))
+        assertThat(fits.forecast(ADMINISTRATOR, 1, 5, 0.9, true, null, _ -> {}))
                 .isEqualTo(new Forecast(
                         ColumnType.BIGINT,
                         1499,
                         ROW_INDEX_GRID,
                         null,
                         Forecaster.forecastFromEnd(model, allRows, 5, 0.9).steps()));
-        assertThat(fits.runBacktest(1, backtest, null, _ -> {}))
+        assertThat(fits.runBacktest(ADMINISTRATOR, 1, backtest, null, _ -> {}))
                 .isEqualTo(backtest.run(model, allRows, 1000, VarianceMode.RECENT));
-        assertThat(fits.computeResidualCorrelogram(1, 10))
+        assertThat(fits.computeResidualCorrelogram(ADMINISTRATOR, 1, 10))
                 .isEqualTo(Correlogram.ofResiduals(model, LocalSeriesSource.createSeries(1000), 10));
         assertThat(fits.computeSeriesCorrelogram(
                         SearchRequest.of(ADMINISTRATOR, "load", "value", "(0,1,0)"), 10, _ -> {}))
@@ -341,8 +342,22 @@ class FitServiceTest {
         assertRefused(
                 ErrorCode.INVALID_SERIES,
                 "needs 510 rows",
-                () -> fits.runBacktest(1, new Backtest(10, 51, 0.8, 0), null, _ -> {}));
+                () -> fits.runBacktest(ADMINISTRATOR, 1, new Backtest(10, 51, 0.8, 0), null, _ -> {}));
         await().atMost(TIMEOUT).until(() -> catalog.read().getOpenTransactions().isEmpty());
+    }
+
+    @Test
+    void analysisOfAModelCountsAgainstItsCaller() {
+        waitForSearch(submitSearch("load", "(1,0,1)"));
+        fixture.appendRows("load", 1000, 1499);
+        UserIdentity caller = new UserIdentity("bob", 7);
+        source.takeUsers();
+
+        fits.forecast(caller, 1, 5, 0.9, true, null, _ -> {});
+        fits.runBacktest(caller, 1, new Backtest(10, 50, 0.8, 7), null, _ -> {});
+        fits.computeResidualCorrelogram(caller, 1, 10);
+
+        assertThat(source.takeUsers()).containsExactly(caller);
     }
 
     @Test
@@ -350,11 +365,12 @@ class FitServiceTest {
         waitForSearch(submitSearch("load", "(1,0,1)"));
         fixture.appendRows("load", 1000, 1499);
         Backtest backtest = new Backtest(10, 50, 0.8, 7);
-        var expected = fits.runBacktest(1, backtest, null, _ -> {});
+        var expected = fits.runBacktest(ADMINISTRATOR, 1, backtest, null, _ -> {});
         source.limitOpenSeries(1);
 
         assertThat(TaskGroup.mapConcurrently(
-                        Collections.nCopies(8, backtest), options -> fits.runBacktest(1, options, null, _ -> {})))
+                        Collections.nCopies(8, backtest),
+                        options -> fits.runBacktest(ADMINISTRATOR, 1, options, null, _ -> {})))
                 .hasSize(8)
                 .containsOnly(expected);
     }

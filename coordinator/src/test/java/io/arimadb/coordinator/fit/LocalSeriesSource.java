@@ -6,6 +6,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.layout.SeriesRequest;
@@ -42,6 +43,7 @@ final class LocalSeriesSource implements SeriesSource {
     static final SeriesPhase BLOCKED_PHASE = new SeriesPhase.WaitingForWorkers("blocked by the test");
 
     private final Set<String> blockedTables = ConcurrentHashMap.newKeySet();
+    private final Set<UserIdentity> users = ConcurrentHashMap.newKeySet();
     private final AtomicInteger openCount = new AtomicInteger();
     private volatile Semaphore seriesPermits = new Semaphore(Integer.MAX_VALUE);
 
@@ -74,6 +76,13 @@ final class LocalSeriesSource implements SeriesSource {
         seriesPermits = new Semaphore(seriesCount);
     }
 
+    /** Returns the users who have opened a series since the last call. */
+    Set<UserIdentity> takeUsers() {
+        Set<UserIdentity> taken = Set.copyOf(users);
+        users.clear();
+        return taken;
+    }
+
     void unblockTables() {
         blockedTables.clear();
     }
@@ -96,6 +105,7 @@ final class LocalSeriesSource implements SeriesSource {
         if (rowCount == 0) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "timed out waiting for workers");
         }
+        users.add(request.owner());
         Semaphore permits = seriesPermits;
         if (!Uninterruptibles.tryAcquireUninterruptibly(permits, request.waitTimeout())) {
             throw new ArimadbException(ErrorCode.OUT_OF_MEMORY, "timed out waiting for another series to close");

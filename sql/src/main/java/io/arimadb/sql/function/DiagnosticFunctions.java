@@ -84,7 +84,11 @@ final class DiagnosticFunctions {
                 String tableName = CreatedTable.checkName(call.getArgument("output_table", String.class));
                 long rowCount = call.scope()
                         .getFits()
-                        .writeResiduals(getFitId(call), call.scope().getTransaction(), tableName);
+                        .writeResiduals(
+                                call.scope().getContext().getUserIdentity(),
+                                getFitId(call),
+                                call.scope().getTransaction(),
+                                tableName);
                 return List.of(new CreatedTable(tableName, rowCount));
             });
 
@@ -113,7 +117,12 @@ final class DiagnosticFunctions {
     }
 
     private static List<CorrelogramLag> computeResidualCorrelogram(FunctionCall call) {
-        return computeLags(call, maxLag -> call.scope().getFits().computeResidualCorrelogram(getFitId(call), maxLag));
+        return computeLags(
+                call,
+                maxLag -> call.scope()
+                        .getFits()
+                        .computeResidualCorrelogram(
+                                call.scope().getContext().getUserIdentity(), getFitId(call), maxLag));
     }
 
     private static List<CorrelogramLag> computeLags(FunctionCall call, IntFunction<List<CorrelogramLag>> computation) {

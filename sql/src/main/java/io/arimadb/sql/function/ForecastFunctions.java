@@ -79,6 +79,7 @@ final class ForecastFunctions {
             call -> List.of(call.scope()
                     .getFits()
                     .runBacktest(
+                            call.scope().getContext().getUserIdentity(),
                             getFitId(call),
                             new Backtest(
                                     call.getArgument("steps", Integer.class),
@@ -149,6 +150,7 @@ final class ForecastFunctions {
                 stepCount,
                 () -> scope.getFits()
                         .forecast(
+                                scope.getContext().getUserIdentity(),
                                 fitId,
                                 stepCount,
                                 level,

@@ -86,7 +86,7 @@ final class MadlibFunctions {
                 summaryTable,
                 createSummaryColumns(model, MadlibArguments.getIdentifier(call, "timestamp_column")),
                 fit);
-        scope.getFits().writeResiduals(fit.fitId(), transaction, residualTable);
+        scope.getFits().writeResiduals(scope.getContext().getUserIdentity(), fit.fitId(), transaction, residualTable);
         // The residuals are those of the current rows.
         if (scope.getFits().hasChangedRows(fit.fitId())) {
             throw new ArimadbException(

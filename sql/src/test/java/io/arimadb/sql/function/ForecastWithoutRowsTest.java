@@ -6,6 +6,7 @@ import com.google.common.reflect.Reflection;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.Coordinator;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.fit.Forecast;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.sql.EmbeddedCluster;
@@ -21,7 +22,8 @@ class ForecastWithoutRowsTest extends SqlTestBase {
         long fitId = Long.parseLong(queryRows("SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)')")
                 .getFirst());
         Coordinator coordinator = EmbeddedCluster.getShared().getCoordinator();
-        Forecast forecast = coordinator.getFits().forecast(fitId, 1, 0.95, false, null, _ -> {});
+        Forecast forecast =
+                coordinator.getFits().forecast(UserIdentity.FIRST_ADMINISTRATOR, fitId, 1, 0.95, false, null, _ -> {});
         ReadView withoutWorkers = Reflection.newProxy(ReadView.class, (_, method, arguments) -> {
             if (method.getName().equals("findUnconfirmedTable")) {
                 return coordinator.getCatalog().read().findTable((String) arguments[0]);
