@@ -14,8 +14,10 @@ The fixes have no cost beyond those refusals.
 
 **Rows in the repeated hour were stored an hour off** if their order meant nothing: in a shuffled file that has the hour once, or beside a few rows of
 a series that the sampled times did not show. Any step back counted as the clock change. A model found this with generated files. If the times step back
-more than once, those that occur twice are now refused, and the others are the second occurrence
-(`refusesRepeatedHourThatAnotherSeriesPutsOutOfOrder`, `readsSingleHourOfUnorderedFileAsSecondOccurrence`).
+more than once, one that occurs only once is now refused (`refusesRepeatedHourThatAnotherSeriesPutsOutOfOrder`). Otherwise an unordered file has the second
+occurrence (`readsSingleHourOfUnorderedFileAsSecondOccurrence`).
+The first attempt (93c80322) took such times as second occurrences and refused the others. A model testing it found that this shifted jittered times and
+refused meters that report at different minutes (`refusesJitteredHourWithLateRow`, `resolvesSeriesThatReportAtDifferentMinutes`).
 
 **With two or three rows a day, a final `00:00` was stored a day early** (`midnight_of_long_intervals`, found by a model testing the loader). Those rows
 made the file seem unordered, which disabled the check. It now also applies if a fifth of the rows are early (`refusesMidnightThatEndsDayOfFewRows`).

@@ -88,9 +88,7 @@ final class ClockChangeResolver {
             } else {
                 boolean mayAscend = mayBeInOrder(group);
                 boolean mayDescend = mayBeInOrder(group.reversed());
-                boolean hasOrder = direction != 0
-                        && Math.min(countBackwardSteps(group), countBackwardSteps(group.reversed())) <= 1
-                        && (mayAscend != mayDescend || !hasOpposingSeries);
+                boolean hasOrder = direction != 0 && (mayAscend != mayDescend || !hasOpposingSeries);
                 resolveOverlap(
                         change.transition,
                         mayDescend && !mayAscend ? group.reversed() : group,
@@ -127,9 +125,10 @@ final class ClockChangeResolver {
     private void resolveOverlap(
             ZoneOffsetTransition transition, List<DeferredRow> rows, boolean hasIntervalEnds, boolean hasOrder) {
         Map<LocalDateTime, List<DeferredRow>> rowsByTime = rows.stream().collect(groupingBy(DeferredRow::localTime));
+        boolean hasOneStepBack = Math.min(countBackwardSteps(rows), countBackwardSteps(rows.reversed())) <= 1;
+        boolean hasSuffix = rows.stream().anyMatch(DeferredRow::isRepeat);
         // Without an order, only a suffix shows a second pass.
-        int secondPassIndex =
-                hasOrder ? findSecondPass(rows) : rows.stream().anyMatch(DeferredRow::isRepeat) ? rows.size() : -1;
+        int secondPassIndex = hasOrder && hasOneStepBack ? findSecondPass(rows) : hasSuffix ? rows.size() : -1;
         for (int index = 0; index < rows.size(); index++) {
             DeferredRow row = rows.get(index);
             List<DeferredRow> occurrences = rowsByTime.getOrDefault(row.localTime(), List.of());
@@ -145,6 +144,8 @@ final class ClockChangeResolver {
                 isSecond = isSecondByOrder(row, occurrences, hasOrder);
             } else if (hasIntervalEnds && row.localTime().equals(transition.getDateTimeAfter())) {
                 isSecond = false;
+            } else if (!hasOneStepBack && !hasSuffix && !row.localTime().equals(transition.getDateTimeBefore())) {
+                throw createOrderError(row);
             } else if (secondPassIndex < 0) {
                 isSecond = assumeSecond(row, transition);
             } else {
@@ -157,12 +158,16 @@ final class ClockChangeResolver {
         }
     }
 
+    private InvalidInputException createOrderError(DeferredRow row) {
+        return createError(
+                row,
+                "clocks in " + zone
+                        + " show this time twice, and the file is not in order of time; sort it, select one series with --where, name the columns that identify a series with --replace --series-columns, or write UTC offsets");
+    }
+
     private boolean isSecondByOrder(DeferredRow row, List<DeferredRow> occurrences, boolean hasOrder) {
         if (!hasOrder) {
-            throw createError(
-                    row,
-                    "clocks in " + zone
-                            + " show this time twice, and the file is not in order of time; sort it, select one series with --where, or write UTC offsets");
+            throw createOrderError(row);
         }
         file.printNotice(
                 parser.getClockColumn(),

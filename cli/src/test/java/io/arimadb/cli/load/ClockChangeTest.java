@@ -332,6 +332,29 @@ class ClockChangeTest {
     }
 
     @Test
+    void refusesJitteredHourWithLateRow() throws Exception {
+        Path file = writeTimes("2024-11-03 ", "00:21 00:42 01:01 01:22 01:43 01:24 01:05 01:46 02:07 02:28");
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("not in order of time");
+    }
+
+    @Test
+    void resolvesSeriesThatReportAtDifferentMinutes() throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (int minute : List.of(0, 5)) {
+            for (int index = 0; index < 24; index++) {
+                Instant time = Instant.parse("2024-11-03T00:00:00Z").plusSeconds(60L * (30 * index + minute));
+                lines.add(LocalDateTime.ofInstant(time, ZoneId.of("America/New_York")) + ",M" + minute + ",at " + time);
+            }
+        }
+        LoadedFile loaded = loadIntoNewTable(writeFile("time,meter,label", lines), NEW_YORK);
+
+        assertThat(loaded.rows())
+                .hasSameSizeAs(lines)
+                .allMatch(row -> row.endsWith("|at " + loaded.getTime(row).toInstant(ZoneOffset.UTC)));
+    }
+
+    @Test
     void refusesRepeatedHourOfDuplicatedRows() throws Exception {
         List<String> lines = new ArrayList<>();
         for (String time : List.of("00:00", "01:00", "01:00", "02:00", "03:00")) {
