@@ -2,8 +2,10 @@ package io.arimadb.worker.block;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.WorkingMemory;
@@ -31,10 +33,14 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
 import io.arimadb.worker.block.generator.BlockGenerator;
+import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -53,6 +59,7 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     private final BlockCompactor compactor;
     private final BlockGenerator generator;
     private final BudgetedCache tombstoneCache;
+    private final Map<Context, Long> bytesByRunningWrite = new ConcurrentHashMap<>();
 
     /** Repeated listings of a stalled disk would otherwise each keep a platform thread. */
     private final Semaphore listingPermit = new Semaphore(1);
@@ -75,11 +82,31 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
 
     @Override
     public void writeBlock(BlockData request, StreamObserver<Acknowledgement> observer) {
+        long byteCount = 2L * request.getData().size();
+        Context call = Context.current();
+        bytesByRunningWrite.put(call, byteCount);
         // The message has arrived, and its sender may be this worker, holding a reservation. So this must not wait.
-        try (var _ = budget.chargeBytes(
-                "(transfers)", "receiving a block", 2L * request.getData().size())) {
-            acknowledgeAfter(
-                    observer, () -> store.write(request.getData().toByteArray(), request.getKeepsDiskReserve()));
+        try (var _ = budget.chargeBytes("(transfers)", "receiving a block", byteCount)) {
+            acknowledgeAfter(observer, () -> {
+                checkAbandonedWrites();
+                store.write(request.getData().toByteArray(), request.getKeepsDiskReserve());
+            });
+        } finally {
+            bytesByRunningWrite.remove(call);
+        }
+    }
+
+    /** Senders bound the writes that they wait for. Those that they have given up stay here until the disk completes them. */
+    private void checkAbandonedWrites() {
+        long abandonedBytes = bytesByRunningWrite.entrySet().stream()
+                .filter(write -> write.getKey().isCancelled())
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+        if (abandonedBytes > budget.getMaxStepBytes()) {
+            throw new ArimadbException(
+                    ErrorCode.UNAVAILABLE,
+                    "a worker's disk is stalled or too slow: its abandoned writes hold %d bytes of heap, and the limit is %d"
+                            .formatted(abandonedBytes, budget.getMaxStepBytes()));
         }
     }
 
@@ -190,10 +217,13 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
 
     /**
      * Runs {@code action} on a platform thread. File I/O on a virtual thread occupies its carrier, and on one core a slow
-     * fsync would then delay every other request and the heartbeats.
+     * fsync would then delay every other request and the heartbeats. It ignores an interruption, so that the
+     * caller's reservation lasts as long as the action's memory.
      */
     public static void runOnDiskThread(Runnable action) {
-        Blocking.await(DISK_THREADS.submit(action));
+        CompletableFuture<Void> operation = CompletableFuture.runAsync(action, DISK_THREADS);
+        operation.exceptionally(_ -> null).join();
+        Blocking.await(operation);
     }
 
     private static void acknowledgeAfter(StreamObserver<Acknowledgement> observer, Runnable action) {

@@ -7,10 +7,18 @@ import static io.arimadb.worker.block.TestBlocks.createRows;
 import static io.arimadb.worker.block.TestBlocks.listFiles;
 import static io.arimadb.worker.block.TestBlocks.readValues;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.ByteString;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.WorkingMemory;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.proto.Acknowledgement;
@@ -28,10 +36,14 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +53,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Tests the calls that move blocks between workers: write, copy, delete and compact. */
 class BlockReplicationTest {
     private static final BlockId ID = new BlockId(1, 0);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final RowBatch ROWS = createRows(4, key -> key + 0.5);
 
     private final BlockServers servers = new BlockServers();
@@ -112,6 +125,61 @@ class BlockReplicationTest {
 
         assertThat(wasSent).isFalse();
         assertThat(Blocking.await(read).getData().toByteArray()).isEqualTo(bytes);
+    }
+
+    @Test
+    void stalledDiskAcceptsNoWritesBeyondTheMemoryOfAbandonedOnes() throws Exception {
+        MemoryBudget budget = new MemoryBudget(4 << 20);
+        Path segment = directory.resolve("stalled");
+        try (BlockStore store = new BlockStore(List.of(segment), 0, budget)) {
+            servers.startServer(new BlockService(
+                    store, () -> "disk", new WorkerDirectory(new RpcChannels(null)), servers.getExecutor(), budget));
+            // Opening a FIFO for writing blocks until it has a reader.
+            Path fifo = segment.resolve("blocks/" + ID + ".tmp");
+            assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor())
+                    .isZero();
+            BlockData large = BlockData.newBuilder()
+                    .setData(ByteString.copyFrom(TestBlocks.encodeBlock(ID, 400_000)))
+                    .build();
+            BlockData small = BlockData.newBuilder()
+                    .setData(ByteString.copyFrom(TestBlocks.encodeBlock(new BlockId(2, 0), 2)))
+                    .build();
+            Supplier<Throwable> smallWrite = () -> catchThrowable(
+                    () -> RpcCalls.call(() -> servers.createStub(3).writeBlock(small)));
+            Thread stalledWrite = Thread.startVirtualThread(
+                    () -> catchThrowable(() -> servers.createStub(3).writeBlock(large)));
+            await().atMost(TIMEOUT).until(() -> budget.getReservedBytes() > large.getSerializedSize());
+            assertThat(smallWrite.get()).isNull();
+
+            stalledWrite.interrupt();
+
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(smallWrite.get())
+                            .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+                            .hasMessageContaining("disk is stalled"));
+            try (InputStream input = Files.newInputStream(fifo)) {
+                Files.delete(fifo);
+                ByteStreams.exhaust(input);
+            }
+            await().atMost(TIMEOUT).until(() -> smallWrite.get() == null);
+        }
+    }
+
+    /** A canceled sort would otherwise release the reservation of the block that the disk thread still holds. */
+    @Test
+    void interruptedCallerWaitsForItsDiskOperation() {
+        AtomicBoolean hasFinished = new AtomicBoolean();
+        Thread.currentThread().interrupt();
+        try {
+            BlockService.runOnDiskThread(() -> {
+                Blocking.sleep(Duration.ofMillis(200));
+                hasFinished.set(true);
+            });
+        } finally {
+            assertThat(Thread.interrupted()).isTrue();
+        }
+
+        assertThat(hasFinished).isTrue();
     }
 
     @Test
