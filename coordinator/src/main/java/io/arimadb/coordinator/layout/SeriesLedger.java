@@ -25,12 +25,16 @@ import java.util.stream.Stream;
  * Accounts for what all open series hold until they are closed, and keeps one invariant: <em>the held bytes leave room for
  * the largest step of any open series</em>. A step therefore waits only for running steps, caches and sessions. The ledger
  * never blocks; it grants or refuses (journal/bug-analysts-deadlock.md). Thread-safe.
+ *
+ * <p>A series that would have to queue may instead run in the <em>side pool</em>, a thirty-second of the budget that the other series
+ * never hold and do not count. So a short series does not wait for one that needs the whole budget, and does not delay it.
  */
 final class SeriesLedger {
     private final MemoryBudget budget;
     private final BudgetedCache cache;
     private final KeyedSemaphore<UserIdentity> admissionQueues = new KeyedSemaphore<>(1);
     private final Set<Account> accounts = new HashSet<>();
+    private final Set<Account> sideAccounts = new HashSet<>();
     private final SequencedSet<Admission> queuedAdmissions = new LinkedHashSet<>();
     private final Map<Object, Statistic> statistics = new HashMap<>();
     private final AtomicInteger runningStepCount = new AtomicInteger();
@@ -106,10 +110,13 @@ final class SeriesLedger {
                 List<Account> laterAccounts = Stream.concat(accounts.stream(), Stream.of(account))
                         .filter(other -> other.arrivalNumber > first.account.arrivalNumber)
                         .toList();
-                if (!fitsBeside(accounts) || !first.fitsBeside(laterAccounts)) {
+                if (fitsBeside(accounts) && first.fitsBeside(laterAccounts)) {
+                    accounts.add(account);
+                } else if (account.stepBytes <= getMaxStepBytes() && canGrowInSidePool(account, account.ownBytes)) {
+                    sideAccounts.add(account);
+                } else {
                     return Optional.empty();
                 }
-                accounts.add(account);
                 close();
                 return Optional.of(account);
             }
@@ -156,7 +163,7 @@ final class SeriesLedger {
         return Math.min(budget.getMaxShareBytes(), getBytesBesideStep(stepBytes));
     }
 
-    /** A sixteenth is left to what sessions keep while they are idle, such as prepared statements. */
+    /** A sixteenth is left to the side pool, and to what sessions keep while they are idle, such as prepared statements. */
     private long getBytesBesideStep(long stepBytes) {
         return budget.getCapacityBytes() / 16 * 15 - Math.ceilDiv(stepBytes, 2) * 3;
     }
@@ -182,9 +189,15 @@ final class SeriesLedger {
             return Optional.of(statistic);
         }
         long paidBytes = Math.min(account.spareBytes, byteCount);
-        long addedBytes = (statistic == null ? byteCount : 0) - paidBytes;
-        if (!accounts.contains(account)
-                || (addedBytes > 0 && !canGrow(accounts, account, addedBytes, account.stepBytes, false))) {
+        boolean isInSidePool = sideAccounts.contains(account);
+        Set<Account> pool = isInSidePool ? sideAccounts : accounts;
+        boolean isCounted = pool.stream().anyMatch(other -> other.statistics.contains(statistics.get(key)));
+        long addedBytes = (isCounted ? 0 : byteCount) - paidBytes;
+        boolean hasRoom = addedBytes <= 0
+                || (isInSidePool
+                        ? canGrowInSidePool(account, addedBytes)
+                        : canGrow(accounts, account, addedBytes, account.stepBytes, false));
+        if (!pool.contains(account) || !hasRoom) {
             return Optional.empty();
         }
         if (statistic == null) {
@@ -212,7 +225,7 @@ final class SeriesLedger {
     /** Keeps room for a step of {@code byteCount} until {@code account} is closed, if the held bytes allow it. */
     synchronized boolean allowStep(Account account, long byteCount) {
         boolean isAllowed = byteCount <= Math.max(account.stepBytes, getMaxStepBytes())
-                || canGrow(accounts, account, 0, byteCount, false);
+                || (!sideAccounts.contains(account) && canGrow(accounts, account, 0, byteCount, false));
         if (isAllowed) {
             account.stepBytes = Math.max(account.stepBytes, byteCount);
         }
@@ -224,7 +237,7 @@ final class SeriesLedger {
     }
 
     synchronized void closeAccount(Account account) {
-        if (accounts.remove(account)) {
+        if (accounts.remove(account) || sideAccounts.remove(account)) {
             for (Statistic statistic : account.statistics) {
                 if (--statistic.holderCount == 0) {
                     statistics.remove(statistic.key);
@@ -285,6 +298,15 @@ final class SeriesLedger {
         long availableBytes = getBytesBesideStep(largestStepBytes) - (totalBytes - ownerBytes);
         long shareBytes = isNew ? availableBytes / 2 : isOwnersOnlySeries ? availableBytes : availableBytes / 3 * 2;
         return ownerBytes + addedBytes <= (addedBytes == 0 ? availableBytes : shareBytes);
+    }
+
+    /** An owner may fill half of what the others have left. */
+    private boolean canGrowInSidePool(Account account, long addedBytes) {
+        long ownerBytes = sumHeldBytes(sideAccounts.stream()
+                .filter(other -> other.owner.equals(account.owner))
+                .toList());
+        long availableBytes = budget.getCapacityBytes() / 32 - (sumHeldBytes(sideAccounts) - ownerBytes);
+        return ownerBytes + addedBytes <= availableBytes / 2;
     }
 
     /** Counts each statistic once. */

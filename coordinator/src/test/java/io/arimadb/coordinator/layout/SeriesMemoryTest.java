@@ -78,6 +78,40 @@ class SeriesMemoryTest {
     }
 
     @Test
+    void shortSeriesRunsWhileAnotherOwnersNeedsTheWholeBudget() {
+        SeriesMemory running = admitSeries("bob", LONG_ROW_COUNT);
+        long stepBytes = 100 * MIB;
+        CompletableFuture<SeriesMemory> large =
+                startAdmission("bob", 0, new Demand(ledger.getMaxHeldBytes(stepBytes), stepBytes));
+
+        SeriesMemory besideQueued = admitSeries("ann", 5000);
+        running.close();
+
+        assertThat(large.join().callWithMemory("a step", stepBytes, () -> 1)).isOne();
+        SeriesMemory besideRunning = admitSeries("carl", 5000);
+        assertThat(besideRunning.getStatistic(createVersion(1), new Key(MIB), () -> 1))
+                .isEqualTo(1);
+        assertThat(besideQueued.callWithMemory("a step", besideQueued.getMaxStepBytes(), () -> 1))
+                .isOne();
+    }
+
+    @Test
+    void shortSeriesBesideAFullLedgerQueuesAgainIfItOutgrowsItsRoom() {
+        long stepBytes = 100 * MIB;
+        SeriesMemory large = startAdmission("bob", 0, new Demand(ledger.getMaxHeldBytes(stepBytes), stepBytes))
+                .join();
+        large.getStatistic(createVersion(1), new Key(10 * MIB), () -> 1);
+        SeriesMemory small = admitSeries("ann", 5000);
+
+        // It would keep the shared statistic after the large series has closed.
+        assertThatThrownBy(() -> small.getStatistic(createVersion(1), new Key(10 * MIB), () -> 1))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
+        assertThatThrownBy(() -> small.callWithMemory("a step", 50 * MIB, () -> 1))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.OUT_OF_MEMORY);
+        assertThat(small.findUnmetDemand()).isPresent();
+    }
+
+    @Test
     void stepRunsWhileHeldMemoryIsFull() {
         SeriesMemory memory = createMemory("ann");
         memory.getStatistic(createVersion(1), new Key(budget.getMaxShareBytes()), () -> 1);

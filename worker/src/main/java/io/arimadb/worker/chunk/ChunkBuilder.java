@@ -42,8 +42,8 @@ final class ChunkBuilder {
     /** The sorter's slots and pairs, and a copy of the slices. */
     static final long BYTES_PER_SORTED_ROW = 40;
 
-    /** The pairs of a merge, with room to grow. */
-    private static final long BYTES_PER_MERGED_ROW = 32;
+    /** The pairs of a merge. */
+    private static final long BYTES_PER_MERGED_ROW = Long.BYTES + Double.BYTES;
 
     private final ChunkStore store;
     private final RangeExchange exchange;
@@ -173,9 +173,9 @@ final class ChunkBuilder {
         sorter.addPairs(laterPairs);
         boolean isFull = sorter.fillSlots();
         // Unless the grid is full, each row may start a run of keys. A merge also expands the chunk into pairs.
-        long bytesPerRow = (isFull ? 0 : ChunkContents.HEAP_BYTES_PER_RUN)
-                + (sorter.hasAllPairsInSlots() ? 0 : Long.BYTES + Double.BYTES);
-        checkHeapSize(chunk, sorter.hasAllPairsInSlots() ? 0 : BYTES_PER_MERGED_ROW);
+        long mergedBytesPerRow = sorter.hasAllPairsInSlots() ? 0 : BYTES_PER_MERGED_ROW;
+        long bytesPerRow = (isFull ? 0 : ChunkContents.HEAP_BYTES_PER_RUN) + mergedBytesPerRow;
+        checkHeapSize(chunk, mergedBytesPerRow);
         var _ = WorkingMemory.PROCESS.callWithBytes(bytesPerRow * chunk.getStoredRowCount(), () -> {
             storeChunk(chunk, sorter, isFull);
             return chunk;

@@ -147,7 +147,7 @@ class BlockReplicationTest {
             Supplier<Throwable> smallWrite = () -> catchThrowable(
                     () -> RpcCalls.call(() -> servers.createStub(3).writeBlock(small)));
             Thread stalledWrite = Thread.startVirtualThread(
-                    () -> catchThrowable(() -> servers.createStub(3).writeBlock(large)));
+                    new FutureTask<>(() -> servers.createStub(3).writeBlock(large)));
             await().atMost(TIMEOUT).until(() -> budget.getReservedBytes() > large.getSerializedSize());
             assertThat(smallWrite.get()).isNull();
 

@@ -62,7 +62,7 @@ class RedistributionTest {
     private static final KeyRange ALL_KEYS = new KeyRange(-KEY_STEP, 3L * CHUNK_ROW_COUNT * KEY_STEP);
 
     /** The memory budgets, by worker id. */
-    private static final List<Integer> BUDGET_BYTES = List.of(1 << 28, 1 << 28, 16 << 20, 2 << 20);
+    private static final List<Integer> BUDGET_BYTES = List.of(1 << 28, 1 << 28, 16 << 20, 2 << 20, 6 << 20);
 
     private final double[] values =
             new SplittableRandom(1).doubles(3L * CHUNK_ROW_COUNT).toArray();
@@ -225,6 +225,15 @@ class RedistributionTest {
         assertThatThrownBy(() -> buildChunk(1, 4, Tombstones.EMPTY, 0))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
                 .hasMessageContainingAll("120003 rows", "heap of 4 MiB", "--chunk-rows");
+    }
+
+    /** This is the ratio of a full chunk of the default size to a heap of 105 MiB. */
+    @Test
+    void buildsAChunkWithADuplicateInAHeapOf105BytesARow() {
+        builderId = 4;
+        BlockSource lateBlock = writeLateBlock(5, 2);
+
+        assertThat(buildChunk(1, 5, Tombstones.EMPTY, 3, lateBlock)).isPositive();
     }
 
     @Test
