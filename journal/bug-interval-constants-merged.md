@@ -19,6 +19,9 @@ one in an operator, `CASE` or array that DuckDB evaluates itself.
 `ExpressionTranslator.tagIntervals` passes every computed interval through a struct with a hash of its SQL text. Equal text still
 gives equal expressions, as GROUP BY needs.
 
+A model testing that fix (`interval_tags_and_object_names`) found that a tagged `interval '1 day'` no longer matched the untyped `'1 day'` in
+GROUP BY, so a cast gets no tag. It also found that untyped defaults of `lag` were still merged; a window's arguments are now marked after they have their types.
+
 ## Test
 
 "Expressions that differ only in equal intervals" in `queries.sql` of `DifferentialQueryTest`.

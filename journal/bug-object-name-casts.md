@@ -9,4 +9,8 @@ schema was removed unread. `'int'::regtype`, `'PUBLIC'::regnamespace`, an unknow
 The macros of `catalog_functions.sql` now compare all parts of a name, read a type name with the parser of CREATE TABLE, and raise
 42704 or 3F000. Test: "Names of relations, types and schemas" in `queries.sql` of `DifferentialQueryTest`.
 
+A model testing that fix (`interval_tags_and_object_names`) found two regressions: `GROUP BY to_regclass(x)` failed, and so did
+`'jsonb'::regtype`. An oid is now grouped together with its name, and the common standard types have their oids. It also found that `'23'::regtype`
+failed, and that non-ASCII capitals were folded.
+
 `regproc` still checks no name, and `format_type` prints no modifier, since no column has one.

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,13 @@ public final class Casts {
     public static Object castValue(Object value, PgType sourceType, PgType targetType, ZoneId timeZone) {
         if (sourceType == targetType) {
             return value;
+        }
+        PgType sourceElement = sourceType.getElementType();
+        PgType targetElement = targetType.getElementType();
+        if (value instanceof List<?> elements && sourceElement != null && targetElement != null) {
+            return elements.stream()
+                    .map(element -> element == null ? null : castValue(element, sourceElement, targetElement, timeZone))
+                    .toList();
         }
         if (value instanceof String text) {
             return targetType.parseText(

@@ -25,7 +25,7 @@ CREATE MACRO postgres_pg_get_keywords_rows() AS TABLE SELECT keyword_name AS wor
 -- Object identifiers. A cast of a name gives the oid, and a cast of an oid gives the name.
 
 CREATE MACRO parse_identifier(x) AS
-    CASE WHEN prefix(x, '"') THEN replace(x[2:-2], '""', '"') ELSE lower(x) END;
+    CASE WHEN prefix(x, '"') THEN replace(x[2:-2], '""', '"') ELSE translate(x, 'ABCDEFGHIJKLMNOPQRSTUVWXYZ', 'abcdefghijklmnopqrstuvwxyz') END;
 CREATE MACRO postgres_parse_ident(qualified_name) AS list_transform(
     regexp_extract_all(qualified_name, '(?:"[^"]*")+|[^".\s]+'), lambda part: parse_identifier(part));
 CREATE MACRO list_relation_names() AS TABLE
@@ -49,18 +49,26 @@ CREATE MACRO postgres_cast_regclass
         (SELECT min(if(is_visible, '', schema_name || '.') || java_quote_identifier(relation_name))
             FROM list_relation_names() WHERE relation_id = requested),
         format_unknown_oid(requested));
--- The filters of psql's \df name the type trigger.
+-- Clients compare a column's type with standard types that no value can have here.
 CREATE MACRO list_type_names() AS TABLE
-    SELECT type_id, sql_name FROM arimadb_scan('types') UNION ALL SELECT 2279::UINTEGER, 'trigger';
+    SELECT type_id, type_name, sql_name FROM arimadb_scan('types')
+    UNION ALL SELECT type_id::UINTEGER, type_name,
+        CASE type_name WHEN 'timetz' THEN 'time with time zone' WHEN 'varbit' THEN 'bit varying' ELSE type_name END
+    FROM (VALUES (24, 'regproc'), (27, 'tid'), (28, 'xid'), (142, 'xml'), (600, 'point'), (601, 'lseg'), (602, 'path'), (603, 'box'),
+        (604, 'polygon'), (628, 'line'), (650, 'cidr'), (718, 'circle'), (774, 'macaddr8'), (790, 'money'), (829, 'macaddr'),
+        (869, 'inet'), (1266, 'timetz'), (1560, 'bit'), (1562, 'varbit'), (1790, 'refcursor'), (2205, 'regclass'), (2206, 'regtype'),
+        (2278, 'void'), (2279, 'trigger'), (2281, 'internal'), (3220, 'pg_lsn'), (3614, 'tsvector'), (3615, 'tsquery'), (3802, 'jsonb'),
+        (3838, 'event_trigger'), (3904, 'int4range'), (3906, 'numrange'), (3908, 'tsrange'), (3910, 'tstzrange'), (3912, 'daterange'),
+        (3926, 'int8range'), (4072, 'jsonpath'), (4089, 'regnamespace'), (4096, 'regrole')) AS other_types(type_id, type_name);
 CREATE MACRO find_type_name(requested) AS (SELECT min(sql_name) FROM list_type_names() WHERE type_id = requested);
 CREATE MACRO postgres_format_type(requested, modifier) AS
     coalesce(find_type_name(requested), CASE WHEN requested = 0 THEN '-' WHEN requested <> 0 THEN '???' END);
 CREATE MACRO postgres_to_regtype(requested) AS
-    (SELECT min(type_id) FROM list_type_names() WHERE sql_name = java_normalize_type_name(requested));
+    (SELECT min(type_id) FROM list_type_names() WHERE list_contains([type_name, sql_name], java_normalize_type_name(requested)));
 CREATE MACRO postgres_cast_regtype
     (requested VARCHAR) AS coalesce(
         TRY_CAST(requested AS UINTEGER),
-        postgres_to_regtype(requested),
+        postgres_to_regtype(CASE WHEN TRY_CAST(requested AS UINTEGER) IS NULL THEN requested END),
         error('arimadb UNDEFINED_OBJECT: type "' || requested || '" does not exist or is not supported')),
     (requested) AS coalesce(find_type_name(requested), format_unknown_oid(requested));
 CREATE MACRO postgres_cast_regnamespace

@@ -26,6 +26,9 @@ class AssignmentTest extends SqlTestBase {
             float8  | 0.30000000000000004 | source             | numeric | 0.3
             real    | 4382.8              | source             | numeric | 4382.8
             real    | 1.23456789          | source::numeric    | float8  | 1.23457
+            numeric | 0.1                 | ARRAY[source, NULL] | float8[] | {0.1,NULL}
+            numeric | 0.285               | ARRAY[source * 100] | int[]  | {29}
+            float8  | 2.5                 | ARRAY[source]      | int[]   | {2}
             text    | 'a'                 | source::char(3)    | text    | a
             """)
     void convertsAsTheExplicitCast(

@@ -65,7 +65,7 @@ class StatementParserTest {
             CREATE TABLE t (a int NOT NULL DEFAULT 1)          | DEFAULT
             CREATE TABLE t (a int, CONSTRAINT c CHECK (a > 0)) | CHECK
             CREATE TABLE t (a serial)                          | serial
-            CREATE TABLE t (a int, b float8[])                 | float8[]
+            CREATE TABLE t (a int, b money[])                  | money[]
             CREATE TEMP TABLE t (a int)                        | CREATE TEMP
             CREATE UNIQUE INDEX i ON t (a)                     | CREATE UNIQUE
             ALTER TABLE t ADD b int                            | ALTER TABLE

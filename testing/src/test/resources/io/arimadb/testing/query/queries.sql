@@ -266,6 +266,9 @@ SELECT max(at + (at - at + '1 day')), max(at + (at - at + '24 hours')) FROM zone
 SELECT max(at + CASE WHEN value > 0 THEN interval '1 day' END) OVER w, max(at + CASE WHEN value > 0 THEN interval '24 hours' END) OVER w FROM zoned WINDOW w AS (ORDER BY at) ORDER BY at;
 SELECT value FROM zoned WHERE at + CASE WHEN value > 0 THEN interval '1 day' END > '2020-04-05 23:30' AND at + CASE WHEN value > 0 THEN interval '24 hours' END <= '2020-04-05 23:30';
 SELECT value FROM zoned WHERE at + (ARRAY[at - at, '1 day'])[2] > '2020-04-05 23:30' AND at + (ARRAY[at - at, '24 hours'])[2] <= '2020-04-05 23:30';
+SELECT lag(at - at, 1, '1 day') OVER w::text, lag(at - at, 1, '24 hours') OVER w::text FROM zoned WINDOW w AS (ORDER BY at) ORDER BY at;
+SELECT date_bin('1 day', at, '2020-01-01'), count(*) FROM zoned GROUP BY date_bin(interval '1 day', at, '2020-01-01') ORDER BY 1;
+SELECT DISTINCT (at - at) + '1 day' > '1 hour' FROM zoned ORDER BY (at - at) + interval '1 day' > '1 hour';
 
 -- Names of relations, types and schemas.
 SELECT 'pg_catalog.readings'::regclass;
@@ -274,6 +277,9 @@ SELECT pg_table_size('pg_catalog.readings');
 SELECT to_regclass('pg_catalog.readings')::text, to_regclass('"PUBLIC".readings')::text, to_regclass('a.b.c.readings' || NULL)::text, to_regclass('readings')::text;
 SELECT ' public . readings '::regclass::text, '"pg_catalog".PG_CLASS'::regclass::text, 99999999::regclass::text, 0::regclass::text, NULL::oid::regclass::text;
 SELECT t::regtype::text, to_regtype(t)::text FROM unnest(ARRAY['int', 'pg_catalog.int4', 'VARCHAR(3)', 'float8[]', 'float(4)', '_text', 'char', '"char"', 'timestamp(3) with time zone', 'pg_catalog.trigger', NULL]) t ORDER BY 1;
+SELECT '23'::regtype::text, 'jsonb'::regtype::oid, 'timetz'::regtype::text, 'bit varying'::regtype::text, 'regclass'::regtype::text;
+SELECT to_regclass(t)::text, t::regclass::text FROM unnest(ARRAY['days', 'days']) t GROUP BY to_regclass(t), t::regclass HAVING to_regclass(t) IS NOT NULL;
+SELECT parse_ident('Übung.X')::text;
 SELECT 'missing'::regtype;
 SELECT to_regtype('missing')::text, to_regtype('public.int4')::text, 99999999::regtype::text, format_type(99999999, NULL), format_type(NULL, NULL);
 SELECT 'missing'::regnamespace;

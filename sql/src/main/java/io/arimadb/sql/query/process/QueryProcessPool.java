@@ -41,6 +41,12 @@ public final class QueryProcessPool implements AutoCloseable {
     /** Further queries of tables queue, since together they would reach the memory limit. An idle cursor does not count. */
     private static final int MAX_ACTIVE_TABLE_QUERY_COUNT = 16;
 
+    /** Further slots of each process, so that users at their limits cannot lock out an administrator who would end their sessions. */
+    private static final int RESERVED_SLOT_COUNT = 64;
+
+    /** A user with this many statements of one kind gets no reserved slot. */
+    private static final int MAX_RESERVED_SLOTS_PER_USER = 2;
+
     private static final Duration IDLE_DELAY = Duration.ofMillis(250);
 
     /** A free process of this size is replaced, since native allocators do not return all memory. */
@@ -109,12 +115,12 @@ public final class QueryProcessPool implements AutoCloseable {
         }
 
         boolean canStart(boolean readsTables) {
-            return hasSlot()
+            return hasSlot(/* mayUseReserve= */ false)
                     && (!readsTables || leases.stream().filter(Lease::isActive).count() < MAX_ACTIVE_TABLE_QUERY_COUNT);
         }
 
-        boolean hasSlot() {
-            return leases.size() < QueryProcess.MAX_STATEMENT_COUNT;
+        boolean hasSlot(boolean mayUseReserve) {
+            return leases.size() < QueryProcess.MAX_STATEMENT_COUNT + (mayUseReserve ? RESERVED_SLOT_COUNT : 0);
         }
     }
 
@@ -204,15 +210,16 @@ public final class QueryProcessPool implements AutoCloseable {
         while (!isClosed) {
             // Other users' statements in a shared process do not count against this user's limits.
             List<Lease> own = listOwnLeases(user, readsTables);
+            boolean mayUseReserve = own.size() < MAX_RESERVED_SLOTS_PER_USER;
             boolean hasOwnSlot = own.size() < QueryProcess.MAX_STATEMENT_COUNT;
             boolean isWithinLimits =
                     hasOwnSlot && own.stream().filter(Lease::isActive).count() < MAX_ACTIVE_TABLE_QUERY_COUNT;
             Optional<Member> chosen = isWithinLimits
                     ? own.stream()
                             .map(lease -> lease.member)
-                            .filter(Member::hasSlot)
+                            .filter(member -> member.hasSlot(mayUseReserve))
                             .findFirst()
-                            .or(() -> chooseProcess(user))
+                            .or(() -> chooseProcess(user, mayUseReserve))
                     : Optional.empty();
             if (chosen.isPresent() && !chosen.get().process.hasSocket()) {
                 members.forEach(Member::checkSocket);
@@ -225,7 +232,8 @@ public final class QueryProcessPool implements AutoCloseable {
             if (fault.isPresent() && isWithinLimits) {
                 throw new ArimadbException(ErrorCode.INSUFFICIENT_RESOURCES, fault.get());
             }
-            boolean isFull = !hasOwnSlot || (isAtMaximum() && members.stream().noneMatch(Member::hasSlot));
+            boolean isFull = !hasOwnSlot
+                    || (isAtMaximum() && members.stream().noneMatch(member -> member.hasSlot(mayUseReserve)));
             Duration remaining =
                     (isFull ? STATEMENT_SLOT_TIMEOUT : QUEUE_TIMEOUT).minusNanos(System.nanoTime() - startNanos);
             if (!remaining.isPositive()) {
@@ -346,7 +354,7 @@ public final class QueryProcessPool implements AutoCloseable {
                 .toList();
     }
 
-    private Optional<Member> chooseProcess(UserIdentity user) {
+    private Optional<Member> chooseProcess(UserIdentity user, boolean mayUseReserve) {
         List<Member> free = members.stream().filter(Member::isFree).toList();
         if (isRestricted(user)) {
             return free.stream().skip(1).findFirst();
@@ -355,7 +363,7 @@ public final class QueryProcessPool implements AutoCloseable {
             return free.stream().findFirst();
         }
         return members.stream()
-                .filter(member -> member.isUsable() && member.hasSlot())
+                .filter(member -> member.isUsable() && member.hasSlot(mayUseReserve))
                 .min(Comparator.comparingLong(member -> member.process.getResidentMib()));
     }
 

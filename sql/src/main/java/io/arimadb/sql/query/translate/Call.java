@@ -42,6 +42,10 @@ record Call(String template, List<Expr> arguments, int parameterCount, SqlType t
         return resolveCall(name, List.of(arguments)).toExpr(Clauses.NONE);
     }
 
+    Call withArguments(List<Expr> newArguments) {
+        return new Call(template, newArguments, parameterCount, type);
+    }
+
     Expr toExpr(Clauses clauses) {
         return Expr.createTyped(formatSql(clauses), type);
     }

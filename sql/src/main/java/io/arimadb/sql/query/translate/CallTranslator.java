@@ -258,10 +258,12 @@ final class CallTranslator {
             arguments.add(
                     ExpressionTranslator.translateExpression(sortKeys.getFirst().getNode("expression"), scope));
         }
-        if (call.hasClass("WINDOW")) {
-            arguments.replaceAll(argument -> argument.type().hasIntervals() ? markWithText(argument) : argument);
-        }
         Call resolved = Call.resolveCall(name, arguments);
+        if (call.hasClass("WINDOW")) {
+            resolved = resolved.withArguments(resolved.arguments().stream()
+                    .map(argument -> argument.type().hasIntervals() ? markWithText(argument) : argument)
+                    .toList());
+        }
         Optional<Node> condition = call.findNode(call.hasClass("WINDOW") ? "filter_expr" : "filter");
         Optional<String> conditionSql =
                 condition.map(node -> ExpressionTranslator.translateCondition(node, "FILTER", scope));
@@ -324,7 +326,7 @@ final class CallTranslator {
                 arguments.set(index, guardValue(arguments.get(index), nodes.get(index), guardSql));
             }
         }
-        return new Call(resolved.template(), arguments, resolved.parameterCount(), resolved.type());
+        return resolved.withArguments(arguments);
     }
 
     /** DuckDB computes the arguments and sort keys of an aggregate also for the rows that its FILTER rejects, where they may fail. */

@@ -22,7 +22,10 @@ final class ExpressionTranslator {
 
     static Expr translateExpression(Node node, Scope scope) {
         Expr value = translateNode(node, scope);
-        return value.type().hasIntervals() && !node.hasClass("COLUMN_REF") ? tagIntervals(value) : value;
+        // A cast has no interval constant of its own, and must give the same text as an untyped literal.
+        return value.type().hasIntervals() && !node.hasClass("COLUMN_REF") && !node.hasClass("CAST")
+                ? tagIntervals(value)
+                : value;
     }
 
     /**

@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.type.PgType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -160,21 +161,30 @@ final class SelectTranslator {
 
     /** Unlike a sort key, a grouping key names an input column in preference to a result column. */
     private static String translateGroups(Node select, List<Query.Column> columns, Scope scope) {
-        List<Expr> keys = select.getNodes("group_expressions").stream()
-                .map(key -> key.hasClass("COLUMN_REF")
-                                && scope.names()
-                                        .hasColumn(key.getTexts("column_names").getFirst())
-                        ? ExpressionTranslator.translateExpression(key, scope)
-                        : resolveKey(key, columns, scope))
+        List<String> keys = select.getNodes("group_expressions").stream()
+                .map(key -> translateGroupKey(key, columns, scope))
                 .toList();
         List<String> sets = select.getIntegerLists("group_sets").stream()
-                .map(set -> "(" + Expr.joinSql(Lists.transform(set, keys::get), ", ") + ")")
+                .map(set -> "(" + String.join(", ", Lists.transform(set, keys::get)) + ")")
                 .toList();
         // DuckDB returns one row for all of them if the query uses no aggregate.
         if (keys.isEmpty() && sets.size() > 1) {
             throw Errors.createUnsupportedError("more than one grouping set, all of them empty,");
         }
         return sets.isEmpty() ? "" : " GROUP BY GROUPING SETS (" + String.join(", ", sets) + ")";
+    }
+
+    /** An object's oid is grouped together with its name, which is what the select list shows. */
+    private static String translateGroupKey(Node key, List<Query.Column> columns, Scope scope) {
+        if (key.hasClass("COLUMN_REF")
+                && scope.names().hasColumn(key.getTexts("column_names").getFirst())) {
+            return ExpressionTranslator.translateExpression(key, scope).sql();
+        }
+        Expr value = resolveKey(key, columns, scope);
+        return value.getPgType() == PgType.OID && (key.hasClass("CAST") || key.hasClass("FUNCTION"))
+                ? value.sql() + ", "
+                        + ExpressionTranslator.translateForDisplay(key, scope).sql()
+                : value.sql();
     }
 
     /** A number is a position in the select list, and a result column's name takes precedence over an input column's. */

@@ -84,6 +84,20 @@ class QueryProcessPoolTest {
     }
 
     @Test
+    void usersAtTheirLimitsLeaveSlotsForAnotherUser(@TempDir Path directory) {
+        try (var pool = new QueryProcessPool(QueryProcessMain.class, directory, directory, 3)) {
+            for (int index = 0; index < 3 * QueryProcess.MAX_STATEMENT_COUNT; index++) {
+                var _ = pool.acquireProcess(new UserIdentity("reader" + index % 3, index % 3), false);
+            }
+
+            assertThat(pool.acquireProcess(UserIdentity.FIRST_ADMINISTRATOR, false)
+                            .getProcess()
+                            .isAlive())
+                    .isTrue();
+        }
+    }
+
+    @Test
     void libraryComesFromTheDataDirectoryIfTheTemporaryOneForbidsExecution(@TempDir Path directory) {
         Path dataDirectory = directory.resolve("data");
         try (var pool = new QueryProcessPool(NoExecMain.class, directory.resolve("noexec"), dataDirectory)) {
