@@ -15,7 +15,12 @@ What remained of `consensus_old_disk_within_witness_lag.py`. Models found these 
 | A single coordinator's commits did not wait for workers. | They wait for `replication_factor` workers, or for all that answer. | Two fsyncs on those workers per commit, and 5 s when one stops answering. |
 | A single coordinator waited at most 5 s for its workers at a start. | Its commits wait for all but `replication_factor` - 1. | If more are gone for good, they must be decommissioned after a restart. |
 
-**Open: a single coordinator whose witnesses are all unreachable.** Its old disk is the loss of all coordinators, so the commits are gone in any case.
+**A single coordinator's restored directory.** It answered reads while its witnesses were unreachable. `disk-history` now holds its own creation time,
+which no copy of the file has. A coordinator on a copy serves nothing until the survey is complete, or a recovery accepts the loss. The cost is that
+a directory that was merely moved to another file system needs the same.
+
+**Open: a single coordinator on a volume's old snapshot, whose witnesses are all unreachable.** Such a disk is identical to one after a crash, as is a
+copy on a file system without creation times, or one that release 0.5.0 wrote. Its old disk is the loss of all coordinators, so the commits are gone in any case.
 The question is only whether that is reported before a witness returns. No fix keeps the other promises:
 
 - Reads show the old catalog. The coordinator cannot tell this from a crash with an intact disk, after which a complete fit must be readable and an

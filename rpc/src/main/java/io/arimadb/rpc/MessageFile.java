@@ -56,9 +56,14 @@ public record MessageFile<T extends MessageLite>(int magic, int version, Parser<
 
     /** Replaces {@code file} atomically and durably. */
     public void replaceFile(Path file, T message) throws IOException {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        Path temporaryFile = getTemporaryFile(file);
         writeMessage(temporaryFile, message);
         publishFile(temporaryFile, file);
+    }
+
+    /** Returns the file that {@link #replaceFile} overwrites and then renames to {@code file}. */
+    public static Path getTemporaryFile(Path file) {
+        return file.resolveSibling(file.getFileName() + ".tmp");
     }
 
     /** Returns nothing if {@code file} is missing or corrupt. Any other failure to read it is thrown. */

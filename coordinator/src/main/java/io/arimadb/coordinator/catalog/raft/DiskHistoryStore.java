@@ -11,13 +11,17 @@ import io.arimadb.rpc.proto.ConfirmedCommit;
 import io.arimadb.rpc.proto.DiskHistory;
 import io.arimadb.rpc.proto.StoredDiskHistory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * What this coordinator knows that each coordinator's disk once held. Coordinators exchange and persist it, so that one
@@ -26,6 +30,8 @@ import java.util.Set;
 final class DiskHistoryStore {
     private static final MessageFile<StoredDiskHistory> FORMAT =
             new MessageFile<>(0x41524448, 4, StoredDiskHistory.parser());
+
+    private static final long UNVERIFIED_COPY = -1;
 
     private final Path file;
     private final int coordinatorId;
@@ -38,6 +44,7 @@ final class DiskHistoryStore {
     private long positionTimeMicros;
     private CatalogPosition position;
     private boolean hasLostEntries;
+    private volatile boolean isUnverifiedCopy;
     private StoredDiskHistory saved;
     /** The bounds that the file has or is about to have. */
     private final Set<Integer> savedBoundIds = new HashSet<>();
@@ -49,6 +56,8 @@ final class DiskHistoryStore {
                 .addAllCommitIndexes(Collections.nCopies(coordinatorCount, -1L))
                 .addAllSavedCommitIndexes(Collections.nCopies(coordinatorCount, -1L));
         saved = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
+        isUnverifiedCopy =
+                saved.getFileCreationMicros() != 0 && saved.getFileCreationMicros() != readCreationMicros(file);
         expectsSyncedIndex = saved.getHasSyncedIndex();
         isNew = !saved.hasHistory();
         position = saved.getPosition();
@@ -78,6 +87,16 @@ final class DiskHistoryStore {
     /** Returns whether the file was missing or corrupt, and the cluster is still unknown. */
     synchronized boolean isNew() {
         return isNew && getClusterId().isEmpty();
+    }
+
+    /** Returns whether a single coordinator's directory was copied or restored, and may therefore be old. */
+    boolean isUnverifiedCopy() {
+        return isUnverifiedCopy;
+    }
+
+    void recordVerification() throws IOException {
+        isUnverifiedCopy = false;
+        saveChanges();
     }
 
     /** Merges the history of a coordinator that this one is about to follow, whose cluster it thereby joins. */
@@ -253,7 +272,7 @@ final class DiskHistoryStore {
         synchronized (fileLock) {
             StoredDiskHistory current = createMessage();
             if (!current.equals(saved)) {
-                FORMAT.replaceFile(file, current);
+                writeFile(current);
                 saved = current;
                 recordSavedIndex(coordinatorId, current.getHistory().getCommitIndexes(coordinatorId));
             }
@@ -274,8 +293,26 @@ final class DiskHistoryStore {
                 .setPosition(position)
                 .setHasLostEntries(hasLostEntries)
                 .setHasSyncedIndex(true)
+                .setFileCreationMicros(isUnverifiedCopy ? UNVERIFIED_COPY : 0)
                 .putAllLogBounds(logBounds)
                 .setPositionTimeMicros(positionTimeMicros)
                 .build();
+    }
+
+    private void writeFile(StoredDiskHistory message) throws IOException {
+        StoredDiskHistory.Builder stamped = message.toBuilder();
+        if (message.getHistory().getBootCountsCount() == 1 && message.getFileCreationMicros() != UNVERIFIED_COPY) {
+            Path temporaryFile = Files.write(MessageFile.getTemporaryFile(file), new byte[0]);
+            // Java reports this time instead of a creation time that the file system lacks.
+            Files.setLastModifiedTime(temporaryFile, FileTime.fromMillis(0));
+            stamped.setFileCreationMicros(readCreationMicros(temporaryFile));
+        }
+        FORMAT.replaceFile(file, stamped.build());
+    }
+
+    private static long readCreationMicros(Path file) throws IOException {
+        return Files.readAttributes(file, BasicFileAttributes.class)
+                .creationTime()
+                .to(TimeUnit.MICROSECONDS);
     }
 }

@@ -129,7 +129,17 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     /** Describes a stalled or unwritable disk on this coordinator, or a catalog that lacks commits. It does not block. */
     public Optional<String> findFault() {
-        return node.findFailure().or(node::findDiskFault).or(node::findOutdatedRecovery);
+        return node.findFailure()
+                .or(node::findDiskFault)
+                .or(node::findOutdatedRecovery)
+                .or(this::findUnverifiedCopy);
+    }
+
+    private Optional<String> findUnverifiedCopy() {
+        return node.getHistory().isUnverifiedCopy() && !witnessShortage.isEmpty() && !surveyed.isDone()
+                ? Optional.of(
+                        "the data directory was copied or restored, and too few workers answer to rule out that it is old; start the missing workers, or run 'arimadb recover'")
+                : Optional.empty();
     }
 
     /** Asks every coordinator for its status. This needs no majority. */
@@ -332,7 +342,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         }
     }
 
-    private void checkSession() {
+    private void checkSession() throws IOException {
         if (!joined.isDone()) {
             completeJoin();
         } else if (getLocalState().getLineage().recoveryTerm() != joinedRecoveryTerm) {
@@ -357,11 +367,18 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         }
     }
 
-    private void completeJoin() {
+    private void completeJoin() throws IOException {
         if (config.peers().size() == 1) {
             surveyWitnesses();
         } else {
             surveyed.complete(true);
+        }
+        if (node.getHistory().isUnverifiedCopy()) {
+            if (!surveyed.isDone()) {
+                Blocking.sleep(WITNESS_CHECK_INTERVAL);
+                return;
+            }
+            node.getHistory().recordVerification();
         }
         boolean isNewCluster = readLatestState().getClusterId().isEmpty();
         startSession();

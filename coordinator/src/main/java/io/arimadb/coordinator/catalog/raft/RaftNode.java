@@ -184,6 +184,10 @@ final class RaftNode implements AutoCloseable {
         return localState.get();
     }
 
+    DiskHistoryStore getHistory() {
+        return history;
+    }
+
     PeerLogBounds getLogBounds() {
         return logBounds;
     }

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -16,7 +17,10 @@ import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.rpc.proto.FitOutcome;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -328,7 +332,7 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
 
     @Test
     void singleCoordinatorCommitsNothingBeforeItsWorkerHasAnswered() throws IOException {
-        rollBackSingleCoordinatorAndStopWorker();
+        rollBackSingleCoordinatorAndStopWorker(true);
 
         var commit = startCommit("diverged");
 
@@ -340,9 +344,56 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
     }
 
     @Test
+    void singleCoordinatorAnswersNoReadFromARestoredDirectory() throws IOException {
+        Files.setLastModifiedTime(directory, FileTime.fromMillis(0));
+        assumeTrue(
+                Files.readAttributes(directory, BasicFileAttributes.class)
+                                .creationTime()
+                                .toMillis()
+                        > 0,
+                "the file system keeps creation times");
+        rollBackSingleCoordinatorAndStopWorker(false);
+        worker.waitForRefusals();
+        cluster.stopNodes(0);
+        cluster.startNodes(0);
+
+        var read = startCall(cluster.getCatalog(0)::read);
+
+        worker.waitForRefusals();
+        assertThat(read).isNotDone();
+        assertThat(cluster.getCatalog(0).findFault()).get().asString().contains("copied or restored");
+        worker.isDown = false;
+        assertThatThrownBy(read::join).hasMessageContaining("rolled back");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copiedDirectoryNeedsItsWorkerOrARecoveryOnlyOnce(boolean isRecovered) throws IOException {
+        startClusterWithWorker(1);
+        createUser(0, "kept");
+        cluster.stopNodes(0);
+        cluster.restoreDisk(0, cluster.copyDisk(0));
+        if (isRecovered) {
+            worker.isDown = true;
+            try (OfflineRecovery recovery = OfflineRecovery.open(cluster.getDataDirectory(0))) {
+                var _ = recovery.installState(recovery.createRecoveredState(
+                        recovery.getSurvivingStates().getLast(), CatalogPosition.getDefaultInstance()));
+            }
+        }
+        cluster.startNodes(0);
+        assertUserExists("kept", 0);
+
+        cluster.stopNodes(0);
+        worker.isDown = true;
+        cluster.startNodes(0);
+
+        assertUserExists("kept", 0);
+    }
+
+    @Test
     @ExpectedToFail(value = "journal/bug-rollback-without-witness.md", withExceptions = AssertionError.class)
     void singleCoordinatorAnswersNoReadFromAnOldDisk() throws IOException {
-        rollBackSingleCoordinatorAndStopWorker();
+        rollBackSingleCoordinatorAndStopWorker(true);
 
         assertThatThrownBy(cluster.getCatalog(0)::read).isInstanceOf(ArimadbException.class);
     }
@@ -405,14 +456,22 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         worker.isDown = false;
     }
 
-    private void rollBackSingleCoordinatorAndStopWorker() throws IOException {
+    /** With {@code keepsOriginalFiles} they return as from a volume's snapshot, and otherwise as from a backup. */
+    private void rollBackSingleCoordinatorAndStopWorker(boolean keepsOriginalFiles) throws IOException {
         startClusterWithWorker(1);
         cluster.stopNodes(0);
         Map<Path, byte[]> oldDisk = cluster.copyDisk(0);
+        Path original = Files.move(cluster.getDataDirectory(0), directory.resolve("original"));
+        CatalogCluster.restoreFiles(oldDisk);
         cluster.startNodes(0);
         createUser(0, "acknowledged");
         cluster.stopNodes(0);
-        cluster.restoreDisk(0, oldDisk);
+        if (keepsOriginalFiles) {
+            cluster.eraseDisk(0);
+            Files.move(original, cluster.getDataDirectory(0));
+        } else {
+            cluster.restoreDisk(0, oldDisk);
+        }
         worker.isDown = true;
         cluster.startNodes(0);
     }
