@@ -25,3 +25,7 @@ precision changed (`merged_identifiers_no_longer_refused`).
 If 1.10 is loaded without `--series-columns`, and not at the times of 1.1, it is stored as 1.1. Rows of 1.1 that another command appends join that series, and
 rows with identical readings replace it (`ReplacedSeriesTest.keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns`). The first file is byte for
 byte that of a constant price of 1.10, and the second load is the repetition of the stored rows, so neither load can tell.
+
+The same holds in one file if a text column, such as a record name, differs between the two rows of each time, since it counts as a label
+(`EqualNumbersTest.refusesEqualIdentifiersBesideTextThatDiffersInEachRow`). A model testing the fix noticed this. Left to try: count only text columns with
+few values as labels.

@@ -12,3 +12,6 @@ Failed attempt (e2d80b84): inferring the identifiers from the rows. A model test
 dropped at the skipped time (`readings_at_skipped_time_dropped`), and that duplicated readings paired the repeated hour wrongly
 (`repeated_hour_paired_by_reading`). Both guesses are removed: `ClockChangeTest.refusesReadingsOfLowResolutionAtSkippedTime` and
 `refusesRepeatedHourOfOverlappingExports`.
+
+562a77dc added the detected column to those of `--series-columns`, which split a series whose other column changed between the two passes
+(`guess_overrides_series_columns`). Named columns that separate the sampled rows now apply alone (`namedSeriesAreNotSplitByAnotherColumn`).

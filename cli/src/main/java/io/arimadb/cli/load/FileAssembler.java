@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -142,13 +141,20 @@ final class FileAssembler {
                 sample.addRow(DateTimes.toEpochMicros(row.localTime()), row.row());
             }
         }
+        Function<Row, String> namedSeries = row -> String.join(
+                "\0", encoder.getSeriesSources().stream().map(row::getCell).toList());
+        // --series-columns may name only a group of series, such as a site.
+        if (!encoder.getSeriesSources().isEmpty()
+                && sample.getGroups().stream()
+                        .allMatch(rows ->
+                                rows.stream().map(namedSeries).distinct().count() == rows.size())) {
+            return namedSeries;
+        }
         Optional<Integer> column = RepeatedTimes.find(sample)
                 .filter(RepeatedTimes::isMajority)
                 .flatMap(repeats ->
                         repeats.findSeriesColumn(encoder.getFile().columnNames().size()));
-        List<Integer> columns = Stream.concat(encoder.getSeriesSources().stream(), column.stream())
-                .toList();
-        return row -> String.join("\0", columns.stream().map(row::getCell).toList());
+        return row -> column.map(row::getCell).orElse("");
     }
 
     /** Returns whether the sampled times increase in one series and decrease in another. */

@@ -332,6 +332,28 @@ class ClockChangeTest {
     }
 
     @Test
+    void namedSeriesAreNotSplitByAnotherColumn() throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (int hour = 0; hour < 24; hour++) {
+            Instant time = Instant.parse("2024-11-03T00:00:00Z").plusSeconds(3600L * hour);
+            for (int pump = 0; pump < 2; pump++) {
+                lines.add("%s,%d,P%d,at %s"
+                        .formatted(
+                                LocalDateTime.ofInstant(time, ZoneId.of("America/New_York")),
+                                (hour + pump) % 2,
+                                pump,
+                                time));
+            }
+        }
+        LoadedFile loaded =
+                loadWithSeriesColumns(null, List.of(2), writeFile("time,running,pump,label", lines), NEW_YORK);
+
+        assertThat(loaded.rows())
+                .hasSameSizeAs(lines)
+                .allMatch(row -> row.endsWith("|at " + loaded.getTime(row).toInstant(ZoneOffset.UTC)));
+    }
+
+    @Test
     void refusesJitteredHourWithLateRow() throws Exception {
         Path file = writeTimes("2024-11-03 ", "00:21 00:42 01:01 01:22 01:43 01:24 01:05 01:46 02:07 02:28");
 

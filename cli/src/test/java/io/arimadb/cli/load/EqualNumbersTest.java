@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Texts that differ, but have the same numeric value. */
 class EqualNumbersTest {
@@ -117,6 +118,7 @@ class EqualNumbersTest {
     @Test
     void acceptsEqualReadingsOfNumberedSeriesIfOptionNamesThem() throws Exception {
         Path file = writeFile("ts,feeder,mw\n" + formatRows("1.5", "%d.5", 3000) + formatRows("2.5", "%d.50", 3000));
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("--column-type 'mw=double precision'");
         assertThat(LoadedFile.loadWithSeriesColumns(null, List.of(1), file).rows())
                 .hasSize(6000);
     }
@@ -139,6 +141,13 @@ class EqualNumbersTest {
         Path file = writeFile(IntStream.range(0, 40)
                 .mapToObj(index -> index + "," + index + ".5,1\n")
                 .collect(joining("", "ts,feeder,mw\n", "50,1.1,1\n50,1.10,1")));
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = AssertionError.class)
+    void refusesEqualIdentifiersBesideTextThatDiffersInEachRow() throws Exception {
+        Path file = writeFile("ts,record,feeder,mw\n1,r1,1.1,5\n1,r2,1.10,6\n2,r3,1.1,7\n2,r4,1.10,9");
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
     }
 
