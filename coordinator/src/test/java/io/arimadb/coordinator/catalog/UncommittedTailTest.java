@@ -14,6 +14,7 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UncommittedTailTest {
     private static final String TABLE = "load";
@@ -115,6 +116,15 @@ class UncommittedTailTest {
         assertThat(chooseIndexInSameTerm(Set.of(3), List.of("worker 1", "worker 2")))
                 .isEqualTo(1);
         assertThat(chooseIndexInSameTerm(Set.of(1, 3), List.of("worker 2"))).isEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-recover-keeps-aborted-insert.md", withExceptions = AssertionError.class)
+    void keepsNoUnprovenInsertionBetweenCommittedRowsIfNoWorkerAnswers() {
+        var _ = recordState(() -> fixture.appendRows(TABLE, 1, 98));
+
+        assertThat(chooseIndexInSameTerm(Set.of(), List.of("worker 1", "worker 2")))
+                .isZero();
     }
 
     /** The replacement's block is missing either because it was aborted, or because it was committed and later compacted. */

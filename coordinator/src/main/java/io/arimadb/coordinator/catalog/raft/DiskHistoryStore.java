@@ -45,6 +45,7 @@ final class DiskHistoryStore {
     private CatalogPosition position;
     private boolean hasLostEntries;
     private volatile boolean isUnverifiedCopy;
+    private volatile Optional<IOException> saveFailure = Optional.empty();
     private StoredDiskHistory saved;
     /** The bounds that the file has or is about to have. */
     private final Set<Integer> savedBoundIds = new HashSet<>();
@@ -268,14 +269,25 @@ final class DiskHistoryStore {
         return ownBootCount == 0;
     }
 
+    /** Returns the failure of the last {@link #saveChanges}. On a full disk it precedes that of the log, which is preallocated. */
+    Optional<IOException> findSaveFailure() {
+        return saveFailure;
+    }
+
     void saveChanges() throws IOException {
         synchronized (fileLock) {
             StoredDiskHistory current = createMessage();
             if (!current.equals(saved)) {
-                writeFile(current);
+                try {
+                    writeFile(current);
+                } catch (IOException e) {
+                    saveFailure = Optional.of(e);
+                    throw e;
+                }
                 saved = current;
                 recordSavedIndex(coordinatorId, current.getHistory().getCommitIndexes(coordinatorId));
             }
+            saveFailure = Optional.empty();
             synchronized (this) {
                 savedBoundIds.removeIf(id -> !current.containsLogBounds(id) && !logBounds.containsKey(id));
             }

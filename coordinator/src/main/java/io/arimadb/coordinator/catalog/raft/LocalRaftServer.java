@@ -148,10 +148,11 @@ final class LocalRaftServer implements AutoCloseable {
         return Optional.ofNullable(division).map(RaftServer.Division::getInfo);
     }
 
-    /** Describes a failed write of the log, until the server is restarted. It does not block. */
+    /** Describes a failed write of the log or the disk history, until it is repaired. It does not block. */
     Optional<String> findWriteFailure() {
         return Optional.ofNullable(division)
                 .flatMap(current -> getStateMachine(current).findLogFailure())
+                .or(history::findSaveFailure)
                 .map(cause -> "cannot write its catalog in %s: %s"
                         .formatted(
                                 config.dataDirectory(),

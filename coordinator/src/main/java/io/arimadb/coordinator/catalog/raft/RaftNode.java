@@ -124,6 +124,7 @@ final class RaftNode implements AutoCloseable {
                 this, history, admission, new SnapshotReceiver(files, server, rollbackGuard), positionWatcher);
         stallGuard = new StallGuard(
                 files.directory(), coordinatorCount, () -> server.findDivision().map(RaftServer.Division::getRaftLog));
+        stallGuard.addWriteCheck(() -> history.findSaveFailure().isEmpty());
         try {
             rpcServer = RpcServer.start(
                     config.bindHost(),

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.server.raftlog.RaftLog;
 
@@ -33,6 +34,11 @@ final class StallGuard implements AutoCloseable {
         disk.addProgressCheck(
                 "catalog-log-check",
                 () -> openLog.get().map(this::checkProgress).orElse(true));
+    }
+
+    /** Also counts as a stall that {@code isWritable} keeps returning false. */
+    void addWriteCheck(BooleanSupplier isWritable) {
+        disk.addProgressCheck("catalog-write-check", isWritable);
     }
 
     static boolean isHealthyVoter(CoordinatorStatus status) {

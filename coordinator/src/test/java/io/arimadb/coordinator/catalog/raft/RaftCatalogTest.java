@@ -18,6 +18,7 @@ import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -122,6 +123,28 @@ class RaftCatalogTest extends RaftCatalogTestBase {
         await().atMost(CatalogCluster.TIMEOUT).until(() -> cluster.waitForLeader() != cutOffId);
 
         createUser(cutOffId, "acknowledged");
+        assertUserExists("acknowledged", 0, 1, 2);
+    }
+
+    @Test
+    void leaderThatCannotSaveItsDiskHistoryIsReplacedAndRejoins() throws IOException {
+        startCluster(3);
+        int fullId = cluster.waitForLeader();
+        int otherId = (fullId + 1) % 3;
+        Path obstacle = cluster.getDataDirectory(fullId).resolve("catalog/disk-history.tmp");
+        await().atMost(CatalogCluster.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> Files.createDirectory(obstacle), Files::isDirectory);
+        createUser(otherId, "acknowledged");
+
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> cluster.getCatalog(fullId).getNode().findFailure().isPresent()
+                        && cluster.waitForLeader() != fullId);
+
+        assertThat(cluster.getCatalog(fullId).findFault()).get().asString().contains("cannot write its catalog");
+        Files.delete(obstacle);
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> cluster.getCatalog(fullId).findFault().isEmpty());
         assertUserExists("acknowledged", 0, 1, 2);
     }
 
