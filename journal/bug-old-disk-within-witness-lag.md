@@ -29,5 +29,4 @@ tolerance of one failure. Neither was built.
 
 **Changed test.** `DiskStallTest` stalled a follower and the only worker together, and expected a commit, which now needs a worker
 with a working disk. It has a second worker, and another test expects 40003 while a follower and every worker are stalled. A longer
-election timeout was tried against elections on a busy machine, and removed since it weakened the check. The test now
-repeats a stall only if it had an election and a coordinator's process was seen to pause. One stall must still pass without an election.
+election timeout was tried against elections on a busy machine, and removed since it weakened the check.

@@ -29,10 +29,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A node whose fsync does not return must say so, and must not hold up the others. */
 class DiskStallTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
-    /** The shortest election timeout less the heartbeat interval. */
-    private static final Duration MIN_DEPOSING_PAUSE = Duration.ofMillis(300);
-
-    private static final int MAX_ATTEMPT_COUNT = 5;
 
     private static DiskHooks disks;
     private static ProcessCluster cluster;
@@ -64,8 +60,7 @@ class DiskStallTest {
         try (var _ = disks.startFault(List.of(leader), FileChannelHook.STALLED)) {
             runSql(cluster, followerId, "CREATE TABLE during_leader_stall (ts bigint)");
 
-            // A pause of the leader's process can cause the election before the stall is detected.
-            await().atMost(TIMEOUT).until(() -> getHealth(leader).startsWith("disk stalled"));
+            assertThat(getHealth(leader)).startsWith("disk stalled");
             assertThat(getHealth(cluster.getCoordinators().get(followerId))).isEqualTo("ok");
             assertThatThrownBy(() -> runSql(cluster, leaderId, "SELECT count(*) FROM during_leader_stall"))
                     .hasMessageContaining("disk stalled");
@@ -76,40 +71,23 @@ class DiskStallTest {
                 .containsExactly("0");
     }
 
-    /** A paused coordinator rightly causes an election, so a stall during which one was paused is repeated. One must have no election. */
     @Test
     void stalledFollowerAndWorkerReportItWithoutAnElection() throws SQLException {
-        for (int attempt = 1; ; attempt++) {
-            try (PauseDetector pauses = new PauseDetector(cluster.getCoordinators())) {
-                if (!causesElection("during_follower_stall_" + attempt)) {
-                    return;
-                }
-                assertThat(pauses.getLongestPause())
-                        .as("longest pause of a coordinator around the election")
-                        .isGreaterThanOrEqualTo(MIN_DEPOSING_PAUSE);
-                assertThat(attempt).as("stalls with an election").isLessThan(MAX_ATTEMPT_COUNT);
-            }
-        }
-    }
-
-    /** Stalls a follower and a worker, and returns whether the leader's term has changed. */
-    private static boolean causesElection(String tableName) throws SQLException {
-        String leaderQuery = "SELECT coordinator_id, term FROM arimadb_coordinators WHERE role = 'leader'";
-        List<String> leader =
-                await().atMost(TIMEOUT).until(() -> runSql(cluster, 0, leaderQuery), cells -> cells.size() == 2);
-        int leaderId = Integer.parseInt(leader.getFirst());
+        int leaderId = waitForLeader(cluster);
+        String termQuery = "SELECT term FROM arimadb_coordinators WHERE role = 'leader'";
+        List<String> term = runSql(cluster, leaderId, termQuery);
         List<ProcessNode> nodes = List.of(
                 cluster.getCoordinators().get((leaderId + 1) % 3),
                 cluster.getWorkers().getFirst());
 
         try (var _ = disks.startFault(nodes, FileChannelHook.STALLED)) {
-            runSql(cluster, leaderId, "CREATE TABLE %s (ts bigint)".formatted(tableName));
+            runSql(cluster, leaderId, "CREATE TABLE during_follower_stall (ts bigint)");
             await().atMost(TIMEOUT)
                     .until(() -> nodes.stream().allMatch(node -> getHealth(node).startsWith("disk stalled")));
         }
 
         await().atMost(TIMEOUT).until(() -> nodes.stream().allMatch(ProcessNode::isHealthy));
-        return !runSql(cluster, leaderId, leaderQuery).equals(leader);
+        assertThat(runSql(cluster, leaderId, termQuery)).isEqualTo(term);
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 
@@ -23,12 +24,14 @@ import java.util.List;
 public final class OfflineRecovery implements AutoCloseable {
     private final CatalogFiles files;
     private final Closeable lock;
+    private final InstantSource clock;
     private final StoredLog log;
     private final List<CatalogState> survivingStates;
 
-    private OfflineRecovery(CatalogFiles files, Closeable lock) throws IOException {
+    private OfflineRecovery(CatalogFiles files, Closeable lock, InstantSource clock) throws IOException {
         this.files = files;
         this.lock = lock;
+        this.clock = clock;
         log = new StoredLog(files);
         survivingStates = log.replayEntries(DiskHistoryStore.readPosition(files.getHistoryFile())
                 .map(CatalogPosition::getLogIndex)
@@ -40,13 +43,17 @@ public final class OfflineRecovery implements AutoCloseable {
 
     /** Reads the catalog, and keeps its coordinator from starting until this is closed. */
     public static OfflineRecovery open(Path dataDirectory) throws IOException {
+        return open(dataDirectory, InstantSource.system());
+    }
+
+    static OfflineRecovery open(Path dataDirectory, InstantSource clock) throws IOException {
         CatalogFiles files = CatalogFiles.inDataDirectory(dataDirectory);
         if (!Files.isDirectory(files.getGroupDirectory())) {
             throw createRefusal("%s holds no catalog; expected the --data-dir of one coordinator", files);
         }
         Closeable lock = files.lockDirectory();
         try {
-            return new OfflineRecovery(files, lock);
+            return new OfflineRecovery(files, lock, clock);
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
@@ -72,7 +79,7 @@ public final class OfflineRecovery implements AutoCloseable {
      * milliseconds and log indexes than its microseconds, so the clock exceeds those that no witness has reported.
      */
     public CatalogState createRecoveredState(CatalogState survivingState, CatalogPosition latestWitnessed) {
-        Instant now = Instant.now();
+        Instant now = clock.instant();
         long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, now);
         return CatalogRecovery.createRecoveredState(
                 survivingState,

@@ -2,11 +2,10 @@ package io.arimadb.coordinator.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.coordinator.catalog.CatalogRecovery;
+import io.arimadb.rpc.proto.CatalogPosition;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.time.InstantSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,15 +51,10 @@ class UnwitnessedRecoveryTest extends RaftCatalogTestBase {
 
     private void recoverLastCoordinator(Duration clockOffset) throws IOException {
         cluster.setClockOffset(2, clockOffset);
-        Instant time = Instant.now().plus(clockOffset);
-        long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, time);
-        try (OfflineRecovery recovery = OfflineRecovery.open(cluster.getDataDirectory(2))) {
-            var _ = recovery.installState(CatalogRecovery.createRecoveredState(
-                    recovery.getSurvivingStates().getLast(),
-                    time.toEpochMilli(),
-                    timeMicros,
-                    RaftNode.createNonce(),
-                    timeMicros));
+        try (OfflineRecovery recovery = OfflineRecovery.open(
+                cluster.getDataDirectory(2), InstantSource.offset(InstantSource.system(), clockOffset))) {
+            var _ = recovery.installState(recovery.createRecoveredState(
+                    recovery.getSurvivingStates().getLast(), CatalogPosition.getDefaultInstance()));
         }
     }
 }
