@@ -8,6 +8,9 @@ Case `full_workers_block_confirmation.py`, found by a model that tested the core
 
 **Fix.** The position is padded to a fixed size and overwritten in place. Earlier releases ignore the padding, so the file's format stays 1.
 
-**Test.** `CatalogWitnessTest.savesPositionsWhileNoFileCanBeCreated`.
+A worker that was already full at the upgrade could not replace its unpadded file (`full_worker_upgrade_blocks_drop.py`). Extending that file is not atomic.
+So until there is space, it is overwritten at its old size, without the commit's time, which only messages use.
+
+**Tests.** `CatalogWitnessTest.savesPositionsWhileNoFileCanBeCreated` and `overwritesAnUnpaddedFileWhileNoFileCanBeCreated`.
 
 **Cost.** Workers now also assume that a sector is written atomically. A file system that copies on write can still refuse the write.

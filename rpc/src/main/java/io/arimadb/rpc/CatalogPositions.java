@@ -21,6 +21,9 @@ public final class CatalogPositions {
     }
 
     public static String describePosition(CatalogPosition position) {
+        if (position.getTimeMicros() == 0) {
+            return "log index " + position.getLogIndex();
+        }
         return "log index %d of %s"
                 .formatted(
                         position.getLogIndex(),

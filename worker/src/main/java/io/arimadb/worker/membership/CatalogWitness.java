@@ -190,13 +190,31 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
 
     /** Overwrites the file in place, since on a full disk the DROP that frees space must be witnessed too. */
     private void writePosition(CatalogPosition position) throws IOException {
-        CatalogPosition padded = position.toBuilder()
-                .setPadding(ByteString.copyFrom(new byte[PADDED_POSITION_BYTES - position.getSerializedSize()]))
-                .build();
-        if (file.toFile().length() == MessageFile.getFileSize(padded)) {
-            CatalogPositions.FILE_FORMAT.overwriteFile(file, padded);
-        } else {
-            CatalogPositions.FILE_FORMAT.replaceFile(file, padded);
+        CatalogPosition padded = addPadding(position, PADDED_POSITION_BYTES - position.getSerializedSize());
+        long fileBytes = file.toFile().length();
+        if (fileBytes != MessageFile.getFileSize(padded)) {
+            try {
+                CatalogPositions.FILE_FORMAT.replaceFile(file, padded);
+                return;
+            } catch (IOException e) {
+                // Up to release 0.5.0 the file had no padding, and extending it is not atomic. Only messages use the
+                // time.
+                CatalogPosition untimed = position.toBuilder().clearTimeMicros().build();
+                long paddingBytes = fileBytes - MessageFile.getFileSize(addPadding(untimed, 1)) + 1;
+                if (paddingBytes < 1
+                        || paddingBytes > PADDED_POSITION_BYTES
+                        || file.toFile().length() != fileBytes) {
+                    throw e;
+                }
+                padded = addPadding(untimed, (int) paddingBytes);
+            }
         }
+        CatalogPositions.FILE_FORMAT.overwriteFile(file, padded);
+    }
+
+    private static CatalogPosition addPadding(CatalogPosition position, int byteCount) {
+        return position.toBuilder()
+                .setPadding(ByteString.copyFrom(new byte[byteCount]))
+                .build();
     }
 }

@@ -65,6 +65,34 @@ class CatalogWitnessTest {
     }
 
     @Test
+    void overwritesAnUnpaddedFileWhileNoFileCanBeCreated(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("catalog-position");
+        CatalogPosition.Builder position = createPosition("own", 7).toBuilder().setTimeMicros(1_800_000_000_000_000L);
+        CatalogPositions.FILE_FORMAT.replaceFile(file, position.build());
+        long unpaddedBytes = Files.size(file);
+        Path temporaryFile = Files.createDirectory(directory.resolve("catalog-position.tmp"));
+        try (CatalogWitness witness = new CatalogWitness(directory, () -> "own", () -> 1);
+                RpcServer server = RpcServer.start(HOST, 0, null, List.of(witness));
+                RpcChannels channels = new RpcChannels(null)) {
+            var stub = WitnessServiceGrpc.newBlockingStub(channels.getChannel(new NodeAddress(HOST, server.getPort())));
+            for (long logIndex : List.of(8L, 128L, 1L << 40)) {
+                var _ = stub.savePosition(position.setLogIndex(logIndex).build());
+
+                assertThat(file).hasSize(unpaddedBytes);
+                assertThat(CatalogPositions.FILE_FORMAT.readMessage(file).toBuilder()
+                                .clearPadding()
+                                .build())
+                        .isEqualTo(position.clone().clearTimeMicros().build());
+            }
+
+            Files.delete(temporaryFile);
+            var _ = stub.savePosition(position.setLogIndex(Long.MAX_VALUE).build());
+            assertThat(CatalogPositions.FILE_FORMAT.readMessage(file).getTimeMicros())
+                    .isEqualTo(position.getTimeMicros());
+        }
+    }
+
+    @Test
     void summarySurvivesARestartAndOmitsRecoveriesThatNoCommitFollows(@TempDir Path directory) {
         StoredCatalog.Lineage lineage = StoredCatalog.Lineage.newBuilder()
                 .setPosition(createPosition("own", 5))
