@@ -1,13 +1,19 @@
-# `recover` without workers can keep an aborted INSERT (open)
+# `recover` without workers kept an aborted INSERT
 
-Case `recover_without_workers_keeps_aborted_insert.py`, by a model that tested the catalog's corrections.
+Case `recover_without_workers_keeps_aborted_insert.py`, found by a model that tested the catalog's corrections.
 
-**Symptom.** Only the survivor's log has the commit record of an INSERT, which the others aborted and whose block they deleted. A recovery that reaches
-no worker keeps it. Reads of its time range then fail, and so do those of acknowledged rows in that range.
+**Symptom.** Only the survivor's log had the commit record of an INSERT, which the others aborted and whose block they deleted. A recovery that reached
+no worker kept it. Reads of its time range then failed, and so did those of acknowledged rows in that range.
 
-**Cause.** Without workers, `UncommittedTail` cannot tell this from an acknowledged INSERT of the survivor's last second.
+**Cause.** The survivor's disk is the same whether that INSERT was aborted or acknowledged. `UncommittedTail` guessed.
 
-**Not fixed.** No attempt was made. Ending before every unproven insertion would give up acknowledged rows in the more common case. Left to try: end
-only before one that overlaps stored rows, or let the owner remove a lost block without the other rows of its range. Run `recover` while the workers run.
+**Fix.** `recover --accept-loss` is refused while an unproven entry changes rows and the workers that answer cannot decide it. Workers answer without a
+coordinator, so the operator can start them. If their disks are lost, the models must still be recoverable: `--accept-worker-loss` says so, and the
+[earlier rule](bug-recover-without-workers.md) applies. If it is given for workers that later return, either wrong guess remains possible.
 
-**Test.** `UncommittedTailTest.keepsNoUnprovenInsertionBetweenCommittedRowsIfNoWorkerAnswers` is expected to fail.
+**Rejected on paper.** Ending before every unproven insertion would lose acknowledged rows. Retaining aborted blocks for an absent coordinator would
+let one failed load fill the disks, and would not decide a DROP.
+
+**Tests.** `RecoveryTest.recoveryOfAnUnprovenInsertionNeedsTheWorkerUnlessItsLossIsAccepted`, `UncommittedTailTest`.
+
+**Cost.** A recovery from a coordinator that failed within about a second of a write needs N - W + 1 workers, or the option.

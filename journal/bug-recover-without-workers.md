@@ -16,4 +16,4 @@ format 4), and only that one ends the retention.
 
 **Tests.** `UncommittedTailTest.keepsNoUnprovenRemovalUnlessEnoughWorkersRuleOutALaterLeader`, `CoordinatorProgressTest.savedCommitIndexIsOneThatARecoveryKeeps`.
 
-**Cost.** Such a recovery can give up the survivor's last second of commits, or all since its disk became full. They are after the time on the report's `Kept` line.
+**Cost.** Ending early [gave up acknowledged rows](bug-recover-from-full-survivor.md), so this rule now applies only to workers whose disks are lost.

@@ -1,6 +1,8 @@
 package io.arimadb.cli.server;
 
 import io.arimadb.cli.cluster.LocalCluster;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.OfflineRecovery;
 import io.arimadb.coordinator.recovery.LossReport;
@@ -26,6 +28,9 @@ import picocli.CommandLine.Option;
             "Stop all coordinators first, and leave the workers running."
         })
 public final class RecoverCommand implements Callable<Integer> {
+    private static final String WORKER_SHORTAGE =
+            "too few workers answered to tell whether the last writes in this catalog were committed; start the workers, or add --accept-worker-loss if their disks are lost";
+
     @Option(
             names = "--data-dir",
             required = true,
@@ -50,6 +55,11 @@ public final class RecoverCommand implements Callable<Integer> {
     @Option(names = "--accept-loss", description = "Changes the catalog. Without it, the command only reports.")
     boolean acceptsLoss;
 
+    @Option(
+            names = "--accept-worker-loss",
+            description = "Does without the workers that give no answer. Use it only if their disks are lost.")
+    boolean acceptsWorkerLoss;
+
     @Override
     public Integer call() throws IOException {
         if (tlsDirectory == null) {
@@ -66,6 +76,14 @@ public final class RecoverCommand implements Callable<Integer> {
             CatalogState recovered = recovery.createRecoveredState(survivor, surveyor.getLatestPosition(survey));
             LossReport.describeLoss(survivor, recovered, recovery.countUnreadableEntries(), survey)
                     .forEach(System.out::println);
+            if (!acceptsWorkerLoss && UncommittedTail.needsMoreWorkers(states, survey)) {
+                if (acceptsLoss) {
+                    throw new ArimadbException(
+                            ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "nothing was changed, since " + WORKER_SHORTAGE);
+                }
+                System.out.printf("Unknown: %s.%n", WORKER_SHORTAGE);
+            }
             if (acceptsLoss) {
                 Path backup = recovery.installState(recovered);
                 String instruction = surveyor.saveRecovery(recovered)

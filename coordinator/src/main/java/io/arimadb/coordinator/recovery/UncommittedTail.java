@@ -16,6 +16,18 @@ import java.util.stream.IntStream;
 public final class UncommittedTail {
     private UncommittedTail() {}
 
+    /**
+     * Returns whether {@link #chooseState} would have to guess. Leaving out an entry may then lose acknowledged rows, and keeping it
+     * may list deleted blocks.
+     */
+    public static boolean needsMoreWorkers(List<CatalogState> states, WorkerSurvey survey) {
+        return !survey.hasQuorum(states.getLast().getReplicationFactor())
+                && !hasLaterLineage(states.getLast(), survey)
+                && IntStream.range(findCommittedIndex(states, survey), states.size() - 1)
+                        .anyMatch(index -> addsBlocks(states.get(index), states.get(index + 1))
+                                || removesRows(states.get(index), states.get(index + 1)));
+    }
+
     /** @param states the last one that is known to be committed, and then the state after each later entry */
     public static CatalogState chooseState(List<CatalogState> states, WorkerSurvey survey) {
         CatalogState last = states.getLast();
@@ -24,11 +36,7 @@ public final class UncommittedTail {
         if (!hasLaterTerm && survey.hasQuorum(last.getReplicationFactor())) {
             return last;
         }
-        int committedIndex = IntStream.range(0, states.size())
-                .filter(index ->
-                        survey.isCommitted(states.get(index).getLineage().position()))
-                .max()
-                .orElse(0);
+        int committedIndex = findCommittedIndex(states, survey);
         if (hasLaterTerm) {
             return chooseByBlocks(states.subList(committedIndex, states.size()), survey);
         }
@@ -39,11 +47,24 @@ public final class UncommittedTail {
                 .orElse(states.size() - 1));
     }
 
+    private static int findCommittedIndex(List<CatalogState> states, WorkerSurvey survey) {
+        return IntStream.range(0, states.size())
+                .filter(index ->
+                        survey.isCommitted(states.get(index).getLineage().position()))
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns whether the workers know which of the entries up to {@code last} a later leader kept. */
+    private static boolean hasLaterLineage(CatalogState last, WorkerSurvey survey) {
+        long lastTerm = last.getLineage().position().getTerm();
+        return survey.lineage().position().getTerm() > lastTerm
+                && survey.lineage().recoveryTerm() <= lastTerm;
+    }
+
     /** Of the entries that a later leader lacked, only insertions of stored blocks are kept, since that leader may have been rolled back. */
     private static CatalogState chooseByBlocks(List<CatalogState> states, WorkerSurvey survey) {
-        long lastTerm = states.getLast().getLineage().position().getTerm();
-        boolean isDiscarded = survey.lineage().position().getTerm() > lastTerm
-                && survey.lineage().recoveryTerm() <= lastTerm;
+        boolean isDiscarded = hasLaterLineage(states.getLast(), survey);
         long[] missingCounts = states.stream()
                 .mapToLong(state -> countMissingRows(state, survey, isDiscarded))
                 .toArray();

@@ -14,7 +14,6 @@ import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UncommittedTailTest {
     private static final String TABLE = "load";
@@ -119,12 +118,23 @@ class UncommittedTailTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-recover-keeps-aborted-insert.md", withExceptions = AssertionError.class)
-    void keepsNoUnprovenInsertionBetweenCommittedRowsIfNoWorkerAnswers() {
+    void unprovenInsertionNeedsAQuorumOfWorkers() {
         var _ = recordState(() -> fixture.appendRows(TABLE, 1, 98));
 
-        assertThat(chooseIndexInSameTerm(Set.of(), List.of("worker 1", "worker 2")))
-                .isZero();
+        assertThat(needsMoreWorkers(Set.of(), List.of("worker 1", "worker 2"))).isTrue();
+        assertThat(needsMoreWorkers(Set.of(3), List.of("worker 1", "worker 2"))).isTrue();
+        assertThat(needsMoreWorkers(Set.of(1, 3), List.of("worker 2"))).isFalse();
+    }
+
+    @Test
+    void unprovenEntryNeedsWorkersOnlyIfItChangesRows() {
+        fixture.createTable(ADMINISTRATOR, "empty");
+        states.add(catalog.read());
+        assertThat(needsMoreWorkers(Set.of(), List.of("worker 1", "worker 2"))).isFalse();
+
+        fixture.dropTable(TABLE);
+        states.add(catalog.read());
+        assertThat(needsMoreWorkers(Set.of(), List.of("worker 1", "worker 2"))).isTrue();
     }
 
     /** The replacement's block is missing either because it was aborted, or because it was committed and later compacted. */
@@ -171,11 +181,17 @@ class UncommittedTailTest {
                 positionedStates, new WorkerSurvey(latest, lineage, Set.of(1, 2), Set.of(storedIds), List.of())));
     }
 
+    private boolean needsMoreWorkers(Set<Integer> answeringWorkerIds, List<String> failures) {
+        return UncommittedTail.needsMoreWorkers(states, createSameTermSurvey(answeringWorkerIds, failures));
+    }
+
+    private static WorkerSurvey createSameTermSurvey(Set<Integer> answeringWorkerIds, List<String> failures) {
+        return new WorkerSurvey(
+                CatalogPosition.getDefaultInstance(), Lineage.EMPTY, answeringWorkerIds, Set.of(), failures);
+    }
+
     private int chooseIndexInSameTerm(Set<Integer> answeringWorkerIds, List<String> failures) {
-        return states.indexOf(UncommittedTail.chooseState(
-                states,
-                new WorkerSurvey(
-                        CatalogPosition.getDefaultInstance(), Lineage.EMPTY, answeringWorkerIds, Set.of(), failures)));
+        return states.indexOf(UncommittedTail.chooseState(states, createSameTermSurvey(answeringWorkerIds, failures)));
     }
 
     /** Returns the table's newest block after {@code commit}. */

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rolls back the catalog of real processes while the worker keeps running with the later blocks and chunks. */
 class RecoveryTest {
@@ -235,6 +236,45 @@ class RecoveryTest {
 
         assertThat(CatalogPositions.FILE_FORMAT.readMessage(positionFile).getTerm())
                 .isGreaterThan(earlier.getTerm());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveryOfAnUnprovenInsertionNeedsTheWorkerUnlessItsLossIsAccepted(boolean acceptsWorkerLoss)
+            throws Exception {
+        cluster = ProcessCluster.start(3, 1, ChunkBoundaries.DEFAULT_CHUNK_ROWS);
+        ProcessNode survivor = cluster.getCoordinators().getFirst();
+        ProcessNode worker = cluster.getWorkers().getFirst();
+        createTable();
+        survivor.stop();
+        Path historyFile = survivor.getDataDirectory().resolve("catalog/disk-history");
+        byte[] staleHistory = Files.readAllBytes(historyFile);
+        cluster.startStoppedNodes();
+        insertRows(0, 0, 499, 0);
+        cluster.getCoordinators().forEach(ProcessNode::kill);
+        worker.kill();
+        Files.write(historyFile, staleHistory);
+
+        assertThat(runRecover(survivor).checkSuccess()).contains("Kept: 1 tables", "start the workers");
+        Programs.Result refusal = runRecover(survivor, "--accept-loss");
+        assertThat(refusal.exitCode()).isNotZero();
+        assertThat(refusal.stderr()).contains("start the workers", "--accept-worker-loss");
+        assertThat(historyFile.resolveSibling("recovery")).doesNotExist();
+
+        if (acceptsWorkerLoss) {
+            runRecover(survivor, "--accept-loss", "--accept-worker-loss").checkSuccess();
+            eraseDisk(cluster.getCoordinators().get(1));
+            eraseDisk(cluster.getCoordinators().get(2));
+        } else {
+            worker.restart();
+            await().atMost(TIMEOUT)
+                    .until(() -> !runRecover(survivor).checkSuccess().contains("start the workers"));
+            runRecover(survivor, "--accept-loss").checkSuccess();
+        }
+        cluster.startStoppedNodes();
+        await().atMost(TIMEOUT)
+                .ignoreExceptionsInstanceOf(SQLException.class)
+                .until(() -> runSql(0, "SELECT count(value) FROM load"), List.of("500")::equals);
     }
 
     private static Instant readWitnessedTime(ProcessNode worker) throws IOException {

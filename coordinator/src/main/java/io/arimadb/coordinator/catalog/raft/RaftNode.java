@@ -421,7 +421,14 @@ final class RaftNode implements AutoCloseable {
     }
 
     Future<Acknowledgement> appendLocally(CatalogRecord record) {
-        byte[] content = record.toBuilder().setNonce(createNonce()).build().toByteArray();
+        long commitIndex = server.findDivision()
+                .map(current -> current.getRaftLog().getLastCommittedIndex())
+                .orElse(0L);
+        byte[] content = record.toBuilder()
+                .setNonce(createNonce())
+                .setCommitIndex(commitIndex)
+                .build()
+                .toByteArray();
         RaftClientRequest request = RaftClientRequest.newBuilder()
                 .setClientId(clientId)
                 .setServerId(LocalRaftServer.toPeerId(config.coordinatorId()))

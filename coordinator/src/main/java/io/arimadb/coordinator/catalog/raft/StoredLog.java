@@ -72,6 +72,13 @@ final class StoredLog {
         return isDamaged;
     }
 
+    /** Returns the highest index that the records show to be committed, or 0. */
+    long getLoggedCommitIndex() {
+        return entries.stream()
+                .mapToLong(entry -> RaftStateMachine.parseRecord(entry).getCommitIndex())
+                .reduce(0, Math::max);
+    }
+
     /** Returns the state at {@code commitIndex}, or the nearest one, and then the state after each later entry. */
     List<CatalogState> replayEntries(long commitIndex) throws IOException {
         CatalogState state = snapshotFile == null

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,6 +89,30 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
         await().atMost(CatalogCluster.TIMEOUT)
                 .until(() ->
                         cluster.getCatalog(0).getCoordinatorProgress().get(1).savedCommitIndex() >= commitIndex);
+    }
+
+    @Test
+    void logProvesCommitsThatTheDiskHistoryLacks() throws IOException {
+        startCluster(3);
+        cluster.stopNodes(1);
+        Path historyFile =
+                CatalogFiles.inDataDirectory(cluster.getDataDirectory(1)).getHistoryFile();
+        byte[] staleHistory = Files.readAllBytes(historyFile);
+        cluster.startNodes(1);
+        createUser(cluster.waitForLeader(), "proven");
+        createUser(1, "unproven");
+        cluster.stopNodes(0, 1, 2);
+        // On a full disk, only the preallocated log changes.
+        Files.write(historyFile, staleHistory);
+
+        try (OfflineRecovery recovery = OfflineRecovery.open(cluster.getDataDirectory(1))) {
+            assertThat(recovery.getSurvivingStates().getFirst().findUser("proven"))
+                    .isPresent();
+            assertThat(recovery.getSurvivingStates().getFirst().findUser("unproven"))
+                    .isEmpty();
+            assertThat(recovery.getSurvivingStates().getLast().findUser("unproven"))
+                    .isPresent();
+        }
     }
 
     private long beginTransaction() {

@@ -1,0 +1,17 @@
+# `recover` from a coordinator whose disk had been full dropped acknowledged rows
+
+Case `full_survivor_recovery_drops_commits.py`, found by a model that tested the catalog's corrections. A regression of 6ffd8ca9.
+
+**Symptom.** The survivor's log had 24 acknowledged INSERTs. A recovery while the workers were stopped kept 9.
+
+**Cause.** Only `disk-history` said which entries were committed, and on a full disk it stood still while the preallocated log grew.
+The recovery [ended before the first compaction](bug-recover-without-workers.md) after it.
+
+**Failed attempt.** [Withdrawing the full coordinator](bug-full-leader-blocks-peer.md) does not help while the majority needs it.
+
+**Fix.** The leader writes its commit index into each record, so a log proves all but its last entries. The field does not affect the state, and the
+catalog's format stays the same. If those last entries change rows, the recovery [needs the workers](bug-recover-keeps-aborted-insert.md).
+
+**Test.** `CoordinatorProgressTest.logProvesCommitsThatTheDiskHistoryLacks`.
+
+**Cost.** Up to 11 bytes per record.
