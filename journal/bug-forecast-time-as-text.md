@@ -6,10 +6,11 @@ With a bind parameter or another function call as `fit_id`, `time > '2024-04-09 
 1000 before 999. The same held for the times of `arima_gaps`. A driver needs the result's types before the fit is known, so the column is text.
 
 `QueryVariants` now also translates such a query for each time type, with the column parsed and the result formatted again, and an
-execution chooses by the type that its function found. A text parameter is then read as a string literal is. Tests:
+execution chooses by the type that its function found. A text constant in a comparison is then read as a string literal is. A first version did
+that only for a bare parameter, and everywhere; a model testing it (`forecast_time_text_fallback`) found both wrong. Tests:
 `comparesTheForecastTimeInItsTypeIfTheFitIsAParameter` and `forecastTimeOfANestedCallServesAsATimeAndAsText` in `ModelFunctionsTest`.
 
-A query that is valid only for text, as with `left(time, 4)`, keeps its meaning, so its comparisons are still those of text. So are those of a
+A query that is valid only for text, as with `left(time, 4)` or `time < '2020-02'`, keeps its meaning, so its comparisons are still those of text. So are those of a
 statement whose functions return several time types. Refusing all comparisons was rejected, since it breaks `ORDER BY time`.
 
 Cost: four more translations when such a query is prepared.

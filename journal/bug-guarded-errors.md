@@ -1,6 +1,6 @@
 # A guarded expression raised its error
 
-No script. Found by models that compared queries with PostgreSQL 15. It continues [the guarded divisions](bug-numeric-arithmetic.md). Two forms are open.
+No script. Found by models that compared queries with PostgreSQL 15. It continues [the guarded divisions](bug-numeric-arithmetic.md). Some forms are open.
 
 ## Symptom
 
@@ -31,14 +31,18 @@ Open: a guard cannot move into a subquery if it is volatile, or has a window fun
 subquery in `FROM` is computed for all its rows, whereas PostgreSQL may inline it into the outer query's `CASE`. Both give an error, never a
 wrong result.
 
+A model testing the fix (`guarded_division_regressions`) found divisions that `CaseGuard` had guarded. A long WHERE no longer discards all guards, and
+a volatile WHEN keeps the outer ones. Still open, and regressions: `count(*)`, a window function or `random()` as the operand of IN or ALL, and a
+HAVING that repeats a grouping expression with AND.
+
 ## Test
 
-`GuardedEvaluationTest`, in which the two open forms are expected to fail.
+`GuardedEvaluationTest`, in which three open forms are expected to fail.
 
 ## Cost
 
 A query with a guard is translated twice. One that meets a data error runs twice, also if the error is real, and the second run may keep the
-outer rows of a subquery in memory.
+outer rows of a subquery in memory. A query of 40 guarded subqueries took twice as long as before.
 
 ## Failed or rejected attempts
 

@@ -7,6 +7,12 @@ return rolled-back rows. A query started at its Execute message, and PostgreSQL 
 query that reads tables, and Execute calls its functions. The snapshot is held from Bind until the portal is read or closed.
 Test: `ProtocolTest.portalReadsTheSnapshotOfItsBind`.
 
+A model testing that fix (`portal_function_snapshot`) saw one statement read a table at Bind and `arima_gaps` at Execute. A query that
+calls a function therefore takes its snapshot at Execute, as before. Test: `portalWithAFunctionReadsOneSnapshot`.
+
+It also found that a DELETE after a refused `BEGIN ISOLATION LEVEL SERIALIZABLE` autocommitted, so ROLLBACK could not undo it. That BEGIN now
+starts a failed block. Test: `statementsAfterARefusedSerializableBeginDoNotAutocommit`.
+
 psycopg 3 reads `pg_cursors` when it closes a cursor that it has not declared, so a streaming `pandas.read_sql` aborted its transaction.
 That view now lists the session's cursors. Test: `ProtocolTest.pgCursorsListsTheOpenCursors`.
 

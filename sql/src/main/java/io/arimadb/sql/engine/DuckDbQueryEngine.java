@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries with DuckDB, in child processes, as their parser and last stage. DuckDB stores no rows and fits no models. */
@@ -135,6 +136,13 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
         @Override
         public BoundQuery bindParameters(List<@Nullable Object> parameters, QueryContext context) {
+            // A function reads the rows that are committed when it runs, and the tables must agree with it.
+            return plan.callsFunctions()
+                    ? new DeferredQuery(() -> takeSnapshot(parameters, context))
+                    : takeSnapshot(parameters, context);
+        }
+
+        private BoundQuery takeSnapshot(List<@Nullable Object> parameters, QueryContext context) {
             StatementScope scope = new StatementScope(coordinator, context);
             try {
                 Map<Integer, Integer> scales = plan.findParameterScales(parameters);
@@ -157,6 +165,16 @@ public final class DuckDbQueryEngine implements QueryEngine {
             plan = newPlan;
             compiledScales = scales;
         }
+    }
+
+    private record DeferredQuery(Supplier<BoundQuery> binder) implements BoundQuery {
+        @Override
+        public RowCursor execute() {
+            return binder.get().execute();
+        }
+
+        @Override
+        public void close() {}
     }
 
     private record BoundPlan(

@@ -24,6 +24,6 @@ public interface PreparedQuery {
         return bindParameters(parameters, context).execute();
     }
 
-    /** The first step of {@link #execute}, which takes the snapshot if the query reads tables. */
+    /** The first step of {@link #execute}, which takes the snapshot if the query reads tables and calls no function. */
     BoundQuery bindParameters(List<@Nullable Object> parameters, QueryContext context);
 }

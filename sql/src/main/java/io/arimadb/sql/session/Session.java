@@ -139,6 +139,9 @@ public final class Session implements QueryContext, AutoCloseable {
         startStatement(portal.getStatement());
         portals.put(name, portal, byteCount);
         transactionStartTime = getTransactionStartTime();
+        if (portal.getStatement() instanceof Statement.Query) {
+            fixIsolation();
+        }
         portal.takeSnapshot();
     }
 

@@ -2,6 +2,8 @@ package io.arimadb.sql.statement;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.statement.Statement.NoOperation;
 import io.arimadb.sql.statement.Statement.SetSetting;
 import io.arimadb.sql.token.SqlQuoting;
@@ -16,7 +18,15 @@ final class SessionParser {
 
     static Statement parseBegin(TokenCursor cursor) {
         cursor.acceptAnyWord("work", "transaction");
-        return new Statement.Begin(readTransactionModes(cursor, ""));
+        try {
+            return new Statement.Begin(readTransactionModes(cursor, ""));
+        } catch (ArimadbException e) {
+            if (e.getCode() != ErrorCode.FEATURE_NOT_SUPPORTED) {
+                throw e;
+            }
+            var _ = cursor.readUntil(_ -> false);
+            return new Statement.RefusedBegin(e);
+        }
     }
 
     static Statement parseEndTransaction(TokenCursor cursor, boolean commit) {

@@ -94,6 +94,26 @@ class ModelFunctionsTest extends SqlTestBase {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            count(*) FILTER (WHERE time > coalesce(?, '0'))        | 999    | 2
+            count(*) FILTER (WHERE time BETWEEN nullif(?, '') AND '1500') | 999 | 1
+            count(*) FILTER (WHERE time = ANY (?::text[]))         | {01500} | 1
+            count(*) FILTER (WHERE time IN (trim(?), '7'))         | 01501  | 1
+            min(coalesce(nullif(time, time), ?))                   | none   | none
+            """)
+    void textThatIsComparedWithTheForecastTimeIsReadAsATime(String expression, String parameter, String expected)
+            throws SQLException {
+        try (var statement = connection.prepareStatement("SELECT %s FROM arima_forecast(?, 2)".formatted(expression))) {
+            statement.setString(1, parameter);
+            statement.setLong(2, Long.parseLong(fitId));
+            ResultSet result = statement.executeQuery();
+
+            assertThat(result.next()).isTrue();
+            assertThat(result.getString(1)).isEqualTo(expected);
+        }
+    }
+
     @Test
     void forecastTimeOfANestedCallServesAsATimeAndAsText() throws SQLException {
         String forecast = "arima_forecast((SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)', time_to => 998)), 2)";

@@ -63,6 +63,30 @@ class ProtocolTest extends SqlTestBase {
     }
 
     @Test
+    void statementsAfterARefusedSerializableBeginDoNotAutocommit() throws Exception {
+        execute("CREATE TABLE t (ts bigint); INSERT INTO t VALUES (1)");
+
+        assertThat(runQuery("BEGIN ISOLATION LEVEL SERIALIZABLE")).containsExactly("E:0A000", "Z:E");
+        assertThat(runQuery("DELETE FROM t")).containsExactly("E:25P02", "Z:E");
+        assertThat(runQuery("ROLLBACK")).containsExactly("C:ROLLBACK", "Z:I");
+        assertThat(queryRows("TABLE t")).containsExactly("1");
+    }
+
+    @Test
+    void portalWithAFunctionReadsOneSnapshot() throws Exception {
+        execute("CREATE TABLE t AS SELECT i AS ts, sin(i) AS v FROM generate_series(1, 98) i");
+        runQuery("BEGIN");
+        client.exchangeMessages(
+                encodeParse(
+                        "SELECT 1 WHERE (SELECT count(*) FROM t) - 98 = (SELECT count(*) FROM arima_gaps('t', 'v'))"),
+                encodeMessage('B', "p", "", ZERO, ZERO, ZERO),
+                SYNC);
+        execute("INSERT INTO t VALUES (100, 0)");
+
+        assertThat(client.exchangeMessages(encodeMessage('E', "p", 0), SYNC)).endsWith("C:SELECT 1", "Z:T");
+    }
+
+    @Test
     void suspendsAPortalAtItsRowLimitAndClosesItAtSync() throws IOException {
         byte[] executeTwoRows = encodeMessage('E', "", 2);
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.arimadb.testing.PostgresServer;
 import java.sql.SQLException;
+import java.util.Collections;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,7 @@ class GuardedEvaluationTest {
                 "n > 0 AND ln(n) + random() < 9",
                 "n BETWEEN 1 AND 12 / n",
                 "n IN (0, 12 / n)",
+                "CASE WHEN n <> 0 THEN CASE WHEN (SELECT 12 / n) > random() THEN 1 END END",
                 "n <> 0 AND 12 / n = ANY (ARRAY[3, 24 / n])",
                 "n <> 0 AND (12 / n, 3) IN (SELECT k, k FROM lookup)",
                 "CASE WHEN n >= 4 THEN (SELECT count(*) FROM lookup WHERE k < (SELECT k FROM lookup WHERE k >= n)) END",
@@ -87,6 +89,19 @@ class GuardedEvaluationTest {
 
         assertThat(comparison.expected().isSuccess()).as("%s", comparison).isTrue();
         assertThat(comparison.hasEqualRows()).withFailMessage("%s", comparison).isTrue();
+    }
+
+    @Test
+    void longConditionLeavesTheOtherGuardsInEffect() {
+        guardsAClause("SELECT CASE WHEN n <> 0 THEN (SELECT 12 / n) END FROM operands WHERE %s ORDER BY ts"
+                .formatted(String.join(" OR ", Collections.nCopies(200, "label LIKE '2%'"))));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-guarded-errors.md", withExceptions = AssertionError.class)
+    void guardsASubqueryWhoseOperandIsCountOfRows() {
+        guardsAClause(
+                "SELECT CASE WHEN n <> 0 THEN count(*) IN (SELECT k / n FROM lookup) END FROM operands GROUP BY n ORDER BY n");
     }
 
     @Test

@@ -292,3 +292,9 @@ SELECT count(*) OVER (ORDER BY site ROWS NULL PRECEDING) FROM readings;
 SELECT count(*) OVER (ORDER BY site * 0.5 RANGE NULL PRECEDING) FROM readings;
 SELECT count(*) OVER (ORDER BY at RANGE (SELECT at - at FROM zoned WHERE value > 9) PRECEDING) FROM zoned;
 SELECT count(*) OVER (ORDER BY site RANGE (SELECT 1) PRECEDING) FROM readings ORDER BY ts;
+
+-- NULLs in a correlated IN, ANY or ALL that has a scalar subquery or a volatile function.
+SELECT site IN (SELECT site FROM readings WHERE r.ts > (SELECT max(total) FROM days)) FROM readings r ORDER BY ts;
+SELECT ts FROM readings r WHERE small NOT IN (SELECT site FROM readings o WHERE o.ts <= r.ts AND random() < 2) ORDER BY ts;
+SELECT small = ALL (SELECT site FROM readings o WHERE o.ts = r.ts AND o.ts > (SELECT min(total) FROM days)) FROM readings r ORDER BY ts;
+SELECT small <> ALL (ARRAY[site, (SELECT max(total) FROM days)]) FROM readings ORDER BY ts;

@@ -66,6 +66,10 @@ public final class QueryPlan {
         return getTableSources().findAny().isPresent();
     }
 
+    public boolean callsFunctions() {
+        return sources.values().stream().anyMatch(FunctionSource.class::isInstance);
+    }
+
     /** Returns whether the plan stays valid whatever tables and fits exist. */
     public boolean isPermanent() {
         return !readsTables()

@@ -6,9 +6,9 @@ import com.google.common.collect.ImmutableList;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.translate.ComparedConstants;
 import io.arimadb.sql.query.translate.FromTranslator;
 import io.arimadb.sql.query.translate.GuardRewriter;
-import io.arimadb.sql.query.translate.Literals;
 import io.arimadb.sql.query.translate.QueryTranslator;
 import io.arimadb.sql.type.PgType;
 import java.util.EnumMap;
@@ -56,9 +56,8 @@ record QueryVariants(Map<PgType, Variant> variantsByTimeType) {
             List<String> names = getTextTimeColumnNames(node, sources);
             if (!names.isEmpty()) {
                 node.setField(FromTranslator.CAST_COLUMNS, names).setField(FromTranslator.CAST_TYPE, type.name());
-            } else if (node.hasClass("PARAMETER")) {
-                node.setField(Literals.IS_TEXT_UNTYPED, true);
             }
+            ComparedConstants.markOperands(node);
         });
         return copy;
     }

@@ -114,10 +114,11 @@ public final class GuardRewriter {
         Context groupContext = query.hasValue("group_expressions")
                 ? new Context(Guards.NONE, SelectTranslator.getGroupKeyNames(query), isInSubquery)
                 : rowContext;
+        // The filters come last, since a long one can reach MAX_COPIED_NODE_COUNT.
+        query.getChildren("from_table", "where_clause", "having").forEach(clause -> rewriteNode(clause, groupContext));
         query.findNode("from_table").ifPresent(table -> rewriteNode(table, rowContext));
         rewriteFilter(query, "where_clause", rowContext);
         rewriteFilter(query, "having", groupContext);
-        query.getChildren("from_table", "where_clause", "having").forEach(clause -> rewriteNode(clause, groupContext));
     }
 
     /** An OFFSET keeps DuckDB from mixing the conditions of the outer query with those of {@code query}. */
@@ -140,7 +141,7 @@ public final class GuardRewriter {
         for (Node check : node.getNodes("case_checks")) {
             Node condition = check.getNode("when_expr");
             // The copies of a simple CASE's volatile operand must stay equal, so that it is evaluated once.
-            rewriteNode(condition, context.withGuards(isRepeatable(condition) ? guards : Guards.NONE));
+            rewriteNode(condition, context.withGuards(isRepeatable(condition) ? guards : context.guards()));
             rewriteNode(check.getNode("then_expr"), context.withGuards(guards.skipUnlessTrue(condition)));
             guards = guards.skipIfTrue(condition);
         }
@@ -310,12 +311,14 @@ public final class GuardRewriter {
                                 .noneMatch(item -> item.containsMatch(BuiltInFunctions::isAggregate)));
     }
 
-    /** Returns the conditions of which a second evaluation has the same value. Throws beyond {@link #MAX_COPIED_NODE_COUNT}. */
+    /** Returns the conditions of which a second evaluation has the same value, or none beyond {@link #MAX_COPIED_NODE_COUNT}. */
     private List<Node> copyConditions(Guards guards) {
-        List<Node> conditions = guards.getConditions();
+        List<Node> conditions = copiedNodeCount > MAX_COPIED_NODE_COUNT ? List.of() : guards.getConditions();
         for (Node condition : conditions) {
             copiedNodeCount += condition.findAll(_ -> true).size();
-            SqlLimits.checkLimit("the size of the copied guards", copiedNodeCount, MAX_COPIED_NODE_COUNT);
+            if (copiedNodeCount > MAX_COPIED_NODE_COUNT) {
+                return List.of();
+            }
         }
         return conditions.stream().filter(GuardRewriter::isRepeatable).toList();
     }

@@ -22,9 +22,6 @@ public final class Literals {
     /** The client's {@code $1} becomes {@code $p1}, since DuckDB's numbered parameters must be consecutive. */
     public static final String PARAMETER_PREFIX = "p";
 
-    /** A field of a parameter that, if it is text, takes its type from each context as a string literal does. */
-    public static final String IS_TEXT_UNTYPED = "is_text_untyped";
-
     /** A longer number is a double, so that a product of two exact ones fits a DECIMAL. */
     private static final int MAX_EXACT_DIGIT_COUNT = 20;
 
@@ -77,8 +74,7 @@ public final class Literals {
                     ? CastTranslator.castValue(createNumber(scale.toString()), SqlType.of(declaredType))
                     : Expr.createTyped(createParameter(name, PgType.TEXT).sql(), new SqlType(declaredType, scale));
         }
-        boolean isText = declaredType == PgType.TEXT || declaredType == PgType.VARCHAR;
-        if (declaredType != PgType.UNKNOWN && !(isText && parameter.isTrue(IS_TEXT_UNTYPED))) {
+        if (declaredType != PgType.UNKNOWN) {
             return createParameter(name, declaredType);
         }
         return Expr.createUntyped(createParameter(name, PgType.TEXT).sql(), null, type -> {

@@ -3,13 +3,22 @@ package io.arimadb.sql.query.translate;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.TokenRewriter;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
 
 /** Translates subqueries in expressions, and comparisons with the elements of an array. */
 final class SubqueryTranslator {
+    private static final Pattern RELATION_DEPTH = Pattern.compile("relation_(\\d{1,9})_");
+
+    /** A scalar subquery is volatile to DuckDB, because of the call that raises the error for a second row. */
+    private static final Pattern VOLATILE_SQL =
+            Pattern.compile("\\(SELECT |\\(WITH |random|sleep_ms|error\\(|" + PgCatalog.PREFIX);
+
     private SubqueryTranslator() {}
 
     static Expr translateSubquery(Node subquery, Scope scope) {
@@ -46,7 +55,7 @@ final class SubqueryTranslator {
                 patterns, pattern -> Call.callFunction(call.getFunctionName(), text, pattern));
         boolean isAny = quantifier.isCallOf(TokenRewriter.LIKE_ANY);
         return Expr.createPredicate((isAny ? "" : "NOT ")
-                + compareWithElements(Expr.createPredicate(Boolean.toString(isAny)), "=", matches)
+                + compareWithElements(Expr.createPredicate(Boolean.toString(isAny)), "=", matches, scope)
                         .sql());
     }
 
@@ -78,7 +87,7 @@ final class SubqueryTranslator {
         String operator = subquery.getComparisonOperator();
         if (isArrayComparison(subquery)) {
             Node array = getSelectList(subquery).getFirst().getArguments().getFirst();
-            return compareWithElements(left, operator, ExpressionTranslator.translateExpression(array, scope));
+            return compareWithElements(left, operator, ExpressionTranslator.translateExpression(array, scope), scope);
         }
         Query query = translateBody(subquery, scope);
         List<Expr> operands = left.fields().isEmpty() ? List.of(left) : left.fields();
@@ -93,18 +102,41 @@ final class SubqueryTranslator {
                         query.getTypes().stream(),
                         (operand, type) -> Coercions.getComparisonType(operand, operator, Expr.of("", type)))
                 .toList();
-        return Expr.createPredicate("(%s) %s ANY (%s)"
-                .formatted(
-                        Expr.joinSql(
-                                Streams.zip(operands.stream(), types.stream(), Coercions::castForComparison)
-                                        .toList(),
-                                ", "),
-                        operator,
-                        query.convertColumns((column, index) -> Coercions.castForComparison(column, types.get(index)))
-                                .sql()));
+        List<Expr> converted = Streams.zip(operands.stream(), types.stream(), Coercions::castForComparison)
+                .toList();
+        String rowsSql = query.convertColumns((column, index) -> Coercions.castForComparison(column, types.get(index)))
+                .sql();
+        return Expr.createPredicate(formatAny(converted, operator, rowsSql, rowsSql, scope));
     }
 
-    private static Expr compareWithElements(Expr left, String operator, Expr right) {
+    /**
+     * If a correlated subquery is volatile, DuckDB returns NULL instead of false where the subquery has a NULL for any other outer
+     * row. Its true is reliable, so an EXISTS then decides between NULL and false.
+     *
+     * @param candidatesSql a query or an array
+     * @param rowsSql a query of the same values
+     */
+    private static String formatAny(
+            List<Expr> operands, String operator, String candidatesSql, String rowsSql, Scope scope) {
+        String comparison = "(%s) %s ANY (%s)".formatted(Expr.joinSql(operands, ", "), operator, candidatesSql);
+        boolean isCorrelated = RELATION_DEPTH
+                .matcher(candidatesSql)
+                .results()
+                .anyMatch(match -> Integer.parseInt(match.group(1)) <= scope.depth());
+        if (!isCorrelated || !VOLATILE_SQL.matcher(candidatesSql).find()) {
+            return comparison;
+        }
+        StringJoiner names = new StringJoiner(", ");
+        StringJoiner terms = new StringJoiner(" AND ");
+        for (int index = 0; index < operands.size(); index++) {
+            names.add("candidate_" + index);
+            terms.add("%s %s candidate_%d".formatted(operands.get(index).sql(), operator, index));
+        }
+        return "CASE WHEN %s THEN true WHEN EXISTS (SELECT 1 FROM (%s) AS candidates(%s) WHERE (%s) IS NULL) THEN NULL ELSE false END"
+                .formatted(comparison, rowsSql, names, terms);
+    }
+
+    private static Expr compareWithElements(Expr left, String operator, Expr right, Scope scope) {
         SqlType leftType = left.isUntyped() ? SqlType.of(PgType.TEXT) : SqlType.of(left.getPgType());
         Expr array = right.isUntyped() ? CastTranslator.castValue(right, leftType.getArrayType()) : right;
         if (!array.type().isArray()) {
@@ -113,12 +145,16 @@ final class SubqueryTranslator {
         }
         SqlType type = Coercions.getComparisonType(
                 left, operator, Expr.of("", array.type().getElementType()));
-        return Expr.createPredicate("CASE WHEN %s IS NOT NULL THEN %s %s ANY (%s) END"
+        String elementsSql = CastTranslator.mapElements(array, element -> Coercions.castForComparison(element, type))
+                .sql();
+        return Expr.createPredicate("CASE WHEN %s IS NOT NULL THEN %s END"
                 .formatted(
                         array.sql(),
-                        Coercions.castForComparison(left, type).sql(),
-                        operator,
-                        CastTranslator.mapElements(array, element -> Coercions.castForComparison(element, type))
-                                .sql()));
+                        formatAny(
+                                List.of(Coercions.castForComparison(left, type)),
+                                operator,
+                                elementsSql,
+                                "SELECT unnest(" + elementsSql + ")",
+                                scope)));
     }
 }

@@ -1,0 +1,43 @@
+package io.arimadb.sql.query.translate;
+
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.type.PgType;
+import java.util.List;
+
+/** Lets a constant of type text take the type of the value that it is compared with, as a string literal does. */
+public final class ComparedConstants {
+    /** The field of such a constant's node. */
+    static final String IS_TEXT_UNTYPED = "is_text_untyped";
+
+    private ComparedConstants() {}
+
+    /** If {@code node} is a comparison, marks its operands that read no column of its query. */
+    public static void markOperands(Node node) {
+        for (Node operand : getOperands(node)) {
+            if (!ExpressionTranslator.containsOutsideSubqueries(operand, part -> part.hasClass("COLUMN_REF"))
+                    && !operand.containsMatch(Node::isQuery)) {
+                operand.setField(IS_TEXT_UNTYPED, true);
+            }
+        }
+    }
+
+    static Expr makeTextUntyped(Expr value) {
+        PgType type = value.type().isArray() ? value.type().getElementType().pgType() : value.getPgType();
+        return type == PgType.TEXT || type == PgType.VARCHAR
+                ? Expr.createUntyped(value.sql(), null, target -> CastTranslator.castValue(value, target))
+                : value;
+    }
+
+    private static List<Node> getOperands(Node node) {
+        if (node.hasClass("SUBQUERY") && SubqueryTranslator.isArrayComparison(node)) {
+            return node.getNode("subquery")
+                    .getNode("node")
+                    .getNodes("select_list")
+                    .getFirst()
+                    .getArguments();
+        }
+        return node.hasClass("COMPARISON") || node.hasClass("BETWEEN") || node.hasType("COMPARE_IN")
+                ? node.getChildren()
+                : List.of();
+    }
+}
