@@ -298,3 +298,7 @@ SELECT site IN (SELECT site FROM readings WHERE r.ts > (SELECT max(total) FROM d
 SELECT ts FROM readings r WHERE small NOT IN (SELECT site FROM readings o WHERE o.ts <= r.ts AND random() < 2) ORDER BY ts;
 SELECT small = ALL (SELECT site FROM readings o WHERE o.ts = r.ts AND o.ts > (SELECT min(total) FROM days)) FROM readings r ORDER BY ts;
 SELECT small <> ALL (ARRAY[site, (SELECT max(total) FROM days)]) FROM readings ORDER BY ts;
+SELECT count(*) NOT IN (SELECT site FROM readings WHERE r.site > (SELECT min(site) FROM readings)) FROM readings r GROUP BY site ORDER BY site;
+SELECT lag(site) OVER (ORDER BY ts) IN (SELECT site FROM readings o WHERE o.ts > r.ts AND random() < 2) FROM readings r ORDER BY ts;
+SELECT small + 1 > ANY (SELECT site FROM readings o WHERE o.site <> r.site AND random() < 2) FROM readings r GROUP BY site, small + 1 ORDER BY site, small + 1;
+SELECT small = ANY ((SELECT array_agg(site) FROM readings o WHERE o.ts < r.ts)::integer[]) FROM readings r ORDER BY ts;

@@ -8,16 +8,15 @@ import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.TokenRewriter;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.regex.Pattern;
 
 /** Translates subqueries in expressions, and comparisons with the elements of an array. */
 final class SubqueryTranslator {
     private static final Pattern RELATION_DEPTH = Pattern.compile("relation_(\\d{1,9})_");
 
-    /** A scalar subquery is volatile to DuckDB, because of the call that raises the error for a second row. */
+    /** A scalar subquery is volatile to DuckDB, because of the call that raises the error for a second row. One in FROM is not. */
     private static final Pattern VOLATILE_SQL =
-            Pattern.compile("\\(SELECT |\\(WITH |random|sleep_ms|error\\(|" + PgCatalog.PREFIX);
+            Pattern.compile("(?<!(?<!DISTINCT) FROM )\\((SELECT|WITH) |random|sleep_ms|error\\(|" + PgCatalog.PREFIX);
 
     private SubqueryTranslator() {}
 
@@ -106,34 +105,27 @@ final class SubqueryTranslator {
                 .toList();
         String rowsSql = query.convertColumns((column, index) -> Coercions.castForComparison(column, types.get(index)))
                 .sql();
-        return Expr.createPredicate(formatAny(converted, operator, rowsSql, rowsSql, scope));
+        return Expr.createPredicate(formatAny(converted, operator, rowsSql, scope));
     }
 
     /**
-     * If a correlated subquery is volatile, DuckDB returns NULL instead of false where the subquery has a NULL for any other outer
-     * row. Its true is reliable, so an EXISTS then decides between NULL and false.
-     *
-     * @param candidatesSql a query or an array
-     * @param rowsSql a query of the same values
+     * If a correlated subquery is volatile, DuckDB decides between NULL and false by its rows for all outer rows together. The
+     * operand is then compared only with the values that are not NULL. An aggregate lists the results for the three outcomes
+     * of that comparison: false, true and NULL. DuckDB refuses a correlated subquery for several {@code operands}.
      */
-    private static String formatAny(
-            List<Expr> operands, String operator, String candidatesSql, String rowsSql, Scope scope) {
-        String comparison = "(%s) %s ANY (%s)".formatted(Expr.joinSql(operands, ", "), operator, candidatesSql);
+    private static String formatAny(List<Expr> operands, String operator, String rowsSql, Scope scope) {
+        String comparison = "(%s) %s ANY".formatted(Expr.joinSql(operands, ", "), operator);
         boolean isCorrelated = RELATION_DEPTH
-                .matcher(candidatesSql)
+                .matcher(rowsSql)
                 .results()
                 .anyMatch(match -> Integer.parseInt(match.group(1)) <= scope.depth());
-        if (!isCorrelated || !VOLATILE_SQL.matcher(candidatesSql).find()) {
-            return comparison;
+        if (operands.size() > 1 || !isCorrelated || !VOLATILE_SQL.matcher(rowsSql).find()) {
+            return "%s (%s)".formatted(comparison, rowsSql);
         }
-        StringJoiner names = new StringJoiner(", ");
-        StringJoiner terms = new StringJoiner(" AND ");
-        for (int index = 0; index < operands.size(); index++) {
-            names.add("candidate_" + index);
-            terms.add("%s %s candidate_%d".formatted(operands.get(index).sql(), operator, index));
-        }
-        return "CASE WHEN %s THEN true WHEN EXISTS (SELECT 1 FROM (%s) AS candidates(%s) WHERE (%s) IS NULL) THEN NULL ELSE false END"
-                .formatted(comparison, rowsSql, names, terms);
+        return """
+                list_extract((SELECT [nullif(count(*) > count(candidate), true), true, nullif(count(*) > 0, true)] FROM %2$s), \
+                coalesce((%1$s (SELECT candidate FROM %2$s WHERE candidate IS NOT NULL))::INTEGER + 1, 3))"""
+                .formatted(comparison, "(" + rowsSql + ") AS candidates(candidate)");
     }
 
     private static Expr compareWithElements(Expr left, String operator, Expr right, Scope scope) {
@@ -153,7 +145,6 @@ final class SubqueryTranslator {
                         formatAny(
                                 List.of(Coercions.castForComparison(left, type)),
                                 operator,
-                                elementsSql,
                                 "SELECT unnest(" + elementsSql + ")",
                                 scope)));
     }
