@@ -81,6 +81,11 @@ class GuardedEvaluationTest {
                 "SELECT CASE WHEN sum(n) <> 0 THEN (SELECT 12 / n) END FROM operands GROUP BY n ORDER BY n",
                 "SELECT CASE WHEN count(*) > 1 AND ts / 30 >= 0 AND n <> 0 THEN (SELECT 12 / n) END FROM operands GROUP BY n, ts / 30 ORDER BY n, ts / 30",
                 "SELECT CASE WHEN n > 0 THEN (SELECT ln(n)) END, count(*) FROM operands GROUP BY 1 ORDER BY 1",
+                "SELECT CASE WHEN n <> 0 THEN lag(n) OVER (ORDER BY ts) > ALL (SELECT k / n FROM lookup) END FROM operands ORDER BY ts",
+                "SELECT CASE WHEN n <> 0 THEN floor(random()) NOT IN (SELECT nullif(k / n, 4) FROM lookup) END FROM operands ORDER BY ts",
+                "SELECT CASE WHEN n <> 0 THEN (SELECT 12 / n) END FROM operands GROUP BY 1 HAVING sum(ts) > 1 AND CASE WHEN n <> 0 THEN (SELECT 12 / n) END > 3 ORDER BY 1",
+                "SELECT count(*) > 1 AND n <> 0 AND 4 = ANY (ARRAY[12 / n]) FROM operands GROUP BY n ORDER BY n",
+                "SELECT row_number() OVER (ORDER BY ts) > 1 AND n <> 0 AND 4 = ANY (ARRAY[12 / n]) FROM operands ORDER BY ts",
                 // The first execution returns many pages before it reaches the guarded row.
                 "SELECT i, i <> 50000 AND 12 / (i - 50000) >= 0 FROM generate_series(1, 60000) i"
             })
@@ -98,7 +103,6 @@ class GuardedEvaluationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-guarded-errors.md", withExceptions = AssertionError.class)
     void guardsASubqueryWhoseOperandIsCountOfRows() {
         guardsAClause(
                 "SELECT CASE WHEN n <> 0 THEN count(*) IN (SELECT k / n FROM lookup) END FROM operands GROUP BY n ORDER BY n");

@@ -302,3 +302,12 @@ SELECT count(*) NOT IN (SELECT site FROM readings WHERE r.site > (SELECT min(sit
 SELECT lag(site) OVER (ORDER BY ts) IN (SELECT site FROM readings o WHERE o.ts > r.ts AND random() < 2) FROM readings r ORDER BY ts;
 SELECT small + 1 > ANY (SELECT site FROM readings o WHERE o.site <> r.site AND random() < 2) FROM readings r GROUP BY site, small + 1 ORDER BY site, small + 1;
 SELECT small = ANY ((SELECT array_agg(site) FROM readings o WHERE o.ts < r.ts)::integer[]) FROM readings r ORDER BY ts;
+
+-- Aggregates, window functions and volatile calls in the array of ANY or ALL.
+SELECT 1 < ANY (ARRAY[count(*)]), count(*)::text LIKE ANY (ARRAY['1']) FROM readings;
+SELECT 1 = ALL (ARRAY[count(*), sum(1)]) FROM readings GROUP BY site ORDER BY site;
+SELECT value > ALL (ARRAY[lag(value) OVER w, lead(value) OVER w]), 2 = ANY (array_agg(site) OVER w) FROM readings WINDOW w AS (ORDER BY ts) ORDER BY ts;
+SELECT lag(label) OVER (ORDER BY ts) NOT LIKE ALL (ARRAY['a%', 'b%']), (SELECT label) ILIKE ANY (ARRAY['A%', NULL]) FROM readings ORDER BY ts;
+SELECT lower(label) LIKE ANY (ARRAY['a%']), 'a' <= ANY (ARRAY[lower(label)]) FROM readings GROUP BY lower(label) ORDER BY lower(label);
+SELECT count(*) BETWEEN 4000 AND 6000 FROM generate_series(1, 10000) WHERE 0 = ANY (ARRAY[floor(random() * 2)]);
+SELECT v = ANY (a), v > ALL (a) FROM (VALUES (1), (2), (NULL)) x(v), (VALUES (1, '{}'::integer[]), (2, NULL), (3, '{1,NULL}'), (4, '{1}')) y(i, a) ORDER BY v, i;

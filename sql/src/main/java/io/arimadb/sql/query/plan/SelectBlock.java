@@ -93,7 +93,7 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
     /** Compiles {@code expression} if it has the same value for all rows of the statement. */
     Optional<Constant> findConstant(Node expression, PgType expectedType) {
         // A condition in a join is evaluated twice, and a subquery could give two different values.
-        if (dependsOnRow(expression) || (!isSingleTable() && expression.containsMatch(Node::isQuery))) {
+        if (BuiltInFunctions.dependsOnRow(expression) || (!isSingleTable() && expression.containsMatch(Node::isQuery))) {
             return Optional.empty();
         }
         // The constant would evaluate a common table expression again, and could see other values than the query.
@@ -103,14 +103,6 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
         }
         // A correlated subquery fails to compile on its own.
         return Compiler.tryCompile(() -> compiler.compileConstant(expression, expectedType, commonTables));
-    }
-
-    private static boolean dependsOnRow(Node expression) {
-        return BuiltInFunctions.isVolatile(expression)
-                || BuiltInFunctions.isAggregate(expression)
-                || BuiltInFunctions.isSetReturning(expression)
-                || expression.hasClass("WINDOW")
-                || (!expression.isQuery() && expression.getChildren().stream().anyMatch(SelectBlock::dependsOnRow));
     }
 
     private static Stream<Node> getConjuncts(Node condition) {

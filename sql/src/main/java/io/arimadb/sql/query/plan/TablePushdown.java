@@ -12,6 +12,7 @@ import io.arimadb.sql.query.plan.AggregateSource.Aggregate;
 import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.Nodes;
+import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.query.syntax.TokenRewriter;
 import io.arimadb.sql.query.translate.BuiltInFunctions;
 import io.arimadb.sql.type.ColumnTypes;
@@ -77,6 +78,7 @@ final class TablePushdown {
                 || node.hasClass("SUBQUERY")
                 || node.hasType("DISTINCT_MODIFIER")
                 || node.hasType("COMPARE_IN")
+                || node.hasType(SqlParser.ARRAY_COMPARISON)
                 || node.isCallOf(TokenRewriter.LIKE_ANY)
                 || node.isCallOf(TokenRewriter.LIKE_ALL)
                 || PgCatalog.hasFunction(node.getFunctionName());

@@ -36,9 +36,9 @@ public final class Node {
         return getText("type").equals(type);
     }
 
-    /** Returns the SQL operator of a comparison, or of a comparison with ANY row of a subquery. Otherwise it is empty. */
+    /** Returns the SQL operator of a comparison, also of one with ANY. Otherwise it is empty. */
     public String getComparisonOperator() {
-        return switch (getText(hasClass("SUBQUERY") ? "comparison_type" : "type")) {
+        return switch (getText(hasValue("comparison_type") ? "comparison_type" : "type")) {
             case "COMPARE_EQUAL" -> "=";
             case "COMPARE_NOTEQUAL" -> "<>";
             case "COMPARE_LESSTHAN" -> "<";
@@ -177,6 +177,14 @@ public final class Node {
         json.asMap().clear();
         json.asMap().putAll(fields.asMap());
         setField("alias", alias);
+    }
+
+    /** Returns a text that is equal for equal expressions, whatever their aliases and positions in the statement. */
+    public String formatStructure() {
+        Node copy = copyTree();
+        copy.visitPostOrder(node ->
+                node.json.keySet().removeIf(field -> field.equals("alias") || field.startsWith("query_location")));
+        return copy.toString();
     }
 
     public Node copyTree() {

@@ -63,6 +63,18 @@ public final class Nodes {
                 .setField("subquery_type", "SCALAR");
     }
 
+    /** Returns {@code ARRAY(query)}. */
+    public static Node createArray(Node query) {
+        return createCall(
+                "array", createSubquery(query).setField("class", "SUBQUERY").setField("subquery_type", "SCALAR"));
+    }
+
+    public static Node createCall(String functionName, Node argument) {
+        return createExpression("FUNCTION", "FUNCTION")
+                .setField("function_name", functionName)
+                .setField("arguments", List.of(Node.create().setField("expression", argument)));
+    }
+
     /** Returns {@code SELECT expression}, in the scope of {@code commonTables}, which are listed outermost first. */
     public static Node createSelect(Node expression, List<Node> commonTables) {
         Node select = createSelect(

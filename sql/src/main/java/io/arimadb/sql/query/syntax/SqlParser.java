@@ -18,6 +18,9 @@ public final class SqlParser {
     /** A field of each query of a statement that has WITH RECURSIVE, of which DuckDB's tree keeps no trace. */
     public static final String MAY_BE_RECURSIVE = "may_be_recursive";
 
+    /** The type of the operator {@code operand op ANY (array)}, whose children are the operand and the array. */
+    public static final String ARRAY_COMPARISON = "COMPARE_ANY_ELEMENT";
+
     private final Database database;
 
     public SqlParser(Database database) {
@@ -49,7 +52,24 @@ public final class SqlParser {
         if (rewritten.contains("with recursive ")) {
             result.findAll(Node::isQuery).forEach(query -> query.setField(MAY_BE_RECURSIVE, true));
         }
+        result.visitPostOrder(SqlParser::restoreArrayComparison);
         return statements.getFirst().getNode("node");
+    }
+
+    /**
+     * DuckDB expands ANY (array) to a subquery, whose call of unnest has no position in the text. An aggregate or a window
+     * function in the array would then belong to that subquery.
+     */
+    private static void restoreArrayComparison(Node node) {
+        if (!node.getText("subquery_type").equals("ANY")) {
+            return;
+        }
+        List<Node> items = node.getNode("subquery").getNode("node").getNodes("select_list");
+        if (items.size() == 1 && items.getFirst().isCallOf("unnest") && !items.getFirst().hasLocation()) {
+            Node array = items.getFirst().getArguments().getFirst();
+            node.replaceWith(Nodes.createOperator(ARRAY_COMPARISON, List.of(node.getNode("child"), array))
+                    .setField("comparison_type", node.getText("comparison_type")));
+        }
     }
 
     /** The JSON reader's nesting limit also bounds the recursion of every later pass over the tree. */

@@ -69,6 +69,13 @@ public final class BuiltInFunctions {
         return VOLATILE.contains(node.getFunctionName());
     }
 
+    /** Returns whether a call outside the subqueries of {@code expression} can differ between rows for equal arguments. */
+    public static boolean dependsOnRow(Node expression) {
+        return ExpressionTranslator.containsOutsideSubqueries(
+                expression,
+                node -> isVolatile(node) || isAggregate(node) || isSetReturning(node) || node.hasClass("WINDOW"));
+    }
+
     public static boolean isSetReturning(Node node) {
         return SIGNATURES.get(node.getFunctionName()).stream()
                 .anyMatch(signature -> signature.template().startsWith("unnest("));

@@ -52,7 +52,7 @@ final class CallTranslator {
         if (nodes.size() == 2
                 && (nodes.getLast().isCallOf(TokenRewriter.LIKE_ANY)
                         || nodes.getLast().isCallOf(TokenRewriter.LIKE_ALL))) {
-            return SubqueryTranslator.translateLikeArray(call, scope);
+            return ArrayComparisons.translateLikeArray(call, scope);
         }
         List<Expr> arguments = translateArguments(call, scope);
         if (call.hasClass("WINDOW") || BuiltInFunctions.isAggregate(call)) {

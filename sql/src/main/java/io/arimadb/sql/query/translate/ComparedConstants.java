@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.translate;
 
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.type.PgType;
 import java.util.List;
 
@@ -29,15 +30,7 @@ public final class ComparedConstants {
     }
 
     private static List<Node> getOperands(Node node) {
-        if (node.hasClass("SUBQUERY") && SubqueryTranslator.isArrayComparison(node)) {
-            return node.getNode("subquery")
-                    .getNode("node")
-                    .getNodes("select_list")
-                    .getFirst()
-                    .getArguments();
-        }
-        return node.hasClass("COMPARISON") || node.hasClass("BETWEEN") || node.hasType("COMPARE_IN")
-                ? node.getChildren()
-                : List.of();
+        boolean isComparison = node.hasClass("COMPARISON") || node.hasClass("BETWEEN") || node.hasType("COMPARE_IN") || node.hasType(SqlParser.ARRAY_COMPARISON);
+        return isComparison && node.containsMatch(part -> part.hasClass("COLUMN_REF")) ? node.getChildren() : List.of();
     }
 }

@@ -9,6 +9,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.query.syntax.TypeNames;
 import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
@@ -201,6 +202,7 @@ final class ExpressionTranslator {
                         translateExpression(children.getFirst(), scope),
                         value -> Comparisons.translateInList(value, translateAll(candidates, scope), isConstant));
             }
+            case SqlParser.ARRAY_COMPARISON -> ArrayComparisons.translateAny(node, scope);
             case "OPERATOR_COALESCE" -> {
                 checkNoSetReturningCall(node, "COALESCE");
                 List<Expr> values = Coercions.unifyValues(translateAll(children, scope), "COALESCE");

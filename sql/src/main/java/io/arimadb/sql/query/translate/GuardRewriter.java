@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.base.Strings;
 import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.query.syntax.Nodes;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -59,7 +60,8 @@ public final class GuardRewriter {
         return rewriter.isChanged ? Optional.of(copy) : Optional.empty();
     }
 
-    private void rewriteNode(Node node, Context context) {
+    private void rewriteNode(Node node, Context outerContext) {
+        Context context = node.isTrue(Guards.IS_GROUP_KEY) ? outerContext.withGuards(Guards.NONE) : outerContext;
         List<Node> children = node.getChildren();
         if (node.isQuery()) {
             rewriteQuery(node, context.isInSubquery());
@@ -104,6 +106,9 @@ public final class GuardRewriter {
         } else if (node.hasType("COMPARE_IN")
                 && children.stream().skip(1).anyMatch(ExpressionTranslator::readsColumn)) {
             rewriteComparands(children.getFirst(), "COMPARE_EQUAL", children.subList(1, children.size()), context);
+        } else if (node.hasType(SqlParser.ARRAY_COMPARISON)) {
+            children.forEach(child -> rewriteNode(child, context));
+            children.forEach(child -> guardJoinOperand(child, context));
         } else {
             children.forEach(child -> rewriteNode(child, context));
         }
@@ -114,11 +119,25 @@ public final class GuardRewriter {
         Context groupContext = query.hasValue("group_expressions")
                 ? new Context(Guards.NONE, SelectTranslator.getGroupKeyNames(query), isInSubquery)
                 : rowContext;
+        markGroupKeys(query);
         // The filters come last, since a long one can reach MAX_COPIED_NODE_COUNT.
         query.getChildren("from_table", "where_clause", "having").forEach(clause -> rewriteNode(clause, groupContext));
         query.findNode("from_table").ifPresent(table -> rewriteNode(table, rowContext));
         rewriteFilter(query, "where_clause", rowContext);
         rewriteFilter(query, "having", groupContext);
+    }
+
+    /** DuckDB matches an expression with a grouping key by its text, so all copies of a key must be rewritten alike. */
+    private static void markGroupKeys(Node query) {
+        Set<String> keys = SelectTranslator.streamGroupKeys(query)
+                .filter(key -> key.containsMatch(node -> node.isQuery() || node.hasType(SqlParser.ARRAY_COMPARISON)))
+                .map(Node::formatStructure)
+                .collect(toSet());
+        if (!keys.isEmpty()) {
+            query.getChildren("cte_map", "from_table", "where_clause").stream()
+                    .flatMap(clause -> clause.findAll(node -> keys.contains(node.formatStructure())).stream())
+                    .forEach(node -> node.setField(Guards.IS_GROUP_KEY, true));
+        }
     }
 
     /** An OFFSET keeps DuckDB from mixing the conditions of the outer query with those of {@code query}. */
@@ -258,32 +277,24 @@ public final class GuardRewriter {
         Node body = subquery.getNode("subquery").getNode("node");
         Optional<Node> operand = subquery.findNode("child");
         operand.ifPresent(value -> rewriteNode(value, context));
-        boolean isArrayComparison = SubqueryTranslator.isArrayComparison(subquery);
-        boolean needsGuard = !isArrayComparison
-                && (canHaveSeveralRows(subquery)
-                        || hasOperation(body)
-                        || body.containsMatch(node -> node.hasClass("SUBQUERY")))
-                && operand.filter(value -> !isRepeatable(value) || !isValidInSubquery(value, subquery, context))
-                        .isEmpty();
+        boolean needsGuard =
+                canHaveSeveralRows(subquery) || hasOperation(body) || body.containsMatch(node -> node.hasClass("SUBQUERY"));
         List<Node> conditions = needsGuard
                 ? copyConditions(context.guards()).stream()
                         .filter(condition -> isValidInSubquery(condition, subquery, context))
                         .toList()
                 : List.of();
-        if (conditions.isEmpty()) {
-            List<Node> values = new ArrayList<>(operand.stream().toList());
-            if (isArrayComparison) {
-                Node array =
-                        body.getNodes("select_list").getFirst().getArguments().getFirst();
-                rewriteNode(array, context);
-                values.add(array);
-            } else {
+        boolean isMovable = operand.stream().allMatch(value -> isRepeatable(value) && isValidInSubquery(value, subquery, context));
+        if (conditions.isEmpty() || !isMovable) {
+            if (conditions.isEmpty() || operand.orElseThrow().isCallOf("row")) {
                 rewriteQuery(body, /* isInSubquery= */ true);
+            } else {
+                // The operand stays in its query, and is compared with the elements of a guarded array.
+                Node array = Nodes.createArray(body);
+                rewriteNode(array, context);
+                subquery.getNode("subquery").setField("node", Nodes.createSelect(Nodes.createCall("unnest", array), List.of()));
             }
-            // The operands of ANY become those of a join, which precedes a CASE around it.
-            values.stream()
-                    .filter(GuardRewriter::canFail)
-                    .forEach(value -> guardValue(value, copyConditions(context.guards())));
+            operand.ifPresent(value -> guardJoinOperand(value, context));
             return;
         }
         Node flag = Nodes.createColumnReference(FLAG_NAME);
@@ -301,6 +312,13 @@ public final class GuardRewriter {
         Node flagValue = Nodes.createCase(conditions, Nodes.createBoolean(false), Nodes.createBoolean(true));
         expression.replaceWith(Nodes.createScalarSubquery(expression, flagValue.setField("alias", FLAG_NAME), flag));
         isChanged = true;
+    }
+
+    /** The operands of ANY become those of a join, which precedes a CASE around it. */
+    private void guardJoinOperand(Node operand, Context context) {
+        if (canFail(operand)) {
+            guardValue(operand, copyConditions(context.guards()));
+        }
     }
 
     private static boolean canHaveSeveralRows(Node subquery) {

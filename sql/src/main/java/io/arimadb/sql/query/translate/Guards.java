@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 record Guards(@Nullable Node lastCondition, @Nullable Guards previous) {
     static final Guards NONE = new Guards(null, null);
 
+    /** A field of each copy of a grouping key. A key is evaluated for all rows, and its terms cannot be used on their own. */
+    static final String IS_GROUP_KEY = "is_group_key";
+
     /** Adds each term of a disjunction on its own, since only some of them may be usable in a subquery. */
     Guards skipIfTrue(Node condition) {
         Guards guards = this;
@@ -42,7 +45,7 @@ record Guards(@Nullable Node lastCondition, @Nullable Guards previous) {
 
     /** Returns the operands of {@code condition} if it has {@code conjunctionType}, and otherwise itself. */
     static List<Node> getTerms(Node condition, String conjunctionType) {
-        return condition.hasType(conjunctionType)
+        return condition.hasType(conjunctionType) && !condition.isTrue(IS_GROUP_KEY)
                 ? condition.getNodes("children").stream()
                         .flatMap(term -> getTerms(term, conjunctionType).stream())
                         .toList()

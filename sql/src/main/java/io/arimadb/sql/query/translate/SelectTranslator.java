@@ -72,6 +72,13 @@ final class SelectTranslator {
 
     /** Returns the names of the columns that are grouping keys themselves, also by position or alias. */
     static Set<String> getGroupKeyNames(Node select) {
+        return streamGroupKeys(select)
+                .map(key -> Iterables.getLast(key.getTexts("column_names"), ""))
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the grouping keys, and the items of the select list that they name by position or alias. */
+    static Stream<Node> streamGroupKeys(Node select) {
         List<Node> items = select.getNodes("select_list");
         return select.getNodes("group_expressions").stream()
                 .map(key -> key.findLiteral("INTEGER")
@@ -82,9 +89,7 @@ final class SelectTranslator {
                 .flatMap(key -> Stream.concat(
                         Stream.of(key),
                         items.stream()
-                                .filter(item -> key.getTexts("column_names").equals(List.of(item.getText("alias"))))))
-                .map(key -> Iterables.getLast(key.getTexts("column_names"), ""))
-                .collect(Collectors.toSet());
+                                .filter(item -> key.getTexts("column_names").equals(List.of(item.getText("alias"))))));
     }
 
     private static boolean mayReadColumn(Node query, Set<String> columnNames) {

@@ -40,38 +40,13 @@ final class SubqueryTranslator {
                 "ARRAY(" + query.sql() + ")", getSingleType(query).getArrayType());
     }
 
-    /** Translates {@code text LIKE ANY (patterns)} and its variants. */
-    static Expr translateLikeArray(Node call, Scope scope) {
-        Node quantifier = call.getArguments().getLast();
-        Errors.checkSyntax(quantifier.getArguments().size() == 1, "ANY and ALL take one array");
-        Expr text = ExpressionTranslator.translateExpression(call.getArguments().getFirst(), scope);
-        Expr patterns = Coercions.coerceValue(
-                ExpressionTranslator.translateExpression(
-                        quantifier.getArguments().getFirst(), scope),
-                PgType.TEXT_ARRAY,
-                "LIKE");
-        Expr matches = CastTranslator.mapElements(
-                patterns, pattern -> Call.callFunction(call.getFunctionName(), text, pattern));
-        boolean isAny = quantifier.isCallOf(TokenRewriter.LIKE_ANY);
-        return Expr.createPredicate((isAny ? "" : "NOT ")
-                + compareWithElements(Expr.createPredicate(Boolean.toString(isAny)), "=", matches, scope)
-                        .sql());
-    }
-
     static Query translateBody(Node subquery, Scope scope) {
         return QueryTranslator.translateQuery(subquery.getNode("subquery").getNode("node"), scope);
     }
 
-    /** The parser expands ANY (array) to a subquery, whose call of unnest has no position in the text. */
-    static boolean isArrayComparison(Node subquery) {
-        List<Node> selectList = getSelectList(subquery);
-        return selectList.size() == 1
-                && selectList.getFirst().isCallOf("unnest")
-                && !selectList.getFirst().hasLocation();
-    }
-
-    private static List<Node> getSelectList(Node subquery) {
-        return subquery.getNode("subquery").getNode("node").getNodes("select_list");
+    /** Returns false only if {@code sql} reads no column that is visible in {@code scope}. */
+    static boolean isCorrelated(String sql, Scope scope) {
+        return RELATION_DEPTH.matcher(sql).results().anyMatch(match -> Integer.parseInt(match.group(1)) <= scope.depth());
     }
 
     private static SqlType getSingleType(Query query) {
@@ -84,10 +59,6 @@ final class SubqueryTranslator {
     private static Expr translateAny(Node subquery, Scope scope) {
         Expr left = ExpressionTranslator.translateExpression(subquery.getNode("child"), scope);
         String operator = subquery.getComparisonOperator();
-        if (isArrayComparison(subquery)) {
-            Node array = getSelectList(subquery).getFirst().getArguments().getFirst();
-            return compareWithElements(left, operator, ExpressionTranslator.translateExpression(array, scope), scope);
-        }
         Query query = translateBody(subquery, scope);
         List<Expr> operands = left.fields().isEmpty() ? List.of(left) : left.fields();
         Errors.checkSyntax(
@@ -115,37 +86,12 @@ final class SubqueryTranslator {
      */
     private static String formatAny(List<Expr> operands, String operator, String rowsSql, Scope scope) {
         String comparison = "(%s) %s ANY".formatted(Expr.joinSql(operands, ", "), operator);
-        boolean isCorrelated = RELATION_DEPTH
-                .matcher(rowsSql)
-                .results()
-                .anyMatch(match -> Integer.parseInt(match.group(1)) <= scope.depth());
-        if (operands.size() > 1 || !isCorrelated || !VOLATILE_SQL.matcher(rowsSql).find()) {
+        if (operands.size() > 1 || !isCorrelated(rowsSql, scope) || !VOLATILE_SQL.matcher(rowsSql).find()) {
             return "%s (%s)".formatted(comparison, rowsSql);
         }
         return """
                 list_extract((SELECT [nullif(count(*) > count(candidate), true), true, nullif(count(*) > 0, true)] FROM %2$s), \
                 coalesce((%1$s (SELECT candidate FROM %2$s WHERE candidate IS NOT NULL))::INTEGER + 1, 3))"""
                 .formatted(comparison, "(" + rowsSql + ") AS candidates(candidate)");
-    }
-
-    private static Expr compareWithElements(Expr left, String operator, Expr right, Scope scope) {
-        SqlType leftType = left.isUntyped() ? SqlType.of(PgType.TEXT) : SqlType.of(left.getPgType());
-        Expr array = right.isUntyped() ? CastTranslator.castValue(right, leftType.getArrayType()) : right;
-        if (!array.type().isArray()) {
-            throw new ArimadbException(
-                    ErrorCode.DATATYPE_MISMATCH, "ANY and ALL require an array, not type " + array.type());
-        }
-        SqlType type = Coercions.getComparisonType(
-                left, operator, Expr.of("", array.type().getElementType()));
-        String elementsSql = CastTranslator.mapElements(array, element -> Coercions.castForComparison(element, type))
-                .sql();
-        return Expr.createPredicate("CASE WHEN %s IS NOT NULL THEN %s END"
-                .formatted(
-                        array.sql(),
-                        formatAny(
-                                List.of(Coercions.castForComparison(left, type)),
-                                operator,
-                                "SELECT unnest(" + elementsSql + ")",
-                                scope)));
     }
 }

@@ -1,0 +1,67 @@
+package io.arimadb.sql.query.translate;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.TokenRewriter;
+import io.arimadb.sql.type.PgType;
+import java.util.List;
+import java.util.function.BinaryOperator;
+
+/**
+ * Translates comparisons with the elements of an array. DuckDB's own ANY evaluates the array in a subquery, so it is used
+ * only if the array is the same for all rows.
+ */
+final class ArrayComparisons {
+    private ArrayComparisons() {}
+
+    /** Translates {@code operand op ANY (array)}. */
+    static Expr translateAny(Node comparison, Scope scope) {
+        List<Node> children = comparison.getNodes("children");
+        String operator = comparison.getComparisonOperator();
+        Expr left = ExpressionTranslator.translateExpression(children.getFirst(), scope);
+        Expr right = ExpressionTranslator.translateExpression(children.getLast(), scope);
+        SqlType leftType = left.isUntyped() ? SqlType.of(PgType.TEXT) : SqlType.of(left.getPgType());
+        Expr array = right.isUntyped() ? CastTranslator.castValue(right, leftType.getArrayType()) : right;
+        if (!array.type().isArray()) {
+            throw new ArimadbException(
+                    ErrorCode.DATATYPE_MISMATCH, "ANY and ALL require an array, not type " + array.type());
+        }
+        SqlType type = Coercions.getComparisonType(left, operator, Expr.of("", array.type().getElementType()));
+        Expr operand = Coercions.castForComparison(left, type);
+        Expr elements = CastTranslator.mapElements(array, element -> Coercions.castForComparison(element, type));
+        if (SubqueryTranslator.isCorrelated(array.sql(), scope) || BuiltInFunctions.dependsOnRow(children.getLast())) {
+            return matchAnyElement(
+                    operand, elements, (value, element) -> Comparisons.compareValues(value, operator, element));
+        }
+        return Expr.createPredicate("CASE WHEN %s IS NOT NULL THEN %s %s ANY (SELECT unnest(%s)) END"
+                .formatted(array.sql(), operand.sql(), operator, elements.sql()));
+    }
+
+    /** Translates {@code text LIKE ANY (patterns)} and its variants. */
+    static Expr translateLikeArray(Node call, Scope scope) {
+        Node quantifier = call.getArguments().getLast();
+        Errors.checkSyntax(quantifier.getArguments().size() == 1, "ANY and ALL take one array");
+        Expr text = ExpressionTranslator.translateExpression(call.getArguments().getFirst(), scope);
+        Expr patterns = Coercions.coerceValue(
+                ExpressionTranslator.translateExpression(quantifier.getArguments().getFirst(), scope),
+                PgType.TEXT_ARRAY,
+                "LIKE");
+        String negation = quantifier.isCallOf(TokenRewriter.LIKE_ANY) ? "" : "NOT ";
+        Expr hasMatch = matchAnyElement(
+                text.isUntyped() ? CastTranslator.castValue(text, SqlType.of(PgType.TEXT)) : text,
+                patterns,
+                (value, pattern) -> Expr.createPredicate(negation + Call.callFunction(call.getFunctionName(), value, pattern).sql()));
+        return Expr.createPredicate(negation + hasMatch.sql());
+    }
+
+    /** Evaluates {@code operand} and {@code array} once for each row, and outside the lambdas, which cannot have a subquery. */
+    private static Expr matchAnyElement(Expr operand, Expr array, BinaryOperator<Expr> matcher) {
+        Expr matches = CastTranslator.mapElements(
+                Expr.of("struct_extract(operands, 'elements')", array.type()),
+                element -> matcher.apply(Expr.of("struct_extract(operands, 'value')", operand.type()), element));
+        return Expr.createPredicate("""
+                list_reduce(list_extract(list_transform([{'value': %s, 'elements': %s}], lambda operands: %s), 1), \
+                lambda has_match, is_match: has_match OR is_match, false)""".formatted(operand.sql(), array.sql(), matches.sql()));
+    }
+}
