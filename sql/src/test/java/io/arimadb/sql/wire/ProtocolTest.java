@@ -4,6 +4,7 @@ import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static io.arimadb.sql.wire.WireClient.encodeMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -16,11 +17,13 @@ import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.SqlTestBase;
 import io.arimadb.sql.type.PgType;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ProtocolTest extends SqlTestBase {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final short ZERO = 0;
     private static final short ONE = 1;
     private static final byte[] BIND = encodeMessage('B', "", "", ZERO, ZERO, ZERO);
@@ -70,6 +74,52 @@ class ProtocolTest extends SqlTestBase {
         assertThat(runQuery("DELETE FROM t")).containsExactly("E:25P02", "Z:E");
         assertThat(runQuery("ROLLBACK")).containsExactly("C:ROLLBACK", "Z:I");
         assertThat(queryRows("TABLE t")).containsExactly("1");
+    }
+
+    @Test
+    void beginCanFollowARefusedBeginButNoFailedStatement() throws IOException {
+        runQuery("BEGIN ISOLATION LEVEL SERIALIZABLE");
+
+        assertThat(runQuery("BEGIN ISOLATION LEVEL SERIALIZABLE")).containsExactly("E:0A000", "Z:E");
+        assertThat(runQuery("BEGIN ISOLATION LEVEL REPEATABLE READ")).containsExactly("C:BEGIN", "Z:T");
+        assertThat(runQuery("BEGIN ISOLATION LEVEL SERIALIZABLE")).endsWith("E:0A000", "Z:E");
+        assertThat(runQuery("BEGIN")).containsExactly("E:25P02", "Z:E");
+        runQuery("ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE");
+        runQuery("SELECT 1");
+        assertThat(runQuery("BEGIN")).containsExactly("E:25P02", "Z:E");
+    }
+
+    @Test
+    void deleteBeforeCloseAndSyncNeedsNoRetry() throws Exception {
+        execute("CREATE TABLE t (ts bigint)");
+        byte[] close = encodeMessage('C', "Sevicted");
+        var inserts = new FutureTask<>(() -> {
+            for (int index = 0; index < 200; index++) {
+                execute("INSERT INTO t VALUES (1)");
+            }
+            return null;
+        });
+        Thread.startVirtualThread(inserts);
+        Set<String> responses = new HashSet<>();
+        do {
+            responses.addAll(client.exchangeMessages(
+                    encodeParse("DELETE FROM t"), BIND, EXECUTE, close, encodeMessage('H'), close, SYNC));
+        } while (!inserts.isDone());
+        inserts.get();
+
+        assertThat(responses).contains("3", "Z:I").noneMatch(response -> response.startsWith("E:"));
+    }
+
+    @Test
+    void statementEndsWhenItsClientDisconnectsBehindPipelinedMessages() throws Exception {
+        String sql = "SELECT pg_sleep(3601)";
+        String activity = "SELECT state FROM pg_stat_activity WHERE query = '%s'".formatted(sql);
+        client.sendBytes(encodeMessage('Q', sql));
+        await().atMost(TIMEOUT).until(() -> queryRows(activity).contains("active"));
+        client.sendBytes(encodeMessage('Q', " ".repeat(70_000)));
+        client.close();
+
+        await().atMost(TIMEOUT).until(() -> queryRows(activity).isEmpty());
     }
 
     @Test
