@@ -37,14 +37,25 @@ public final class MessageReader {
 
     /**
      * Returns the type of the message after the current one, which has been read, and consumes nothing. It waits for
-     * that message, since no response is due before it. It looks past a Flush if more bytes have arrived.
+     * that message, since no response is due before it. It looks past Close messages, and past a Flush while more bytes
+     * have arrived, as far as the buffer reaches.
      */
     public char peekMessageType() {
         try {
-            input.mark(header.length + 1);
+            input.mark(BUFFER_BYTES);
             int type = input.read();
-            if (type == ClientMessage.FLUSH && input.available() > Integer.BYTES) {
-                input.skipNBytes(Integer.BYTES);
+            int remainingByteCount = BUFFER_BYTES - 2 * header.length;
+            boolean isResponseDue = false;
+            while (type == ClientMessage.FLUSH || type == ClientMessage.CLOSE) {
+                isResponseDue |= type == ClientMessage.FLUSH;
+                int payloadByteCount = input.readInt() - Integer.BYTES;
+                if (payloadByteCount < 0
+                        || payloadByteCount > remainingByteCount
+                        || (isResponseDue && input.available() <= payloadByteCount)) {
+                    break;
+                }
+                input.skipNBytes(payloadByteCount);
+                remainingByteCount -= header.length + payloadByteCount;
                 type = input.read();
             }
             input.reset();

@@ -6,6 +6,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Buffers messages to the client. A full buffer blocks on the socket, so a slow client slows its own query. */
@@ -14,6 +17,7 @@ public final class MessageWriter {
     private static final int BUFFER_BYTES = 64 << 10;
 
     private final OutputStream output;
+    private final Lock outputLock = new ReentrantLock();
     private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
 
     /** The end of the last complete message, and the start of the current one. */
@@ -88,14 +92,29 @@ public final class MessageWriter {
         return isSending;
     }
 
+    /** Sends the messages of {@code producer} before the buffered ones, unless a send is in progress. Any thread may call this. */
+    public void trySendMessages(Consumer<MessageWriter> producer) {
+        if (outputLock.tryLock()) {
+            try {
+                MessageWriter writer = new MessageWriter(output);
+                producer.accept(writer);
+                writer.flush();
+            } finally {
+                outputLock.unlock();
+            }
+        }
+    }
+
     /** Sends the complete messages. */
     public void flush() {
+        isSending = true;
+        outputLock.lock();
         try {
-            isSending = true;
             output.write(buffer.array(), 0, completeByteCount);
         } catch (IOException e) {
             throw new ConnectionException(e);
         } finally {
+            outputLock.unlock();
             isSending = false;
         }
         completeByteCount = 0;

@@ -18,6 +18,13 @@ final class ClientInput extends InputStream {
     private static final int SHUTDOWN_POLL_MILLIS = 250;
     private static final int LOOKAHEAD_TIMEOUT_MILLIS = 1;
 
+    enum State {
+        OPEN,
+        ENDED,
+        /** The end may lie behind more than {@link #MAX_LOOKAHEAD_BYTES}. */
+        UNKNOWN
+    }
+
     private final Socket socket;
     private final BufferedInputStream input;
     private final Lock lock = new ReentrantLock();
@@ -78,24 +85,24 @@ final class ClientInput extends InputStream {
         return -1;
     }
 
-    /** Returns whether the connection has ended. It consumes nothing, and returns false while another thread reads. */
-    boolean isDisconnected() {
+    /** Looks for the end of the stream. It consumes nothing, and returns OPEN while another thread reads. */
+    State peekState() {
         if (!lock.tryLock()) {
-            return false;
+            return State.OPEN;
         }
         try {
             socket.setSoTimeout(LOOKAHEAD_TIMEOUT_MILLIS);
             input.mark(MAX_LOOKAHEAD_BYTES);
             try {
-                return input.readNBytes(MAX_LOOKAHEAD_BYTES).length < MAX_LOOKAHEAD_BYTES;
+                return input.readNBytes(MAX_LOOKAHEAD_BYTES).length < MAX_LOOKAHEAD_BYTES ? State.ENDED : State.UNKNOWN;
             } finally {
                 input.reset();
                 socket.setSoTimeout(timeoutMillis);
             }
         } catch (SocketTimeoutException _) {
-            return false;
+            return State.OPEN;
         } catch (IOException _) {
-            return true;
+            return State.ENDED;
         } finally {
             lock.unlock();
         }

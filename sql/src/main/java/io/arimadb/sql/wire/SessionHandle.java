@@ -29,6 +29,7 @@ final class SessionHandle {
     private final UserIdentity user;
     private final Socket socket;
     private final ClientInput input;
+    private final MessageWriter writer;
     private final InetSocketAddress clientAddress;
     private final ScheduledExecutorService timer;
     private final Cancellation cancellation;
@@ -47,6 +48,7 @@ final class SessionHandle {
         this.user = user;
         this.socket = socket;
         this.input = input;
+        this.writer = writer;
         this.clientAddress = new InetSocketAddress(socket.getInetAddress(), socket.getPort());
         this.timer = timer;
         this.cancellation = new Cancellation(timer, () -> {
@@ -113,8 +115,24 @@ final class SessionHandle {
     }
 
     private void terminateIfDisconnected() {
-        if (input.isDisconnected() && terminationReason == null) {
+        ClientInput.State inputState = input.peekState();
+        boolean isDisconnected =
+                inputState == ClientInput.State.UNKNOWN ? !sendProbe() : inputState == ClientInput.State.ENDED;
+        if (isDisconnected && terminationReason == null) {
             terminateSession("client disconnection");
+        }
+    }
+
+    /**
+     * Repeats a constant parameter, which a client accepts at any time, and returns false if that fails. A closed socket
+     * answers with a reset, so that the next probe fails.
+     */
+    private boolean sendProbe() {
+        try {
+            writer.trySendMessages(output -> new ResultWriter(output).writeParameterStatus("server_encoding", "UTF8"));
+            return true;
+        } catch (ConnectionException _) {
+            return false;
         }
     }
 

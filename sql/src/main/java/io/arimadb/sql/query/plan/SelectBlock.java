@@ -93,7 +93,8 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
     /** Compiles {@code expression} if it has the same value for all rows of the statement. */
     Optional<Constant> findConstant(Node expression, PgType expectedType) {
         // A condition in a join is evaluated twice, and a subquery could give two different values.
-        if (BuiltInFunctions.dependsOnRow(expression) || (!isSingleTable() && expression.containsMatch(Node::isQuery))) {
+        if (BuiltInFunctions.dependsOnRow(expression)
+                || (!isSingleTable() && expression.containsMatch(Node::isQuery))) {
             return Optional.empty();
         }
         // The constant would evaluate a common table expression again, and could see other values than the query.

@@ -65,7 +65,9 @@ public final class SqlParser {
             return;
         }
         List<Node> items = node.getNode("subquery").getNode("node").getNodes("select_list");
-        if (items.size() == 1 && items.getFirst().isCallOf("unnest") && !items.getFirst().hasLocation()) {
+        if (items.size() == 1
+                && items.getFirst().isCallOf("unnest")
+                && !items.getFirst().hasLocation()) {
             Node array = items.getFirst().getArguments().getFirst();
             node.replaceWith(Nodes.createOperator(ARRAY_COMPARISON, List.of(node.getNode("child"), array))
                     .setField("comparison_type", node.getText("comparison_type")));

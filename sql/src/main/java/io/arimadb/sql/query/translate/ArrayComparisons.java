@@ -27,7 +27,8 @@ final class ArrayComparisons {
             throw new ArimadbException(
                     ErrorCode.DATATYPE_MISMATCH, "ANY and ALL require an array, not type " + array.type());
         }
-        SqlType type = Coercions.getComparisonType(left, operator, Expr.of("", array.type().getElementType()));
+        SqlType type = Coercions.getComparisonType(
+                left, operator, Expr.of("", array.type().getElementType()));
         Expr operand = Coercions.castForComparison(left, type);
         Expr elements = CastTranslator.mapElements(array, element -> Coercions.castForComparison(element, type));
         if (SubqueryTranslator.isCorrelated(array.sql(), scope) || BuiltInFunctions.dependsOnRow(children.getLast())) {
@@ -44,14 +45,17 @@ final class ArrayComparisons {
         Errors.checkSyntax(quantifier.getArguments().size() == 1, "ANY and ALL take one array");
         Expr text = ExpressionTranslator.translateExpression(call.getArguments().getFirst(), scope);
         Expr patterns = Coercions.coerceValue(
-                ExpressionTranslator.translateExpression(quantifier.getArguments().getFirst(), scope),
+                ExpressionTranslator.translateExpression(
+                        quantifier.getArguments().getFirst(), scope),
                 PgType.TEXT_ARRAY,
                 "LIKE");
         String negation = quantifier.isCallOf(TokenRewriter.LIKE_ANY) ? "" : "NOT ";
         Expr hasMatch = matchAnyElement(
                 text.isUntyped() ? CastTranslator.castValue(text, SqlType.of(PgType.TEXT)) : text,
                 patterns,
-                (value, pattern) -> Expr.createPredicate(negation + Call.callFunction(call.getFunctionName(), value, pattern).sql()));
+                (value, pattern) -> Expr.createPredicate(negation
+                        + Call.callFunction(call.getFunctionName(), value, pattern)
+                                .sql()));
         return Expr.createPredicate(negation + hasMatch.sql());
     }
 

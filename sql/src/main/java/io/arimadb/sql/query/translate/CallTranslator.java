@@ -103,7 +103,10 @@ final class CallTranslator {
                 .describeQuery("SELECT " + prototype)
                 .getFirst()
                 .type();
-        return Expr.createTyped(formatMacroCall(name, arguments, Expr::sql), SqlType.of(type));
+        SqlType oidAlias = SqlType.OID_ALIASES.get(name.replaceFirst("^(to|cast)_", ""));
+        return Expr.createTyped(
+                formatMacroCall(name, arguments, Expr::sql),
+                type == PgType.OID && oidAlias != null ? oidAlias : SqlType.of(type));
     }
 
     /** An untyped literal stays untyped, so that the macro can compare it with a number. */

@@ -3,6 +3,7 @@ package io.arimadb.sql.query.translate;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.SqlLimits;
+import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.builtin.JavaFunctions;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.TypeNames;
@@ -119,6 +120,10 @@ final class CastTranslator {
                 : result;
     }
 
+    static Expr castForDisplay(Expr value) {
+        return value.isUntyped() ? value : castValue(value, value.type().getDisplayType());
+    }
+
     /** Returns the text that a client would see. Unlike a cast, this gives {@code t} for true. */
     static Expr formatValue(Expr value) {
         SqlType type = value.type();
@@ -127,6 +132,10 @@ final class CastTranslator {
         }
         if (type.pgType() == PgType.RECORD) {
             throw Errors.createUnsupportedError("a record as text");
+        }
+        String oidAlias = SqlType.OID_ALIASES.inverse().get(type);
+        if (oidAlias != null) {
+            return Expr.createTyped("%scast_%s(%s)".formatted(PgCatalog.PREFIX, oidAlias, value.sql()), TEXT);
         }
         if (type.isInteger() || type.isDecimal()) {
             return Expr.createTyped(value.sql(), TEXT);

@@ -30,7 +30,10 @@ public final class ComparedConstants {
     }
 
     private static List<Node> getOperands(Node node) {
-        boolean isComparison = node.hasClass("COMPARISON") || node.hasClass("BETWEEN") || node.hasType("COMPARE_IN") || node.hasType(SqlParser.ARRAY_COMPARISON);
+        boolean isComparison = node.hasClass("COMPARISON")
+                || node.hasClass("BETWEEN")
+                || node.hasType("COMPARE_IN")
+                || node.hasType(SqlParser.ARRAY_COMPARISON);
         return isComparison && node.containsMatch(part -> part.hasClass("COLUMN_REF")) ? node.getChildren() : List.of();
     }
 }

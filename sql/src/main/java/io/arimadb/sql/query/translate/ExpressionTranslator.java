@@ -74,19 +74,6 @@ final class ExpressionTranslator {
         };
     }
 
-    /** As {@link #translateExpression}, but {@code 't'::regclass} or {@code to_regclass('t')} gives the object's name, and not its oid. */
-    static Expr translateForDisplay(Node node, Scope scope) {
-        Expr value = translateExpression(node, scope);
-        String macroName = node.hasClass("CAST")
-                ? "cast_" + TypeNames.getName(node.getNode("type_expr"))
-                : node.getFunctionName().startsWith("to_reg")
-                        ? node.getFunctionName().replace("to_", "cast_")
-                        : "";
-        return PgCatalog.hasFunction(macroName) && value.type().isNumber()
-                ? CallTranslator.callCatalogMacro(macroName, List.of(value), scope)
-                : value;
-    }
-
     static List<Expr> translateAll(List<Node> nodes, Scope scope) {
         return nodes.stream().map(node -> translateExpression(node, scope)).toList();
     }
@@ -113,11 +100,7 @@ final class ExpressionTranslator {
     }
 
     private static Expr translateCast(Node cast, Scope scope) {
-        Expr operand = TypeNames.findType(cast.getNode("type_expr"))
-                        .filter(type -> SqlType.of(type).isString())
-                        .isPresent()
-                ? translateForDisplay(cast.getNode("child"), scope)
-                : translateExpression(cast.getNode("child"), scope);
+        Expr operand = translateExpression(cast.getNode("child"), scope);
         // The parser expands IS TRUE and IS FALSE to a cast that has no position in the text.
         if (!cast.hasLocation() && TypeNames.findType(cast.getNode("type_expr")).orElse(null) == PgType.BOOL) {
             return Coercions.coerceValue(operand, PgType.BOOL, "IS TRUE or IS FALSE");

@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.base.Strings;
 import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.query.syntax.Nodes;
+import io.arimadb.sql.query.syntax.SqlParser;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -277,14 +277,16 @@ public final class GuardRewriter {
         Node body = subquery.getNode("subquery").getNode("node");
         Optional<Node> operand = subquery.findNode("child");
         operand.ifPresent(value -> rewriteNode(value, context));
-        boolean needsGuard =
-                canHaveSeveralRows(subquery) || hasOperation(body) || body.containsMatch(node -> node.hasClass("SUBQUERY"));
+        boolean needsGuard = canHaveSeveralRows(subquery)
+                || hasOperation(body)
+                || body.containsMatch(node -> node.hasClass("SUBQUERY"));
         List<Node> conditions = needsGuard
                 ? copyConditions(context.guards()).stream()
                         .filter(condition -> isValidInSubquery(condition, subquery, context))
                         .toList()
                 : List.of();
-        boolean isMovable = operand.stream().allMatch(value -> isRepeatable(value) && isValidInSubquery(value, subquery, context));
+        boolean isMovable =
+                operand.stream().allMatch(value -> isRepeatable(value) && isValidInSubquery(value, subquery, context));
         if (conditions.isEmpty() || !isMovable) {
             if (conditions.isEmpty() || operand.orElseThrow().isCallOf("row")) {
                 rewriteQuery(body, /* isInSubquery= */ true);
@@ -292,7 +294,8 @@ public final class GuardRewriter {
                 // The operand stays in its query, and is compared with the elements of a guarded array.
                 Node array = Nodes.createArray(body);
                 rewriteNode(array, context);
-                subquery.getNode("subquery").setField("node", Nodes.createSelect(Nodes.createCall("unnest", array), List.of()));
+                subquery.getNode("subquery")
+                        .setField("node", Nodes.createSelect(Nodes.createCall("unnest", array), List.of()));
             }
             operand.ifPresent(value -> guardJoinOperand(value, context));
             return;

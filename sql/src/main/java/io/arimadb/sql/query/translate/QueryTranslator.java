@@ -107,7 +107,9 @@ public final class QueryTranslator {
         List<Query> branches = node.getNodes("children").stream()
                 .map(child -> translateQuery(child, scope))
                 .toList();
-        List<SqlType> types = findCommonTypes(branches, operation);
+        List<SqlType> types = findCommonTypes(branches, operation).stream()
+                .map(type -> scope.depth() == 1 ? type.getDisplayType() : type)
+                .toList();
         // The SQL of each column is its position, which is how the ORDER BY clause must refer to it.
         List<Query.Column> columns = IntStream.range(0, types.size())
                 .mapToObj(index -> new Query.Column(

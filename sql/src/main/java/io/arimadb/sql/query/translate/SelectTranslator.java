@@ -8,7 +8,6 @@ import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.sql.type.PgType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +33,9 @@ final class SelectTranslator {
         Scope scope = restrictToGroups(select, rowScope);
         List<Query.Column> columns = select.getNodes("select_list").stream()
                 .flatMap(item -> translateItem(item, scope).stream())
+                .map(column -> scope.depth() == 1
+                        ? new Query.Column(column.name(), CastTranslator.castForDisplay(column.value()))
+                        : column)
                 .toList();
         String where = translateClause(select, "where_clause", "WHERE", rowScope);
         String having = translateClause(select, "having", "HAVING", scope);
@@ -129,11 +131,8 @@ final class SelectTranslator {
 
     private static List<Query.Column> translateItem(Node item, Scope scope) {
         if (!item.hasClass("STAR")) {
-            return List.of(new Query.Column(
-                    item.getText("alias"),
-                    scope.depth() == 1
-                            ? ExpressionTranslator.translateForDisplay(item, scope)
-                            : ExpressionTranslator.translateExpression(item, scope)));
+            return List.of(
+                    new Query.Column(item.getText("alias"), ExpressionTranslator.translateExpression(item, scope)));
         }
         Errors.checkSyntax(item.getChildren().isEmpty() && !item.hasValue("exclude_list"), "* takes no modifiers");
         List<Query.Column> columns = item.hasValue("relation_name")
@@ -186,9 +185,8 @@ final class SelectTranslator {
             return ExpressionTranslator.translateExpression(key, scope).sql();
         }
         Expr value = resolveKey(key, columns, scope);
-        return value.getPgType() == PgType.OID && (key.hasClass("CAST") || key.hasClass("FUNCTION"))
-                ? value.sql() + ", "
-                        + ExpressionTranslator.translateForDisplay(key, scope).sql()
+        return SqlType.OID_ALIASES.containsValue(value.type())
+                ? value.sql() + ", " + CastTranslator.castForDisplay(value).sql()
                 : value.sql();
     }
 

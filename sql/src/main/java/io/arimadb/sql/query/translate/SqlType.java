@@ -2,6 +2,7 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableBiMap;
 import io.arimadb.sql.query.duckdb.DuckDbValues;
 import io.arimadb.sql.type.PgType;
 
@@ -21,6 +22,12 @@ public record SqlType(PgType pgType, int scale) {
 
     /** The name of a function in a system catalog. */
     static final SqlType REGPROC = new SqlType(PgType.TEXT, -2);
+
+    /** The types of an oid whose text is the name of its object. */
+    static final ImmutableBiMap<String, SqlType> OID_ALIASES = ImmutableBiMap.of(
+            "regclass", new SqlType(PgType.OID, -2),
+            "regtype", new SqlType(PgType.OID, -3),
+            "regnamespace", new SqlType(PgType.OID, -4));
 
     /** Returns the type of a column of a catalog view. DuckDB has one string type, but drivers rely on these others. */
     static SqlType ofCatalogColumn(String name, PgType pgType) {
@@ -47,6 +54,13 @@ public record SqlType(PgType pgType, int scale) {
 
     PgType getResultType() {
         return pgType == PgType.UNKNOWN ? PgType.TEXT : equals(STORED_NUMERIC) ? PgType.FLOAT8 : pgType;
+    }
+
+    /** Returns the type to which a statement's result is cast, so that it shows the names of {@link #OID_ALIASES}. */
+    SqlType getDisplayType() {
+        return isArray()
+                ? getElementType().getDisplayType().getArrayType()
+                : OID_ALIASES.containsValue(this) ? of(PgType.TEXT) : this;
     }
 
     boolean isDecimal() {

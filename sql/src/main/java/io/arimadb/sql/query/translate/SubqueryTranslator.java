@@ -1,12 +1,8 @@
 package io.arimadb.sql.query.translate;
 
 import com.google.common.collect.Streams;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.sql.query.syntax.TokenRewriter;
-import io.arimadb.sql.type.PgType;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -46,7 +42,10 @@ final class SubqueryTranslator {
 
     /** Returns false only if {@code sql} reads no column that is visible in {@code scope}. */
     static boolean isCorrelated(String sql, Scope scope) {
-        return RELATION_DEPTH.matcher(sql).results().anyMatch(match -> Integer.parseInt(match.group(1)) <= scope.depth());
+        return RELATION_DEPTH
+                .matcher(sql)
+                .results()
+                .anyMatch(match -> Integer.parseInt(match.group(1)) <= scope.depth());
     }
 
     private static SqlType getSingleType(Query query) {
@@ -86,12 +85,13 @@ final class SubqueryTranslator {
      */
     private static String formatAny(List<Expr> operands, String operator, String rowsSql, Scope scope) {
         String comparison = "(%s) %s ANY".formatted(Expr.joinSql(operands, ", "), operator);
-        if (operands.size() > 1 || !isCorrelated(rowsSql, scope) || !VOLATILE_SQL.matcher(rowsSql).find()) {
+        if (operands.size() > 1
+                || !isCorrelated(rowsSql, scope)
+                || !VOLATILE_SQL.matcher(rowsSql).find()) {
             return "%s (%s)".formatted(comparison, rowsSql);
         }
         return """
                 list_extract((SELECT [nullif(count(*) > count(candidate), true), true, nullif(count(*) > 0, true)] FROM %2$s), \
-                coalesce((%1$s (SELECT candidate FROM %2$s WHERE candidate IS NOT NULL))::INTEGER + 1, 3))"""
-                .formatted(comparison, "(" + rowsSql + ") AS candidates(candidate)");
+                coalesce((%1$s (SELECT candidate FROM %2$s WHERE candidate IS NOT NULL))::INTEGER + 1, 3))""".formatted(comparison, "(" + rowsSql + ") AS candidates(candidate)");
     }
 }
