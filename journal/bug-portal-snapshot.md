@@ -11,7 +11,9 @@ A model testing that fix (`portal_function_snapshot`) saw one statement read a t
 calls a function therefore takes its snapshot at Execute, as before. Test: `portalWithAFunctionReadsOneSnapshot`.
 
 It also found that a DELETE after a refused `BEGIN ISOLATION LEVEL SERIALIZABLE` autocommitted, so ROLLBACK could not undo it. That BEGIN now
-starts a failed block. Test: `statementsAfterARefusedSerializableBeginDoNotAutocommit`.
+starts a failed block. Test: `statementsAfterARefusedSerializableBeginDoNotAutocommit`. psycopg2 sends no ROLLBACK after a failed BEGIN, and could
+not fall back to another level, so a BEGIN may directly follow the refused one. Test: `beginCanFollowARefusedBeginButNoFailedStatement`.
+Cost: a client that continues in autocommit mode must first send ROLLBACK.
 
 psycopg 3 reads `pg_cursors` when it closes a cursor that it has not declared, so a streaming `pandas.read_sql` aborted its transaction.
 That view now lists the session's cursors. Test: `ProtocolTest.pgCursorsListsTheOpenCursors`.
