@@ -21,13 +21,13 @@ class ClientInputTest {
                 Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
                 Socket server = listener.accept()) {
             ClientInput input = new ClientInput(server);
-            assertThat(input.isDisconnected()).isFalse();
+            assertThat(input.peekState()).isEqualTo(ClientInput.State.OPEN);
             client.getOutputStream().write(bytes, 0, 20_000);
-            assertThat(input.isDisconnected()).isFalse();
+            assertThat(input.peekState()).isEqualTo(ClientInput.State.OPEN);
             assertThat(input.readNBytes(100)).isEqualTo(Arrays.copyOf(bytes, 100));
             client.getOutputStream().write(bytes, 20_000, 10_000);
             client.shutdownOutput();
-            await().atMost(Duration.ofMinutes(2)).until(input::isDisconnected);
+            await().atMost(Duration.ofMinutes(2)).until(() -> input.peekState() == ClientInput.State.ENDED);
             assertThat(input.readAllBytes()).isEqualTo(Arrays.copyOfRange(bytes, 100, bytes.length));
         }
     }
