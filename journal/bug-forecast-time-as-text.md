@@ -13,4 +13,7 @@ that only for a bare parameter, and everywhere; a model testing it (`forecast_ti
 A query that is valid only for text, as with `left(time, 4)` or `time < '2020-02'`, keeps its meaning, so its comparisons are still those of text. So are those of a
 statement whose functions return several time types. Refusing all comparisons was rejected, since it breaks `ORDER BY time`.
 
+A comparison with a typed value, as in `time > (SELECT max(ts) FROM t)`, failed with 42883 (`forecast_time` in `sql_valid_queries_fail`). It now fails with 0A000 and asks
+for a cast. Accepting it was rejected, since the types of other parameters would depend on the unknown time type. CREATE TABLE AS stores the column as text.
+
 Cost: four more translations when such a query is prepared.

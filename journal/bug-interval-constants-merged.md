@@ -22,9 +22,12 @@ gives equal expressions, as GROUP BY needs.
 A model testing that fix (`interval_tags_and_object_names`) found that a tagged `interval '1 day'` no longer matched the untyped `'1 day'` in
 GROUP BY, so a cast gets no tag. It also found that untyped defaults of `lag` were still merged; a window's arguments are now marked after they have their types.
 
+Another model (`sql_interval_parameters_merged`) found `min(ts - $1::interval)` merged, as were literals. A time minus an interval used DuckDB's negation, the one operator
+between a constant and a time that was neither packed nor tagged. It is now a Java function. Tagging each parsed interval did not help: DuckDB folds that tag away.
+
 ## Test
 
-"Expressions that differ only in equal intervals" in `queries.sql` of `DifferentialQueryTest`.
+"Expressions that differ only in equal intervals" and "Equal intervals that are parsed" in `queries.sql` of `DifferentialQueryTest`.
 
 ## Cost
 

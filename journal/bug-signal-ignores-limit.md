@@ -9,4 +9,7 @@ vectors, and removes unused columns.
 `SignalCalls` allows both signal functions only in the outermost select list, alone or in a `CASE`, a cast or an aggregate, and refuses the
 rest with 0A000 before any session is signaled. Tests: `refusesASignalThatCouldReachOtherSessionsThanInPostgres` and `signalsFromTheOutermostSelectList` in `SessionControlTest`.
 
+Another model (`sql_signal_distinct_on`) found the same with `DISTINCT ON` and `LIMIT (SELECT 0)`. Only ORDER BY, a plain DISTINCT, and a positive literal LIMIT
+on a query of one row are now allowed.
+
 Cost: some forms that worked are refused too, such as a call in a subquery whose column is used. A cursor still signals more rows than it has fetched.

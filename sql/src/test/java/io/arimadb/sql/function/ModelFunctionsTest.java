@@ -122,6 +122,8 @@ class ModelFunctionsTest extends SqlTestBase {
                 .containsExactly("1000", "999");
         assertThat(queryRows("SELECT left(time, 2), time::integer + 1 FROM %s ORDER BY step".formatted(forecast)))
                 .containsExactly("99|1000", "10|1001");
+        assertSqlError("0A000", () -> queryRows("SELECT 1 FROM %s WHERE time > (SELECT 1)".formatted(forecast)));
+        assertSqlError("42883", () -> queryRows("SELECT 1 FROM %s WHERE time > true".formatted(forecast)));
     }
 
     @Test

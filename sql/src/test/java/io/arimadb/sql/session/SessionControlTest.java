@@ -75,6 +75,10 @@ class SessionControlTest extends SqlTestBase {
             strings = {
                 "SELECT pg_terminate_backend(pid) FROM :sessions ORDER BY xact_start LIMIT 1",
                 "SELECT pg_terminate_backend(pid) FROM :sessions ORDER BY xact_start OFFSET 1",
+                "SELECT DISTINCT ON (usename) pg_terminate_backend(pid) FROM :sessions ORDER BY usename, backend_start",
+                "SELECT count(pg_terminate_backend(pid)) FROM :sessions LIMIT (SELECT 0)",
+                "SELECT count(pg_terminate_backend(pid)) FROM :sessions GROUP BY usename LIMIT 1",
+                "SELECT pg_terminate_backend((SELECT pid FROM :sessions)) LIMIT (SELECT 0)",
                 "SELECT count(*) FROM (SELECT pg_terminate_backend(pid) FROM :sessions) s",
                 "SELECT state = 'active' AND pg_terminate_backend(pid) FROM :sessions",
                 "SELECT CASE WHEN state = 'active' THEN (SELECT pg_terminate_backend(pid)) END FROM :sessions",

@@ -97,6 +97,13 @@ class GuardedEvaluationTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-volatile-subquery-repeated.md", withExceptions = AssertionError.class)
+    void evaluatesAVolatileSubqueryOfANestedCommonTableOnce() {
+        guardsAClause(
+                "SELECT count(DISTINCT (WITH c AS (TABLE lookup) SELECT (SELECT max(k * random()) FROM c) WHERE ts > 0)) FROM operands");
+    }
+
+    @Test
     void longConditionLeavesTheOtherGuardsInEffect() {
         guardsAClause("SELECT CASE WHEN n <> 0 THEN (SELECT 12 / n) END FROM operands WHERE %s ORDER BY ts"
                 .formatted(String.join(" OR ", Collections.nCopies(200, "label LIKE '2%'"))));

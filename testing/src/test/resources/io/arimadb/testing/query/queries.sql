@@ -317,3 +317,17 @@ WITH names AS (SELECT to_regclass('days') AS r, 'int'::regtype AS t, 'public'::r
 SELECT (SELECT to_regclass('days')), coalesce(to_regclass('absent'), to_regclass('days')), CASE WHEN true THEN 'int'::regtype END;
 SELECT to_regtype('int') UNION SELECT 'int4'::regtype;
 SELECT r, relname, count(*) FROM to_regclass('days') r JOIN pg_class ON oid = r GROUP BY r, relname;
+
+-- Equal intervals that are parsed from text and then negated.
+SELECT min(ts - interval '1 month'), min(ts - interval '30 days'), max(ts - (1 || ' month')::interval), max(ts - (30 || ' days')::interval) FROM demand;
+
+-- An uncorrelated volatile subquery is evaluated once, also in a correlated, recursive or guarded query.
+SELECT count(DISTINCT (SELECT (SELECT random()) WHERE i > 0)), count(DISTINCT (SELECT ARRAY(SELECT random()) WHERE i > 0)) FROM generate_series(1, 50) i;
+SELECT count(DISTINCT (WITH sample AS (SELECT random() AS x) SELECT x FROM sample WHERE i > 0)), count(DISTINCT (SELECT random() WHERE i > 0)) FROM generate_series(1, 50) i;
+SELECT count(*), count(DISTINCT i / 50) FROM generate_series(0, 999) i WHERE EXISTS (SELECT 1 FROM (SELECT k FROM generate_series(0, 19) k ORDER BY random() LIMIT 1) s WHERE k = i / 50);
+SELECT count(i % 7 > 0 AND ln(i % 7) > 1), count(DISTINCT i / 50) FROM generate_series(0, 999) i WHERE i >= 0 AND i / 50 = (SELECT k FROM generate_series(0, 19) k ORDER BY random() LIMIT 1);
+WITH RECURSIVE steps(i, x) AS (SELECT 1, 2::float8 UNION ALL SELECT i + 1, (SELECT random()) FROM steps WHERE i < 5) SELECT count(DISTINCT x) FROM steps;
+SELECT count(*) FROM (SELECT site + (SELECT random()) FROM readings GROUP BY site + (SELECT random())) sites;
+
+-- An unused aggregate in a correlated subquery.
+SELECT (SELECT sum(m) FROM (SELECT max(o.ts) AS m, count(*) AS n FROM readings o WHERE o.ts < r.ts) q) FROM readings r ORDER BY ts;

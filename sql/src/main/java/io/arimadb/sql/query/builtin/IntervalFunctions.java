@@ -34,6 +34,11 @@ final class IntervalFunctions {
         return interval.micros();
     }
 
+    /** DuckDB's own operator would leave an unpacked constant in a time minus an interval. */
+    public static PgInterval negateInterval(PgInterval interval) {
+        return createInterval(-(long) interval.months(), -(long) interval.days(), Math.negateExact(interval.micros()));
+    }
+
     public static PgInterval multiplyInterval(PgInterval interval, double factor) {
         return scaleInterval(interval, field -> field * factor);
     }

@@ -25,7 +25,10 @@ public final class EmbeddedDatabase implements Database, AutoCloseable {
 
     private static final long INTERRUPT_POLL_MILLIS = 50;
 
-    /** The disabled optimizers would merge expressions that differ only in equal intervals, such as 1 month and 30 days. */
+    /**
+     * The first two disabled optimizers would merge expressions that differ only in equal intervals, such as 1 month and 30
+     * days. The third causes an internal error for an unused aggregate of a correlated subquery.
+     */
     private static final String SETTINGS = """
             SET threads = 1;
             SET async_threads = 0;
@@ -38,7 +41,7 @@ public final class EmbeddedDatabase implements Database, AutoCloseable {
             SET GLOBAL Calendar = 'gregorian';
             SET autoinstall_known_extensions = false;
             SET autoload_known_extensions = false;
-            SET disabled_optimizers = 'common_subexpressions,common_aggregate';
+            SET disabled_optimizers = 'common_subexpressions,common_aggregate,partial_aggregate_pushdown';
             SET enable_external_access = false;
             SET lock_configuration = true;
             """.formatted(MEMORY_LIMIT_MIB);

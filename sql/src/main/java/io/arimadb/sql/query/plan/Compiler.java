@@ -137,7 +137,7 @@ final class Compiler implements Environment {
 
     CompiledSelect compileSelect(Node query) {
         return CompiledSelect.findProjection(query, sources).orElseGet(() -> {
-            QueryTranslator.Translation translation = QueryTranslator.translateStatement(query, this);
+            QueryTranslator.Translation translation = QueryVariants.translateWithTextTimes(query, this);
             // DuckDB checks the rest, such as the use of ungrouped columns, before any source has a side effect.
             if (describeQuery(translation.sql()).isEmpty()) {
                 var _ = describeQuery(Literals.replaceParametersWithNull(translation.sql()));

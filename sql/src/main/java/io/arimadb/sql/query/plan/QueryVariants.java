@@ -3,6 +3,8 @@ package io.arimadb.sql.query.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.syntax.Node;
@@ -27,13 +29,35 @@ record QueryVariants(Map<PgType, Variant> variantsByTimeType) {
     /** @param guardedSql empty if the query needs no guards, or if they exceed a limit or are not supported in it */
     record Variant(String sql, Optional<String> guardedSql) {}
 
+    /** Returns the translation that determines the result's types, which therefore cannot depend on a time type. */
+    static QueryTranslator.Translation translateWithTextTimes(Node query, Compiler compiler) {
+        try {
+            return QueryTranslator.translateStatement(query, compiler);
+        } catch (ArimadbException e) {
+            Map<String, Source> sources = compiler.getSources();
+            boolean needsTimeType = e.getCode().getSqlState().startsWith("42")
+                    && hasTextTimes(query, sources)
+                    && TIME_TYPES.stream()
+                            .anyMatch(type -> Compiler.tryCompile(() -> QueryTranslator.translateStatement(
+                                            copyWithTimeType(query, type, sources), compiler))
+                                    .isPresent());
+            throw needsTimeType
+                    ? new ArimadbException(
+                            ErrorCode.FEATURE_NOT_SUPPORTED,
+                            e.getMessage()
+                                    + "; a function's time column is text if its first argument is a parameter or depends on another call, so cast the column, as in time::timestamp",
+                            e)
+                    : e;
+        }
+    }
+
     /** A query that uses a time column as text, as in {@code left(time, 4)}, has only {@code translation}. */
     static QueryVariants translateVariants(Node query, QueryTranslator.Translation translation, Compiler compiler) {
         List<ResultColumn> columns = translation.columns();
         Map<PgType, Variant> variants = new EnumMap<>(PgType.class);
         variants.put(PgType.TEXT, new Variant(translation.sql(), translateWithGuards(query, columns, compiler)));
         Map<String, Source> sources = compiler.getSources();
-        if (query.containsMatch(node -> !getTextTimeColumnNames(node, sources).isEmpty())) {
+        if (hasTextTimes(query, sources)) {
             for (PgType type : TIME_TYPES) {
                 Node typed = copyWithTimeType(query, type, sources);
                 translateWithColumns(typed, columns, compiler)
@@ -48,6 +72,11 @@ record QueryVariants(Map<PgType, Variant> variantsByTimeType) {
         Variant variant = variantsByTimeType.getOrDefault(
                 execution.getTimeType(), requireNonNull(variantsByTimeType.get(PgType.TEXT)));
         return execution.executeSql(variant.sql(), variant.guardedSql());
+    }
+
+    private static boolean hasTextTimes(Node query, Map<String, Source> sources) {
+        return query.containsMatch(
+                node -> !getTextTimeColumnNames(node, sources).isEmpty());
     }
 
     private static Node copyWithTimeType(Node query, PgType type, Map<String, Source> sources) {

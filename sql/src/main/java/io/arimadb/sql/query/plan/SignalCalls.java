@@ -20,22 +20,39 @@ final class SignalCalls {
 
     /** Throws if {@code statement} has such a call in any other position. */
     static void checkPositions(Node statement) {
-        boolean isLimited =
-                statement.getNodes("modifiers").stream().anyMatch(modifier -> modifier.hasType("LIMIT_MODIFIER"))
-                        && statement
-                                .findNode("from_table")
-                                .filter(table -> table.hasType("EMPTY"))
-                                .isEmpty();
+        List<Node> modifiers = statement.getNodes("modifiers");
+        boolean isLimited = modifiers.stream().anyMatch(modifier -> modifier.hasType("LIMIT_MODIFIER"))
+                && statement
+                        .findNode("from_table")
+                        .filter(table -> table.hasType("EMPTY"))
+                        .isEmpty();
+        boolean isSupported = modifiers.stream().allMatch(SignalCalls::isSupportedModifier)
+                && !(isLimited && SelectBlock.isGrouped(statement));
         List<Node> calls = statement.findAll(SignalCalls::isSignal);
-        if (countSupportedCalls(statement.getNodes("select_list"), isLimited) < calls.size()) {
+        if ((isSupported ? countSupportedCalls(statement.getNodes("select_list"), isLimited) : 0) < calls.size()) {
             throw new ArimadbException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
-                    "%1$s is not supported in this position, or with LIMIT or OFFSET; write SELECT %1$s(pid) FROM (query) s, and select the sessions in that query"
+                    "%1$s is not supported in this position, or with DISTINCT ON, LIMIT or OFFSET; write SELECT %1$s(pid) FROM (query) s, and select the sessions in that query"
                             .formatted(calls.getLast().getFunctionName()));
         }
     }
 
-    /** @param isLimited whether a LIMIT or OFFSET discards some values of {@code expressions} */
+    /** Returns whether {@code modifier} is ORDER BY, a plain DISTINCT, or a LIMIT that keeps the first row. */
+    private static boolean isSupportedModifier(Node modifier) {
+        return switch (modifier.getText("type")) {
+            case "ORDER_MODIFIER" -> true;
+            case "DISTINCT_MODIFIER" -> !modifier.hasValue("distinct_on_targets");
+            case "LIMIT_MODIFIER" ->
+                !modifier.hasValue("offset")
+                        && modifier.findNode("limit")
+                                .flatMap(limit -> limit.findLiteral("INTEGER"))
+                                .filter(text -> text.matches("[1-9]\\d*"))
+                                .isPresent();
+            default -> false;
+        };
+    }
+
+    /** @param isLimited whether a LIMIT discards some values of {@code expressions} */
     private static int countSupportedCalls(List<Node> expressions, boolean isLimited) {
         int count = 0;
         for (Node expression : expressions) {

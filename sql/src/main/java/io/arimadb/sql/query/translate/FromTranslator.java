@@ -31,6 +31,8 @@ public final class FromTranslator {
     /** A field of a source's table reference: the name of a {@link PgType} constant. */
     public static final String CAST_TYPE = "cast_type";
 
+    private static final String IS_JOIN_INPUT = "is_join_input";
+
     private final Scope scope;
     private final List<String> relationAliases = new ArrayList<>();
 
@@ -45,15 +47,27 @@ public final class FromTranslator {
         return relationAliases;
     }
 
+    /** Marks the FROM items of an EXISTS, which PostgreSQL joins with the outer query, and so evaluates once. */
+    static void markJoinInputs(Node table) {
+        table.setField(IS_JOIN_INPUT, true);
+        if (table.hasType("JOIN")) {
+            markJoinInputs(table.getNode("left"));
+            markJoinInputs(table.getNode("right"));
+        }
+    }
+
     /** {@code lateralNames} are those of the preceding items. */
     Item translateItem(Node table, Namespace lateralNames) {
-        Scope lateral = scope.withNames(lateralNames);
+        Scope lateral = scope.withNames(lateralNames).withRepetition();
         return switch (table.getText("type")) {
             case "JOIN" -> translateJoin(table, lateralNames);
-            case "SUBQUERY" ->
-                bindSubquery(
+            case "SUBQUERY" -> {
+                Node body = SubqueryTranslator.getBody(table);
+                Query query = QueryTranslator.translateQuery(body, scope);
+                yield bindSubquery(
                         table,
-                        QueryTranslator.translateQuery(table.getNode("subquery").getNode("node"), scope));
+                        table.isTrue(IS_JOIN_INPUT) ? VolatileSubqueries.evaluateOnce(body, query, scope) : query);
+            }
             case "EXPRESSION_LIST" -> bindSubquery(table, translateValues(table));
             case "BASE_TABLE" -> {
                 String name = SqlQuoting.quoteIdentifier(table.getText("table_name"));
@@ -159,7 +173,9 @@ public final class FromTranslator {
                 && call.getArguments().size() == 1
                 && call.getArguments().getFirst().hasClass("SUBQUERY")) {
             return bindSubquery(
-                    table, SubqueryTranslator.translateBody(call.getArguments().getFirst(), lateral));
+                    table,
+                    QueryTranslator.translateQuery(
+                            SubqueryTranslator.getBody(call.getArguments().getFirst()), lateral));
         }
         if (PgCatalog.hasFunction(name + "_rows")) {
             return bindSubquery(table, describeCatalogQuery("FROM " + PgCatalog.PREFIX + name + "_rows()"));

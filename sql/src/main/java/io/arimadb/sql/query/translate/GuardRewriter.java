@@ -280,7 +280,8 @@ public final class GuardRewriter {
         boolean needsGuard = canHaveSeveralRows(subquery)
                 || hasOperation(body)
                 || body.containsMatch(node -> node.hasClass("SUBQUERY"));
-        List<Node> conditions = needsGuard
+        // A nested volatile subquery may not be hoisted, and would then be repeated for each value of the guards.
+        List<Node> conditions = needsGuard && (!context.isInSubquery() || isRepeatable(body))
                 ? copyConditions(context.guards()).stream()
                         .filter(condition -> isValidInSubquery(condition, subquery, context))
                         .toList()
@@ -302,9 +303,10 @@ public final class GuardRewriter {
         }
         Node flag = Nodes.createColumnReference(FLAG_NAME);
         // A scan may provide the order for an array or a LIMIT, and a correlated query does not keep it.
+        // It would also repeat a volatile call for each outer row.
         if (expression.hasClass("SUBQUERY")
                 && body.hasType("SELECT_NODE")
-                && !body.containsMatch(node -> node.hasType("LIMIT_MODIFIER"))
+                && !body.containsMatch(node -> node.hasType("LIMIT_MODIFIER") || BuiltInFunctions.isVolatile(node))
                 && uncorrelatedQueryTest.test(body)) {
             body.setField(
                     "where_clause",

@@ -2,6 +2,7 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -10,7 +11,9 @@ import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.token.SqlQuoting;
 import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -54,7 +57,8 @@ public final class QueryTranslator {
 
     static Query translateQuery(Node node, Scope outerScope) {
         Scope scope = outerScope.createChild();
-        List<String> definitions = new ArrayList<>();
+        Map<String, String> definitions =
+                scope.isRepeated() ? new LinkedHashMap<>() : scope.withClause().definitionsByName();
         boolean isRecursive = false;
         for (Node commonTable : node.getNode("cte_map").getNodes("map")) {
             Node definition = commonTable.getNode("value");
@@ -64,11 +68,13 @@ public final class QueryTranslator {
             // An inlined definition would call a volatile function once for each use.
             boolean isMaterialized = definition.getText("materialized").endsWith("ALWAYS")
                     || body.containsMatch(BuiltInFunctions::isVolatile);
-            definitions.add("%s AS %s(%s)"
-                    .formatted(
-                            SqlQuoting.quoteIdentifier(commonTable.getText("key")),
-                            isMaterialized ? "MATERIALIZED " : "",
-                            query.sql()));
+            definitions.put(
+                    SqlQuoting.quoteIdentifier(commonTable.getText("key")),
+                    "%s(%s)"
+                            .formatted(
+                                    isMaterialized ? "MATERIALIZED " : "",
+                                    VolatileSubqueries.evaluateOnce(body, query, scope)
+                                            .sql()));
             scope = scope.withCommonTable(commonTable.getText("key"), query);
         }
         Query body = switch (node.getText("type")) {
@@ -79,7 +85,8 @@ public final class QueryTranslator {
         return definitions.isEmpty()
                 ? body
                 : new Query(
-                        (isRecursive ? "WITH RECURSIVE " : "WITH ") + String.join(", ", definitions) + " " + body.sql(),
+                        (isRecursive ? "WITH RECURSIVE " : "WITH ")
+                                + Joiner.on(", ").withKeyValueSeparator(" AS ").join(definitions) + " " + body.sql(),
                         body.columns());
     }
 
@@ -142,7 +149,9 @@ public final class QueryTranslator {
         Query first = translateQuery(node.getNode("left"), scope);
         List<SqlType> types = Lists.transform(first.getTypes(), type -> SqlType.of(type.pgType()));
         Query anchor = renameColumns(first.castColumns(types), node.getTexts("aliases"));
-        Query step = translateQuery(node.getNode("right"), scope.withCommonTable(node.getText("cte_name"), anchor));
+        Query step = translateQuery(
+                node.getNode("right"),
+                scope.withCommonTable(node.getText("cte_name"), anchor).withRepetition());
         Node stepNode = node.getNode("right");
         boolean isRecursive = stepNode.findNode("from_table")
                 .filter(from -> ExpressionTranslator.containsOutsideSubqueries(

@@ -4,6 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.token.SqlQuoting;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param parent the scope of the enclosing query
  * @param frameBounds null outside a SELECT
  * @param depth the number of enclosing queries, which keeps the generated table aliases apart
+ * @param withClause that of the innermost query that is not repeated
+ * @param isRepeated whether the query may be evaluated for each outer row or each iteration of a recursion
  */
 record Scope(
         Environment environment,
@@ -23,27 +26,57 @@ record Scope(
         int depth,
         Map<String, Query> commonTables,
         Namespace names,
-        @Nullable FrameBounds frameBounds) {
+        @Nullable FrameBounds frameBounds,
+        WithClause withClause,
+        boolean isRepeated) {
+    /** @param definitionsByName the SQL after each name's AS, which grows while the query at {@code depth} is translated */
+    record WithClause(int depth, Map<String, String> definitionsByName) {
+        WithClause(int depth) {
+            this(depth, new LinkedHashMap<>());
+        }
+    }
+
     static Scope createRoot(Environment environment) {
-        return new Scope(environment, null, 0, Map.of(), Namespace.EMPTY, null);
+        return new Scope(environment, null, 0, Map.of(), Namespace.EMPTY, null, new WithClause(0), false);
     }
 
     Scope createChild() {
-        return new Scope(environment, this, depth + 1, commonTables, Namespace.EMPTY, null);
+        return new Scope(
+                environment,
+                this,
+                depth + 1,
+                commonTables,
+                Namespace.EMPTY,
+                null,
+                isRepeated ? withClause : new WithClause(depth + 1),
+                isRepeated);
+    }
+
+    /** Returns this scope as the parent of a repeated query. */
+    Scope withRepetition() {
+        return new Scope(environment, parent, depth, commonTables, names, frameBounds, withClause, true);
     }
 
     Scope withNames(Namespace newNames) {
-        return new Scope(environment, parent, depth, commonTables, newNames, frameBounds);
+        return new Scope(environment, parent, depth, commonTables, newNames, frameBounds, withClause, isRepeated);
     }
 
     Scope withFrameBounds(FrameBounds newBounds) {
-        return new Scope(environment, parent, depth, commonTables, names, newBounds);
+        return new Scope(environment, parent, depth, commonTables, names, newBounds, withClause, isRepeated);
     }
 
     Scope withCommonTable(String name, Query query) {
         Map<String, Query> extended = new HashMap<>(commonTables);
         extended.put(name, query);
-        return new Scope(environment, parent, depth, extended, names, frameBounds);
+        return new Scope(environment, parent, depth, extended, names, frameBounds, withClause, isRepeated);
+    }
+
+    /** Returns whether {@code name} is a common table that {@link #withClause} cannot read. */
+    @SuppressWarnings("ReferenceEquality") // Two definitions can have equal text.
+    boolean isNestedCommonTable(String name) {
+        return streamScopes()
+                .anyMatch(scope ->
+                        scope.depth == withClause.depth() && scope.commonTables.get(name) != commonTables.get(name));
     }
 
     /** Resolves {@code column} or {@code table.column} in the innermost query that has it. */

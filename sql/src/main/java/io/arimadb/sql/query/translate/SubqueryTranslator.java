@@ -18,8 +18,11 @@ final class SubqueryTranslator {
 
     static Expr translateSubquery(Node subquery, Scope scope) {
         return switch (subquery.getText("subquery_type")) {
-            case "EXISTS" ->
-                Expr.createPredicate("EXISTS (" + translateBody(subquery, scope).sql() + ")");
+            case "EXISTS" -> {
+                getBody(subquery).findNode("from_table").ifPresent(FromTranslator::markJoinInputs);
+                yield Expr.createPredicate(
+                        "EXISTS (" + translateBody(subquery, scope).sql() + ")");
+            }
             case "SCALAR" -> {
                 Query query = translateBody(subquery, scope);
                 yield Expr.of("(" + query.sql() + ")", getSingleType(query));
@@ -31,13 +34,24 @@ final class SubqueryTranslator {
 
     /** Translates {@code ARRAY(query)}. */
     static Expr translateArray(Node subquery, Scope scope) {
-        Query query = translateBody(subquery, scope);
+        Node body = getBody(subquery);
+        Query query = QueryTranslator.translateQuery(body, scope.withRepetition());
+        String sql = "ARRAY(" + query.sql() + ")";
         return Expr.createTyped(
-                "ARRAY(" + query.sql() + ")", getSingleType(query).getArrayType());
+                VolatileSubqueries.hoistQuery(body, "SELECT " + sql, scope)
+                        .map("(%s)"::formatted)
+                        .orElse(sql),
+                getSingleType(query).getArrayType());
     }
 
-    static Query translateBody(Node subquery, Scope scope) {
-        return QueryTranslator.translateQuery(subquery.getNode("subquery").getNode("node"), scope);
+    static Node getBody(Node subquery) {
+        return subquery.getNode("subquery").getNode("node");
+    }
+
+    private static Query translateBody(Node subquery, Scope scope) {
+        Node body = getBody(subquery);
+        return VolatileSubqueries.evaluateOnce(
+                body, QueryTranslator.translateQuery(body, scope.withRepetition()), scope);
     }
 
     /** Returns false only if {@code sql} reads no column that is visible in {@code scope}. */

@@ -1,0 +1,18 @@
+# A subquery with `random()` was evaluated for each outer row
+
+Case: `sql_random_subquery_repeated`. Found by a model testing SQL against PostgreSQL 15. One form is open.
+
+A query for one random day returned rows of many days. DuckDB evaluates everything volatile inside a correlated subquery for each outer row, where
+PostgreSQL evaluates an uncorrelated subquery once. Release 0.5.0 did so inside EXISTS, LATERAL and a recursion. The [guarded form](bug-guarded-errors.md) wraps a subquery
+in a correlated one, and so had turned an error into this wrong answer.
+
+`VolatileSubqueries` makes such a subquery a materialized common table of the innermost query that runs once. That covers subqueries in expressions, nested common tables
+and the FROM items of an EXISTS. Other FROM items stay, since PostgreSQL repeated them too. A guard does not enter a nested volatile subquery.
+Test: "An uncorrelated volatile subquery" in `queries.sql` of `DifferentialQueryTest`.
+
+Failed attempt: a materialized common table in the subquery's own position was still evaluated for each row.
+
+Open: a volatile subquery inside a correlated one is still repeated if it reads a common table of that correlated query.
+`GuardedEvaluationTest.evaluatesAVolatileSubqueryOfANestedCommonTableOnce` is expected to fail.
+
+Cost: the subquery's rows are kept in memory. Inside another subquery, a GROUP BY must name such an expression by position or alias.
