@@ -14,7 +14,7 @@ A model testing that fix (`interval_tags_and_object_names`) found two regression
 failed, and that non-ASCII capitals were folded.
 
 The name was still chosen by the syntax of the outermost select list, so a CTE, `coalesce`, a UNION or `||` showed the oid. The three types are now
-values of `SqlType`, which travel with the oid. Test: "Names of objects that pass through a subquery". Cost: such a result column is text, so it sorts
+values of `SqlType`, which travel with the oid. Test: `DifferentialQueryTest.showsTheNameOfAnObjectFromASubquery`. Cost: such a result column is text, so it sorts
 by name, and needs `::oid` to be inserted as a number. An array of them in a result is refused with 0A000.
 
 `regproc` still checks no name, and `format_type` prints no modifier, since no column has one.

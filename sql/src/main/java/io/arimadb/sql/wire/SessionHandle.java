@@ -116,11 +116,17 @@ final class SessionHandle {
 
     private void terminateIfDisconnected() {
         ClientInput.State inputState = input.peekState();
-        boolean isDisconnected =
-                inputState == ClientInput.State.UNKNOWN ? !sendProbe() : inputState == ClientInput.State.ENDED;
+        boolean isDisconnected = inputState == ClientInput.State.UNKNOWN
+                ? isActive() && !sendProbe()
+                : inputState == ClientInput.State.ENDED;
         if (isDisconnected && terminationReason == null) {
             terminateSession("client disconnection");
         }
+    }
+
+    /** Returns false while the unread bytes can be those of the first statement, which waits for memory. */
+    private synchronized boolean isActive() {
+        return state.equals(ACTIVE_STATE);
     }
 
     /**

@@ -50,6 +50,21 @@ class DifferentialQueryTest {
         assertThat(comparison.isIdentical()).withFailMessage("%s", comparison).isTrue();
     }
 
+    /** The types differ, since a column of regclass is reported as text. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH names AS (SELECT to_regclass('days') AS r, 'int'::regtype AS t, 'public'::regnamespace AS n) SELECT *, r::text, 'a' || t, concat(n), t::oid, pg_table_is_visible(r) FROM names",
+                "SELECT (SELECT to_regclass('days')), coalesce(to_regclass('absent'), to_regclass('days')), CASE WHEN true THEN 'int'::regtype END",
+                "SELECT to_regtype('int') UNION SELECT 'int4'::regtype",
+                "SELECT r, relname, count(*) FROM to_regclass('days') r JOIN pg_class ON oid = r GROUP BY r, relname"
+            })
+    void showsTheNameOfAnObjectFromASubquery(String sql) {
+        ServerPair.Comparison comparison = servers.compareQuery(sql);
+        assertThat(comparison.expected().isSuccess()).isTrue();
+        assertThat(comparison.hasEqualRows()).withFailMessage("%s", comparison).isTrue();
+    }
+
     static List<String> readInvalidQueries() throws IOException {
         return ServerPair.splitStatements(ServerPair.readResource("invalid_queries.sql"));
     }

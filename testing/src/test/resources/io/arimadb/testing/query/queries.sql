@@ -312,12 +312,6 @@ SELECT lower(label) LIKE ANY (ARRAY['a%']), 'a' <= ANY (ARRAY[lower(label)]) FRO
 SELECT count(*) BETWEEN 4000 AND 6000 FROM generate_series(1, 10000) WHERE 0 = ANY (ARRAY[floor(random() * 2)]);
 SELECT v = ANY (a), v > ALL (a) FROM (VALUES (1), (2), (NULL)) x(v), (VALUES (1, '{}'::integer[]), (2, NULL), (3, '{1,NULL}'), (4, '{1}')) y(i, a) ORDER BY v, i;
 
--- Names of objects that pass through a subquery or an expression.
-WITH names AS (SELECT to_regclass('days') AS r, 'int'::regtype AS t, 'public'::regnamespace AS n) SELECT *, r::text, 'a' || t, concat(n), t::oid, pg_table_is_visible(r) FROM names;
-SELECT (SELECT to_regclass('days')), coalesce(to_regclass('absent'), to_regclass('days')), CASE WHEN true THEN 'int'::regtype END;
-SELECT to_regtype('int') UNION SELECT 'int4'::regtype;
-SELECT r, relname, count(*) FROM to_regclass('days') r JOIN pg_class ON oid = r GROUP BY r, relname;
-
 -- Equal intervals that are parsed from text and then negated.
 SELECT min(ts - interval '1 month'), min(ts - interval '30 days'), max(ts - (1 || ' month')::interval), max(ts - (30 || ' days')::interval) FROM demand;
 
