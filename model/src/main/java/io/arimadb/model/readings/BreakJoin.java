@@ -1,9 +1,11 @@
 package io.arimadb.model.readings;
 
+import com.google.common.math.StatsAccumulator;
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.readings.BreakSide.Trend;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -54,19 +56,17 @@ record BreakJoin(BreakSide after, boolean changesLevel, boolean changesSeason, d
                 && isLarge(slopeJump, before.steps().add(after.steps()).getVariance())) {
             return new BreakJoin(after, true, changesSeason, after.near().getSlope(), slopeJump);
         }
-        double wideVariance = Math.max(
-                before.wide().values().getVariance(), after.wide().values().getVariance());
         boolean changesLevel =
-                isTrending ? isLarge(jump, near.values().getVariance()) : showsLevels && isLarge(jump, wideVariance);
+                isTrending ? isLarge(jump, near.values().getVariance()) : isLevelJump(jump, before, after);
         return new BreakJoin(after, changesLevel, changesSeason, isTrending || changesSeason ? near.getSlope() : 0, 0);
     }
 
     /**
-     * Returns the change of level, beyond any trend, across a gap that keeps all its rows; 0 unless it is large.
+     * Joins the sides of an outage that keeps all its rows. Only the level changes, and only if it jumps beyond any trend.
      *
-     * @param gridStepCount from the last reading before the gap to the first after it
+     * @param gridStepCount from the last reading before the outage to the first after it
      */
-    static double measureJump(BreakSide before, BreakSide after, long gridStepCount) {
+    static BreakJoin createLevelJoin(BreakSide before, BreakSide after, long gridStepCount) {
         Trend wide = before.wide().add(after.wide());
         double distance = averageFinite(IntStream.range(0, before.means().length)
                 .filter(phase -> Double.isFinite(after.means()[phase] - before.means()[phase]))
@@ -75,21 +75,50 @@ record BreakJoin(BreakSide after, boolean changesLevel, boolean changesSeason, d
         double jump = averageDifference(before, after);
         boolean isTrending = wide.getExplainedSumOfSquares()
                 > MIN_TREND_SHARE * wide.values().sumOfSquares();
-        double unexplainedJump = isTrending ? jump - wide.getSlope() * distance : jump;
-        double variance = Math.max(
-                before.wide().values().getVariance(), after.wide().values().getVariance());
-        return before.showsLevel()
-                        && after.showsLevel()
-                        && isLarge(jump, variance)
-                        && isLarge(unexplainedJump, variance)
-                ? unexplainedJump
-                : 0;
+        double trend = isTrending ? wide.getSlope() : 0;
+        boolean changesLevel = isLevelJump(jump, before, after) && isLevelJump(jump - trend * distance, before, after);
+        return new BreakJoin(after, changesLevel, false, trend, 0);
+    }
+
+    private static boolean isLevelJump(double jump, BreakSide before, BreakSide after) {
+        return before.showsPhaseLevels()
+                && after.showsPhaseLevels()
+                && isLarge(jump, Math.max(estimateVariance(before, after), estimateVariance(after, before)));
+    }
+
+    /** A side of at most one season has no variance within its phases, so it gets that of its differences from a long {@code other}. */
+    private static double estimateVariance(BreakSide side, BreakSide other) {
+        double variance = side.wide().values().getVariance();
+        if (Double.isFinite(variance) || !other.isLong()) {
+            return variance;
+        }
+        StatsAccumulator differences = new StatsAccumulator();
+        differences.addAll(streamDifferences(side, other));
+        return BreakSide.Variation.of(differences).getVariance();
     }
 
     private static double averageDifference(BreakSide before, BreakSide after) {
-        return averageFinite(IntStream.range(0, before.means().length)
+        return streamDifferences(before, after).average().orElse(0);
+    }
+
+    /** Returns the change of the mean of each phase that both sides have. */
+    private static DoubleStream streamDifferences(BreakSide before, BreakSide after) {
+        return IntStream.range(0, before.means().length)
                 .mapToDouble(phase -> after.means()[phase] - before.means()[phase])
-                .toArray());
+                .filter(Double::isFinite);
+    }
+
+    /**
+     * Gives the phases that {@link #after} lacks the shifted values of {@code before}, which ends {@code stepCount} rows earlier. Stray
+     * readings can have only such phases.
+     */
+    BreakJoin fillPhases(BreakSide before, long stepCount) {
+        List<Double> levels = computeShift(before, 0, stepCount).levels();
+        BreakSide filled = after.fillPhases(phase -> before.means()[phase]
+                + levels.get(phase)
+                + trend * (double) stepCount
+                + (trend - slope) * before.distances()[phase]);
+        return new BreakJoin(filled, changesLevel, changesSeason, trend, slope);
     }
 
     /** Returns the shift of {@code side}, whose last reading is at {@code lastKey} and {@code stepCount} rows before {@link #after}. */

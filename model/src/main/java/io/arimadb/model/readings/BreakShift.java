@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
 
 /**
  * A line, with a level for each phase of the season, that is added to the readings before a <em>break</em>: a gap that gets
@@ -24,22 +24,20 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         private final long nextKey;
         private final boolean isShortened;
 
-        /** Whether only stray readings separate it from the previous long gap, whose sides then show the same jump. */
-        private final boolean continuesOutage;
+        /** These end at the next break. */
+        private final Sides sides;
 
-        private final BreakSide before;
-        private final BreakSide after;
+        /** These end at the next gap that would be a break without seasons, which can have a jump of its own. */
+        private final Sides adjacentSides;
 
         /** @param readings reaching {@link #getSideLength} readings past {@code endIndex} on each side, or to the end of the series */
         public Break(Readings readings, int endIndex, TimeGrid grid, GapFill fill) {
             lastKey = readings.keys()[endIndex - 1];
             nextKey = readings.keys()[endIndex];
             isShortened = fill.isBreak(grid.countMissing(lastKey, nextKey));
-            long[] keys = readings.keys();
-            continuesOutage = IntStream.range(Math.max(1, endIndex - getSideLength(fill) / 16), endIndex)
-                    .anyMatch(i -> fill.canShift(grid.countMissing(keys[i - 1], keys[i])));
-            before = BreakSide.describe(readings, endIndex - 1, -1, grid, fill);
-            after = BreakSide.describe(readings, endIndex, 1, grid, fill);
+            sides = Sides.describe(readings, endIndex, fill::isBreak, grid, fill);
+            adjacentSides =
+                    fill.getPeriod() == 1 ? sides : Sides.describe(readings, endIndex, fill::canShift, grid, fill);
         }
 
         public static int getSideLength(GapFill fill) {
@@ -47,7 +45,15 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         }
 
         public static long estimateBytes(GapFill fill) {
-            return 512 + 4L * Double.BYTES * fill.getPeriod();
+            return 1024 + 8L * Double.BYTES * fill.getPeriod();
+        }
+    }
+
+    private record Sides(BreakSide before, BreakSide after) {
+        static Sides describe(Readings readings, int endIndex, LongPredicate endsSide, TimeGrid grid, GapFill fill) {
+            return new Sides(
+                    BreakSide.describe(readings, endIndex - 1, -1, endsSide, grid, fill),
+                    BreakSide.describe(readings, endIndex, 1, endsSide, grid, fill));
         }
     }
 
@@ -66,55 +72,64 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
     public static List<BreakShift> accumulateShifts(List<Break> breaks, TimeGrid grid, GapFill fill) {
         List<BreakShift> shifts = new ArrayList<>();
         for (int end = breaks.size(), start; end > 0; end = start) {
-            start = end - 1;
-            if (!breaks.get(start).isShortened) {
-                addJumpShift(breaks.get(start), grid, fill, shifts);
-                continue;
-            }
-            for (int i = start - 1; i >= 0 && !breaks.get(start).before.isLong(); i--) {
-                start = breaks.get(i).isShortened ? i : start;
-            }
-            addOutageShifts(
-                    breaks.subList(start, end).stream()
-                            .filter(gap -> gap.isShortened)
-                            .toList(),
-                    grid,
-                    fill,
-                    shifts);
+            start = findOutageStart(breaks, end);
+            addOutageShifts(breaks.subList(start, end), grid, fill, shifts);
         }
         return shifts.stream().dropWhile(BreakShift::isZero).toList().reversed();
     }
 
-    /** Appends a shift to {@code shifts}, which descend in time, if {@code gap} has a jump. */
-    private static void addJumpShift(Break gap, TimeGrid grid, GapFill fill, List<BreakShift> shifts) {
-        double jump = BreakJoin.measureJump(gap.before, gap.after, grid.countMissing(gap.lastKey, gap.nextKey) + 1);
-        if (jump == 0 || gap.continuesOutage) {
+    /** Stray readings connect any two gaps into one outage, and a side that is not long connects two shortened ones. */
+    private static int findOutageStart(List<Break> breaks, int end) {
+        int start = end - 1;
+        boolean isShortened = breaks.get(start).isShortened;
+        for (int i = start - 1; i >= 0; i--) {
+            Break first = breaks.get(start);
+            boolean isStray = first.adjacentSides.before.isStray();
+            if (!isStray && (!isShortened || first.sides.before.isLong())) {
+                break;
+            }
+            if (isStray || breaks.get(i).isShortened) {
+                start = i;
+                isShortened |= breaks.get(i).isShortened;
+            }
+        }
+        return start;
+    }
+
+    /** Appends one shift for each gap of {@code outage} to {@code shifts}, which descend in time, unless it needs none. */
+    private static void addOutageShifts(List<Break> outage, TimeGrid grid, GapFill fill, List<BreakShift> shifts) {
+        Break first = outage.getFirst();
+        Break last = outage.getLast();
+        long endIndex = grid.getIndex(last.nextKey);
+        long[] stepCounts = new long[outage.size()];
+        long omittedCount = 0;
+        for (int i = outage.size() - 1; i >= 0; i--) {
+            long missingCount = grid.countMissing(outage.get(i).lastKey, outage.get(i).nextKey);
+            omittedCount += missingCount - fill.getLength(missingCount);
+            stepCounts[i] = endIndex - grid.getIndex(outage.get(i).lastKey) - omittedCount;
+        }
+        // One long side suffices for a level. A seasonal shape needs all phases on both.
+        boolean usesAdjacentSides =
+                omittedCount == 0 && (first.adjacentSides.before.isLong() || last.adjacentSides.after.isLong());
+        BreakSide before = (usesAdjacentSides ? first.adjacentSides : first.sides).before;
+        BreakSide after = (usesAdjacentSides ? last.adjacentSides : last.sides).after;
+        long gridStepCount = stepCounts[0] + omittedCount;
+        BreakJoin join = (omittedCount == 0
+                        ? BreakJoin.createLevelJoin(before, after, gridStepCount)
+                        : BreakJoin.create(before, after, gridStepCount, fill))
+                .fillPhases(before, stepCounts[0]);
+        if (omittedCount == 0 && !join.changesLevel()) {
             return;
         }
         BreakShift later = shifts.isEmpty() ? null : shifts.getLast();
-        BreakShift own = new BreakShift(gap.lastKey, Collections.nCopies(fill.getPeriod(), jump), 0);
-        shifts.add(later == null ? own : own.addShift(later, later.getRise(grid.getIndex(gap.lastKey), grid)));
-    }
-
-    /** Appends one shift for each break of {@code outage} to {@code shifts}, which descend in time. */
-    private static void addOutageShifts(List<Break> outage, TimeGrid grid, GapFill fill, List<BreakShift> shifts) {
-        BreakShift later = shifts.isEmpty() ? null : shifts.getLast();
-        long endIndex = grid.getIndex(outage.getLast().nextKey);
-        BreakJoin join = BreakJoin.create(
-                outage.getFirst().before,
-                outage.getLast().after,
-                endIndex - grid.getIndex(outage.getFirst().lastKey),
-                fill);
-        long omittedCount = 0;
-        for (Break next : outage.reversed()) {
-            long missingCount = grid.countMissing(next.lastKey, next.nextKey);
-            omittedCount += missingCount - fill.getLength(missingCount);
-            long stepCount = endIndex - grid.getIndex(next.lastKey) - omittedCount;
-            BreakShift own = join.computeShift(next.before, next.lastKey, stepCount);
+        for (int i = outage.size() - 1; i >= 0; i--) {
+            Break gap = outage.get(i);
+            BreakShift own = join.computeShift(i == 0 ? before : gap.adjacentSides.before, gap.lastKey, stepCounts[i]);
             shifts.add(
                     later == null
                             ? own
-                            : own.addShift(later, later.getRise(endIndex, grid) - later.slope * (double) stepCount));
+                            : own.addShift(
+                                    later, later.getRise(endIndex, grid) - later.slope * (double) stepCounts[i]));
         }
     }
 

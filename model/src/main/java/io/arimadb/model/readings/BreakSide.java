@@ -4,6 +4,8 @@ import com.google.common.math.PairedStatsAccumulator;
 import com.google.common.math.StatsAccumulator;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -16,9 +18,17 @@ import java.util.stream.Stream;
  * @param steps the variation of the change in each step, measured between near readings of one phase
  * @param isLong whether the readings end an outage. Otherwise they belong to it, unless the series starts or ends with them
  * @param isUsable whether the readings are enough to decide a shift. Fewer may be stray ones
+ * @param isStray whether the readings are too few to end an outage even for an order without seasons
  */
 record BreakSide(
-        double[] means, double[] distances, Trend near, Trend wide, Variation steps, boolean isLong, boolean isUsable) {
+        double[] means,
+        double[] distances,
+        Trend near,
+        Trend wide,
+        Variation steps,
+        boolean isLong,
+        boolean isUsable,
+        boolean isStray) {
     private static final int MIN_WIDE_COUNT = 256;
     private static final int MIN_USABLE_COUNT = 16;
 
@@ -83,8 +93,9 @@ record BreakSide(
         return Math.max(MIN_WIDE_COUNT, fill.getBreakLength());
     }
 
-    /** Reads from {@code nearestIndex} in {@code direction}, which is 1 or -1. */
-    static BreakSide describe(Readings readings, int nearestIndex, int direction, TimeGrid grid, GapFill fill) {
+    /** Reads from {@code nearestIndex} in {@code direction}, which is 1 or -1, up to a gap whose length matches {@code endsSide}. */
+    static BreakSide describe(
+            Readings readings, int nearestIndex, int direction, LongPredicate endsSide, TimeGrid grid, GapFill fill) {
         long[] keys = readings.keys();
         List<PairedStatsAccumulator> near = createPhases(fill);
         List<PairedStatsAccumulator> wide = createPhases(fill);
@@ -93,7 +104,7 @@ record BreakSide(
         int count = 0;
         for (int i = nearestIndex; i >= 0 && i < readings.count() && count < getWideCount(fill); i += direction) {
             int earlier = Math.min(i, i - direction);
-            if (i != nearestIndex && fill.isBreak(grid.countMissing(keys[earlier], keys[earlier + 1]))) {
+            if (i != nearestIndex && endsSide.test(grid.countMissing(keys[earlier], keys[earlier + 1]))) {
                 break;
             }
             long index = grid.getIndex(keys[i]);
@@ -130,12 +141,32 @@ record BreakSide(
                 Trend.of(wide),
                 Variation.of(steps),
                 count >= Math.max(MIN_USABLE_COUNT, fill.getBreakLength() * 3 / 4),
-                count >= MIN_USABLE_COUNT);
+                count >= MIN_USABLE_COUNT,
+                count < Math.max(MIN_USABLE_COUNT, fill.maxGapLength() * 3 / 16));
     }
 
     /** Returns whether the side shows the level of the series, which the constant readings of a stuck meter do not. */
     boolean showsLevel() {
         return isUsable && wide.values.sumOfSquares > 0;
+    }
+
+    /** As {@link #showsLevel}, but also for less than a season, whose readings differ only between phases. */
+    boolean showsPhaseLevels() {
+        return showsLevel()
+                || (isUsable
+                        && Arrays.stream(means)
+                                        .filter(Double::isFinite)
+                                        .distinct()
+                                        .count()
+                                > 1);
+    }
+
+    /** Returns this side with {@code meanAtBreak} for each phase that has no reading. */
+    BreakSide fillPhases(IntToDoubleFunction meanAtBreak) {
+        double[] filledMeans = new double[means.length];
+        Arrays.setAll(
+                filledMeans, phase -> Double.isNaN(means[phase]) ? meanAtBreak.applyAsDouble(phase) : means[phase]);
+        return new BreakSide(filledMeans, distances, near, wide, steps, isLong, isUsable, isStray);
     }
 
     /** Returns whether the values vary far more than their steps, as those of a twice-integrated series do. Needs a plain order and many readings. */

@@ -5,6 +5,7 @@ import static io.arimadb.model.TestSeries.simulateArma;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.base.Splitter;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -145,6 +146,50 @@ class GapRobustnessTest {
 
         assertThat(createSeries(values, Order.parse("(1,0,0)(0,1,1)[336]")).values()[0] - values[0])
                 .isBetween(295_000.0, 305_000.0);
+    }
+
+    /** Only a gap of over 2,688 readings is a break for the weekly orders. See {@link #generateLayout} for the format. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "6000:0 1200 1:0 1200 6000:10",
+                "6000:0 1200 10:0 1200 6000:10",
+                "6000:0 1200 10:-10 1200 10:10 1200 6000:10",
+                "6000:0 3000 10:0 1500 6000:10",
+                "6000:0 1500 10:10 3000 6000:10",
+                "6000:0 1200 300:10 1200 6000:0",
+                "6000:0 1200 300:0 1200 300:10 1200 6000:10",
+                "9000:0 1200 100:10",
+                "9000:0 1200 10:0 1200 100:10",
+                "9000:0 3000 10:0 1200 100:10",
+                "100:0 1200 10:0 1200 9000:10"
+            })
+    void seasonalOrdersLoseAJumpBesideFewReadings(String layout) {
+        String orders = "(2,1,0); (1,0,0)(0,1,0)[336]; (1,0,0)(1,0,0)[336]";
+        List<Fit> expected = fitOrders(generateLayout(layout, 0), orders);
+
+        List<Fit> actual = fitOrders(generateLayout(layout, 30_000), orders);
+
+        for (int i = 0; i < actual.size(); i++) {
+            assertThat(actual.get(i).model.getResidualVariance()
+                            / expected.get(i).model.getResidualVariance())
+                    .as("variance ratio of %s", actual.get(i).model.order())
+                    .isCloseTo(1, within(0.1));
+            assertThat(actual.get(i).model.getArCoefficients(0))
+                    .as("AR coefficients of %s", actual.get(i).model.order())
+                    .containsExactly(expected.get(i).model.getArCoefficients(0), within(0.02));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"6000:0 3000 10:-1 1500 6000:0", "6000:0 1500 10:-1 3000 6000:0"})
+    void strayReadingsBesideABreakDoNotChangeTheSeasonalShape(String layout) {
+        Order order = Order.parse("(1,0,0)(0,1,1)[336]");
+
+        assertThat(Arrays.copyOf(
+                        createSeries(generateLayout(layout, 30_000), order).values(), 6000))
+                .isEqualTo(Arrays.copyOf(
+                        createSeries(generateLayout(layout, 0), order).values(), 6000));
     }
 
     @ParameterizedTest
@@ -325,6 +370,20 @@ class GapRobustnessTest {
                         - 6000 * Math.cos(2 * Math.PI * row / 48)
                         - 2000 * Math.sin(4 * Math.PI * row / 48)
                         + 150 * values[row]);
+        return values;
+    }
+
+    /** Returns load. In {@code layout}, "n" is a gap of n readings, and "n:k" is n readings plus k times {@code offsetUnit}. */
+    private static double[] generateLayout(String layout, double offsetUnit) {
+        double[] offsets = Splitter.on(' ')
+                .splitToStream(layout)
+                .map(Splitter.on(':')::splitToList)
+                .flatMapToDouble(run -> IntStream.range(0, Integer.parseInt(run.getFirst()))
+                        .mapToDouble(
+                                _ -> run.size() == 1 ? Double.NaN : offsetUnit * Double.parseDouble(run.getLast())))
+                .toArray();
+        double[] values = generateLoad(offsets.length, 1);
+        Arrays.setAll(values, row -> values[row] + offsets[row]);
         return values;
     }
 
