@@ -3,6 +3,7 @@ package io.arimadb.testing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Verify;
 import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.cli.cluster.LocalNode;
@@ -15,6 +16,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -22,6 +24,8 @@ import java.util.regex.Pattern;
 /** A coordinator or worker of a {@link ProcessCluster}, with the faults that a test can inject. */
 public final class ProcessNode {
     private static final int METRICS_TIMEOUT_MILLIS = 2000;
+    private static final String JCMD =
+            Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     private static final Pattern UNLABELED_METRIC = Pattern.compile("(?m)^(\\w+) ([-\\d.E]+)$");
 
     private final LocalNode node;
@@ -75,10 +79,16 @@ public final class ProcessNode {
 
     /** Forces a full garbage collection, and returns whether the process ran it. */
     boolean collectGarbage() {
-        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
         return node.findProcess()
-                .filter(process -> Programs.canRun(jcmd, Long.toString(process.pid()), "GC.run"))
+                .filter(process -> Programs.canRun(JCMD, Long.toString(process.pid()), "GC.run"))
                 .isPresent();
+    }
+
+    /** Returns the stack of each platform thread. That of a carrier includes its virtual thread's. */
+    public List<String> fetchThreadStacks() {
+        return Splitter.on("\n\n")
+                .splitToList(Programs.run(Map.of(), List.of(JCMD, Long.toString(getPid()), "Thread.print"))
+                        .checkSuccess());
     }
 
     public long getPid() {

@@ -33,6 +33,10 @@ public final class SeriesContext {
         return snapshot;
     }
 
+    public UserIdentity getOwner() {
+        return owner;
+    }
+
     /** Returns the unit of fair scheduling on workers. With the table in it, an analyst's short series stays quick. */
     public String getQueueKey() {
         return snapshot.id() + ":" + owner.name() + ":" + owner.id();

@@ -4,7 +4,10 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.TaskGroup;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.SeriesContext;
@@ -26,6 +29,8 @@ import io.arimadb.rpc.proto.ValueSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -41,6 +46,14 @@ final class DrawPlanner {
     private static final int WORKING_BYTES_PER_READING = 128;
 
     private static final int VIEW_BYTES = 256;
+
+    /** A seasonal window can take many seconds, which on virtual threads would delay all I/O. */
+    private static final ExecutorService DRAW_THREADS = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("edge-draw").factory());
+
+    /** A holder only computes: it waits for no memory and no worker. */
+    private static final KeyedSemaphore<UserIdentity> DRAW_PERMITS_BY_USER =
+            new KeyedSemaphore<>(Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
 
     private final ChunkDispatcher dispatcher;
     private final SeriesContext context;
@@ -183,7 +196,10 @@ final class DrawPlanner {
         List<Integer> indexes =
                 group.stream().map(index -> toRelativeIndex(index, range)).toList();
         List<BreakShift> shifts = selectShifts(allShifts, range.firstPart, range.endPart);
-        Supplier<Readings> drawn = Suppliers.memoize(() -> sampler.drawEdgeWindows(readRange(range), indexes, shifts));
+        Supplier<Readings> drawn = Suppliers.memoize(() -> {
+            Readings readings = readRange(range);
+            return callOnDrawThread(() -> sampler.drawEdgeWindows(readings, indexes, shifts));
+        });
         // An entry's size must be known before its value, so the row count has an entry of its own.
         Object key = createCacheKey(range, List.of(indexes, shifts));
         long keyBytes = estimateKeyBytes(range) + estimateShiftBytes() * shifts.size();
@@ -191,6 +207,12 @@ final class DrawPlanner {
                 .getValue(key, keyBytes, () -> drawn.get().count());
         return (Readings) memory.getSharedCache()
                 .getValue(List.of(key), keyBytes + (long) rowCount * (Long.BYTES + Double.BYTES), drawn);
+    }
+
+    private Readings callOnDrawThread(Supplier<Readings> draw) {
+        return Blocking.callWithPermit(
+                DRAW_PERMITS_BY_USER.getSemaphore(context.getOwner()),
+                () -> Blocking.awaitOrCancel(DRAW_THREADS.submit(draw::get)));
     }
 
     private List<BreakShift> selectShifts(List<BreakShift> shifts, int firstPart, int endPart) {

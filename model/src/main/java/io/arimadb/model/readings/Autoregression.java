@@ -1,5 +1,6 @@
 package io.arimadb.model.readings;
 
+import io.arimadb.common.Blocking;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -109,6 +110,7 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
         ProfileCholesky precision = new ProfileCholesky(firstColumns);
         double[] steps = new double[missingRows.length];
         for (int i = 0, toeplitzEnd = 0; i < steps.length; i++) {
+            Blocking.checkInterrupted();
             int row = missingRows[i];
             if (row < maxLag) {
                 continue;

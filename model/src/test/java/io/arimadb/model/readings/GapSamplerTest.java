@@ -1,6 +1,7 @@
 package io.arimadb.model.readings;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.arimadb.model.FitOptions;
@@ -314,6 +315,18 @@ class GapSamplerTest {
         assertThat(IntStream.range(0, 40_000).filter(row -> before[row] != after[row]))
                 .hasSizeGreaterThan(50)
                 .allMatch(row -> row / 4096 == 18_000 / 4096);
+    }
+
+    @Test
+    void interruptionCancelsADraw() {
+        double[] values = Process.ARIMA.generateValues(ROW_COUNT, 1);
+        Thread.currentThread().interrupt();
+        try {
+            assertThatThrownBy(() -> createSeries(0, ROW_COUNT, row -> values[row], row -> row % 50 == 7, Seasons.NONE))
+                    .hasMessage("the operation was canceled");
+        } finally {
+            Thread.interrupted();
+        }
     }
 
     private static void assertUnbiased(Process process, int rowCount, int seedCount, IntFunction<IntPredicate> masks) {

@@ -2,6 +2,7 @@ package io.arimadb.testing.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.awaitility.Awaitility.await;
 
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -16,8 +17,11 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.testing.ProcessCluster;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,6 +84,24 @@ class DrawnReadingsTest {
                 var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);
             assertSequentialFits(session, readings, "(1,0,0)(0,1,0)[336]");
+        }
+    }
+
+    /** Each window takes seconds. Virtual threads are not preempted, so such draws on them would block all other users' I/O. */
+    @Test
+    void edgeDrawsOccupyNoCarrierThread() throws Exception {
+        Random random = new Random(7);
+        try (var cluster = ProcessCluster.start(1, 1, 1 << 16);
+                var session = new SearchSession(cluster.connect(), "readings")) {
+            session.loadShuffled(selectReadings(800_000, _ -> random.nextInt(5) > 1), 1);
+            Callable<List<String>> drawStacks = () -> cluster.getCoordinators().getFirst().fetchThreadStacks().stream()
+                    .filter(stack -> stack.contains("drawEdgeWindows"))
+                    .toList();
+
+            session.execute("SELECT * FROM arima_submit('%s', 'value', '(1,0,0)(0,1,0)[1440]')");
+
+            assertThat(await().atMost(Duration.ofMinutes(2)).until(drawStacks, stacks -> !stacks.isEmpty()))
+                    .noneMatch(stack -> stack.contains("VirtualThread"));
         }
     }
 
