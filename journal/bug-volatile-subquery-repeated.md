@@ -10,9 +10,10 @@ in a correlated one, and so had turned an error into this wrong answer.
 and the FROM items of an EXISTS. Other FROM items stay, since PostgreSQL repeated them too. A guard does not enter a nested volatile subquery.
 Test: "An uncorrelated volatile subquery" in `queries.sql` of `DifferentialQueryTest`.
 
-Failed attempt: a materialized common table in the subquery's own position was still evaluated for each row.
+Open: a volatile subquery inside a correlated one is still repeated for each of its rows if it reads a common table of that correlated query, or only columns
+of a query further out. `evaluatesAVolatileSubqueryOfANestedCommonTableOnce` and `evaluatesAVolatileSubqueryOnceForEachRowThatItReads` in `GuardedEvaluationTest` are expected to fail.
 
-Open: a volatile subquery inside a correlated one is still repeated if it reads a common table of that correlated query.
-`GuardedEvaluationTest.evaluatesAVolatileSubqueryOfANestedCommonTableOnce` is expected to fail.
+Failed attempts: a materialized common table inside a correlated query was still evaluated for each row. Moving the nested common table out too fixed only a direct
+reference to one that is not recursive. It was dropped, since it keeps all rows of that table in memory, also where the result was right.
 
 Cost: the subquery's rows are kept in memory. Inside another subquery, a GROUP BY must name such an expression by position or alias.

@@ -104,6 +104,13 @@ class GuardedEvaluationTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-volatile-subquery-repeated.md", withExceptions = AssertionError.class)
+    void evaluatesAVolatileSubqueryOnceForEachRowThatItReads() {
+        guardsAClause(
+                "SELECT (SELECT count(DISTINCT (SELECT (SELECT random() + n) WHERE k > 0)) FROM lookup) FROM operands");
+    }
+
+    @Test
     void longConditionLeavesTheOtherGuardsInEffect() {
         guardsAClause("SELECT CASE WHEN n <> 0 THEN (SELECT 12 / n) END FROM operands WHERE %s ORDER BY ts"
                 .formatted(String.join(" OR ", Collections.nCopies(200, "label LIKE '2%'"))));
