@@ -19,6 +19,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 /** The layout of {@code DATA_DIR/catalog}, including the part that Ratis defines. */
 record CatalogFiles(Path directory) {
     static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+    static final String LOCK_FILE_NAME = "lock";
 
     private static final int WRITE_PROBE_BYTES = 1 << 16;
 
@@ -111,8 +112,8 @@ record CatalogFiles(Path directory) {
 
     /** Excludes other coordinators and recoveries until the result is closed. Ratis's own lock comes after the repair. */
     Closeable lockDirectory() throws IOException {
-        FileChannel channel =
-                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel channel = FileChannel.open(
+                directory.resolve(LOCK_FILE_NAME), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {
             channel.close();
             throw new ArimadbException(

@@ -28,8 +28,7 @@ import java.util.concurrent.TimeUnit;
  * that returns with an outdated disk can learn this from any peer.
  */
 final class DiskHistoryStore {
-    private static final MessageFile<StoredDiskHistory> FORMAT =
-            new MessageFile<>(0x41524448, 4, StoredDiskHistory.parser());
+    static final MessageFile<StoredDiskHistory> FORMAT = new MessageFile<>(0x41524448, 4, StoredDiskHistory.parser());
 
     private static final long UNVERIFIED_COPY = -1;
 
@@ -57,15 +56,13 @@ final class DiskHistoryStore {
                 .addAllCommitIndexes(Collections.nCopies(coordinatorCount, -1L))
                 .addAllSavedCommitIndexes(Collections.nCopies(coordinatorCount, -1L));
         saved = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
-        isUnverifiedCopy =
-                saved.getFileCreationMicros() != 0 && saved.getFileCreationMicros() != readCreationMicros(file);
+        isUnverifiedCopy = detectCopy(file, saved);
         expectsSyncedIndex = saved.getHasSyncedIndex();
         isNew = !saved.hasHistory();
         position = saved.getPosition();
         hasLostEntries = saved.getHasLostEntries();
         ownBootCount = saved.getOwnBootCount();
-        positionTimeMicros =
-                saved.getPositionTimeMicros() == 0 ? position.getTimeMicros() : saved.getPositionTimeMicros();
+        positionTimeMicros = getSavedTimeMicros(saved);
         logBounds.putAll(saved.getLogBoundsMap());
         savedBoundIds.addAll(logBounds.keySet());
         if (saved.hasHistory()) {
@@ -83,6 +80,19 @@ final class DiskHistoryStore {
                 .filter(stored -> stored.getHistory().getBootCountsCount() > 1)
                 .map(StoredDiskHistory::getPosition)
                 .filter(position -> position.getIncarnation() != 0);
+    }
+
+    /** Makes a stopped single coordinator's directory count as an original, which no copy of it does. */
+    static void markAsOriginal(Path file) throws IOException {
+        StoredDiskHistory stored = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
+        if (stored.getHistory().getBootCountsCount() == 1) {
+            writeFile(
+                    file,
+                    stored.toBuilder()
+                            .clearFileCreationMicros()
+                            .setPositionTimeMicros(getSavedTimeMicros(stored))
+                            .build());
+        }
     }
 
     /** Returns whether the file was missing or corrupt, and the cluster is still unknown. */
@@ -279,7 +289,7 @@ final class DiskHistoryStore {
             StoredDiskHistory current = createMessage();
             if (!current.equals(saved)) {
                 try {
-                    writeFile(current);
+                    writeFile(file, current);
                 } catch (IOException e) {
                     saveFailure = Optional.of(e);
                     throw e;
@@ -311,7 +321,26 @@ final class DiskHistoryStore {
                 .build();
     }
 
-    private void writeFile(StoredDiskHistory message) throws IOException {
+    private static long getSavedTimeMicros(StoredDiskHistory stored) {
+        return stored.getPositionTimeMicros() == 0
+                ? stored.getPosition().getTimeMicros()
+                : stored.getPositionTimeMicros();
+    }
+
+    private static boolean detectCopy(Path file, StoredDiskHistory stored) throws IOException {
+        if (stored.getFileCreationMicros() != 0) {
+            return stored.getFileCreationMicros() != readCreationMicros(file);
+        }
+        // Format 3 has no creation time. An original's lock file was created before its last commit, by the same clock.
+        Path lockFile = file.resolveSibling(CatalogFiles.LOCK_FILE_NAME);
+        return stored.getHistory().getBootCountsCount() == 1
+                && stored.getPositionTimeMicros() == 0
+                && stored.getPosition().getTimeMicros() != 0
+                && !Files.notExists(lockFile)
+                && readCreationMicros(lockFile) > stored.getPosition().getTimeMicros();
+    }
+
+    private static void writeFile(Path file, StoredDiskHistory message) throws IOException {
         StoredDiskHistory.Builder stamped = message.toBuilder();
         if (message.getHistory().getBootCountsCount() == 1 && message.getFileCreationMicros() != UNVERIFIED_COPY) {
             Path temporaryFile = Files.write(MessageFile.getTemporaryFile(file), new byte[0]);

@@ -97,6 +97,7 @@ public final class OfflineRecovery implements AutoCloseable {
         MessageFile.createDirectories(files.getSnapshotDirectory());
         SnapshotFiles.publishSnapshot(
                 files, RollbackGuard.toEntry(position), SnapshotFiles.writeSnapshot(files, recoveredState));
+        DiskHistoryStore.markAsOriginal(files.getHistoryFile());
         return backup;
     }
 

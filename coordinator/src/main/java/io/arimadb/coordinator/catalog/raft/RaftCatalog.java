@@ -402,14 +402,15 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     /**
      * Ratis elects a single member without a vote, which a witness could have prevented. Directly after a recovery, the operator has
-     * accepted the loss of whatever unreachable workers have seen.
+     * accepted the loss of whatever unreachable workers have seen, unless this is a copy of the recovered directory.
      */
     private void surveyWitnesses() {
         CatalogState state = readLatestState();
         Optional<String> shortage = node.getWitnesses()
                 .findShortage(state)
-                .filter(_ -> state.getLineage().position().getTerm()
-                        != state.getLineage().recoveryTerm());
+                .filter(_ -> node.getHistory().isUnverifiedCopy()
+                        || state.getLineage().position().getTerm()
+                                != state.getLineage().recoveryTerm());
         // The read throws if an answer has revealed a rollback.
         readLatestState();
         shortage.ifPresentOrElse(reason -> witnessShortage = reason, () -> surveyed.complete(true));
