@@ -1,5 +1,6 @@
 package io.arimadb.model.readings;
 
+import static io.arimadb.model.readings.GridPhase.MICROS_PER_HOUR;
 import static io.arimadb.model.readings.KeySample.countEqual;
 import static io.arimadb.model.readings.KeySample.findMode;
 
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -31,7 +33,8 @@ final class GridInference {
 
     private static final int MIN_WEEKDAY_COUNT = 4;
 
-    private static final long MICROS_PER_HOUR = TimeGrid.MICROS_PER_DAY / 24;
+    /** An extra row follows its reading more often than it precedes it, so the last rows of bursts need this much more log-likelihood. */
+    private static final double MIN_LAST_ROW_GAIN = 7;
 
     /** Time zones are from 12 hours behind UTC to 14 ahead, in steps of a quarter of an hour. */
     private static final long MIN_OFFSET = -12 * MICROS_PER_HOUR;
@@ -53,7 +56,7 @@ final class GridInference {
         spacings = sample.getSpacings();
     }
 
-    static TimeGrid inferGrid(ReadingStatistics rows, KeySample.Reader reader, KeyType keyType) {
+    static TimeGrid inferGrid(ReadingStatistics rows, KeySample.Reader reader, KeyType keyType, OnGap onGap) {
         long step = rows.minimumStep();
         if (step == rows.maximumStep() && !canBeMonths(step, keyType)) {
             return new TimeGrid(Kind.FIXED, step, Math.floorMod(rows.firstKey(), step), keyType.keysPerDay, 0, "");
@@ -64,21 +67,50 @@ final class GridInference {
                                 ? WeekendSearch.addWeekends(sample, rows.keyCount(), reader)
                                 : sample,
                         keyType)
-                .chooseGrid();
+                .chooseGrid(onGap);
     }
 
     private static boolean canBeMonths(long spacing, KeyType keyType) {
         return keyType.keysPerDay > 0 && spacing / keyType.keysPerDay >= 27;
     }
 
-    private TimeGrid chooseGrid() {
+    private TimeGrid chooseGrid(OnGap onGap) {
         if (spacings.length == 0) {
             return TimeGrid.createIrregular(1);
         }
-        long median = spacings[(spacings.length - 1) / 2];
+        TimeGrid grid =
+                findBestScore().map(GridScore::grid).orElseGet(() -> TimeGrid.createIrregular(getMedianSpacing()));
+        return RowBursts.findBursts(sample)
+                .flatMap(this::findBurstScore)
+                .filter(score -> score.isExact() || !score.grid().hasSameInterval(grid))
+                .map(GridScore::grid)
+                .filter(_ -> onGap != OnGap.CONSECUTIVE
+                        || !ScheduleInference.hasSchedule(grid, sample.windows().getLast(), keyType))
+                .orElse(grid);
+    }
+
+    /** Returns the best score of the bursts' first rows, or of their last rows if those are more regular. */
+    private Optional<GridScore> findBurstScore(RowBursts bursts) {
+        return Stream.of(false, true)
+                .flatMap(keepsLastRow ->
+                        new GridInference(bursts.removeExtraRows(keepsLastRow), keyType).findBestScore().stream())
+                .filter(score -> bursts.medianSpacing() <= score.grid().getNominalStep() / TOLERANCE_DIVISOR)
+                .reduce((first, last) ->
+                        !first.isExact() && (last.isExact() || last.cost() + MIN_LAST_ROW_GAIN < first.cost())
+                                ? last
+                                : first);
+    }
+
+    private long getMedianSpacing() {
+        return spacings[(spacings.length - 1) / 2];
+    }
+
+    /** Returns empty if the sample follows no grid. */
+    private Optional<GridScore> findBestScore() {
+        long median = getMedianSpacing();
         List<GridScore> scores = new ArrayList<>();
         addScores(scores, "", median);
-        if (keyType == KeyType.TIMESTAMPTZ && scores.stream().noneMatch(score -> score.exactCount() == keys.length)) {
+        if (keyType == KeyType.TIMESTAMPTZ && scores.stream().noneMatch(GridScore::isExact)) {
             long interval = listRoundIntervals(median).findFirst().orElse(median);
             ZoneInference.listZones(keys, Math.min(interval, keysPerDay))
                     .forEach(zoneId -> addScores(scores, zoneId, median));
@@ -96,10 +128,7 @@ final class GridInference {
         // A grid that has every time is the best. Of equal scores, the first wins.
         return scores.stream()
                 .filter(GridScore::isRegular)
-                .min(Comparator.comparing((GridScore score) -> score.exactCount() < keys.length)
-                        .thenComparingDouble(GridScore::cost))
-                .map(GridScore::grid)
-                .orElseGet(() -> TimeGrid.createIrregular(median));
+                .min(Comparator.comparing((GridScore score) -> !score.isExact()).thenComparingDouble(GridScore::cost));
     }
 
     private void addScores(List<GridScore> scores, String zoneId, long median) {

@@ -18,11 +18,12 @@ import java.util.stream.LongStream;
  */
 record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
     private static final long MICROS_PER_MINUTE = 60_000_000;
+    static final long MICROS_PER_HOUR = 60 * MICROS_PER_MINUTE;
 
     /** The units to which jittering intervals and times are rounded, in microseconds and in plain keys. */
     private static final long[] MICROSECOND_UNITS = {
         TimeGrid.MICROS_PER_DAY,
-        60 * MICROS_PER_MINUTE,
+        MICROS_PER_HOUR,
         15 * MICROS_PER_MINUTE,
         5 * MICROS_PER_MINUTE,
         MICROS_PER_MINUTE,
@@ -55,6 +56,9 @@ record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
                 .sorted()
                 .toArray();
         long phase = findRoundTime(cluster, Long.MAX_VALUE, step, keysPerDay).orElse(cluster[cluster.length / 2]);
+        if (keysPerDay > 1) {
+            phase = findRoundCenter(cluster, phase).orElse(phase);
+        }
         if (closesDay(cluster, phase, step, keysPerDay)) {
             phase -= MICROS_PER_MINUTE;
         }
@@ -119,6 +123,20 @@ record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
                         LongStream.of(Math.round((double) target / unit) * unit, Math.floorDiv(target, unit) * unit))
                 .filter(time -> time >= earliest && time <= Math.min(last, maxTime))
                 .findFirst();
+    }
+
+    /**
+     * Returns the mean of the sorted times if all are well after {@code roundTime}, and the mean is about as round: whole half hours later, as
+     * midnight is in another zone, or whole minutes later than a time that is no quarter-hour.
+     */
+    private static OptionalLong findRoundCenter(long[] cluster, long roundTime) {
+        long unit = roundTime % (15 * MICROS_PER_MINUTE) == 0 ? MICROS_PER_HOUR / 2 : MICROS_PER_MINUTE;
+        long center = roundTime + Math.round((Stats.meanOf(cluster) - (double) roundTime) / unit) * unit;
+        // The least of uniform delays with this mean exceeds the second bound in 1 of 1,000 series.
+        double maxLead = Math.max(unit, center - roundTime) * Math.min(0.25, 14.0 / cluster.length);
+        return (double) (cluster[0] - roundTime) > maxLead && canBeMean(center, cluster)
+                ? OptionalLong.of(center)
+                : OptionalLong.empty();
     }
 
     /** Returns whether the times are centered a minute before {@code roundTime}, as those at 23:59 in an unknown zone are. */

@@ -13,9 +13,10 @@ import java.util.stream.IntStream;
  * @param cost the negative log-likelihood of their {@link Jitter} and gaps, plus a penalty for an interval that is not round
  * @param nearCount the times within an eighth of a step from a grid time
  * @param exactCount the times on the grid
+ * @param isExact whether all times are on the grid
  * @param isRegular whether the times follow the grid closely enough to use it
  */
-record GridScore(TimeGrid grid, double cost, long nearCount, long exactCount, boolean isRegular) {
+record GridScore(TimeGrid grid, double cost, long nearCount, long exactCount, boolean isExact, boolean isRegular) {
     /** Decides between days of the month, which change no {@code cost}. The best is the greatest. */
     static final Comparator<GridScore> PROXIMITY_ORDER =
             Comparator.comparingLong(GridScore::nearCount).thenComparingLong(GridScore::exactCount);
@@ -75,13 +76,14 @@ record GridScore(TimeGrid grid, double cost, long nearCount, long exactCount, bo
                         + (double) rounderStepCount * count,
                 nearCount,
                 countEqual(offsets, 0),
+                offsets[0] == 0 && offsets[count - 1] == 0,
                 10 * adjacentCount >= spacings.length
                         && (3 * nearCount >= 2L * count || hasWideJitter || hasEqualSpacings));
     }
 
     /** Returns the score for a phase that is not the roundest, which loses to the roundest in any zone. */
     GridScore penalizePhase() {
-        return new GridScore(grid, cost + GAP_COST / 2, nearCount, exactCount, isRegular);
+        return new GridScore(grid, cost + GAP_COST / 2, nearCount, exactCount, isExact, isRegular);
     }
 
     /** Returns the length of the shortest range that contains {@code count} of the sorted {@code offsets}. */

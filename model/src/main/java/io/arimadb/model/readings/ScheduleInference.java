@@ -71,6 +71,10 @@ public final class ScheduleInference {
                 .schedule();
     }
 
+    static boolean hasSchedule(TimeGrid grid, long[] keys, KeyType keyType) {
+        return grid.kind() != Kind.NONE && chooseSchedule(grid, keys, keyType) != null;
+    }
+
     /** Of equally good candidates, the first wins: a clock that explains an earlier shift of the rows, and the shortest cycle. */
     private static @Nullable Schedule chooseSchedule(TimeGrid grid, long[] keys, KeyType keyType) {
         long[] runStartKeys = findRunStartKeys(grid, keys);

@@ -37,7 +37,7 @@ public record SeriesPlan(
             @Nullable TimeGrid modelGrid,
             BiFunction<TimeGrid, GapFill, GridStatistics> scanner) {
         OnGap onGap = options.onGap();
-        TimeGrid inferred = GridInference.inferGrid(rows, keyReader, columns.keyType());
+        TimeGrid inferred = GridInference.inferGrid(rows, keyReader, columns.keyType(), onGap);
         TimeGrid grid = modelGrid == null || modelGrid.hasSameInterval(inferred) ? inferred : modelGrid;
         if (onGap == OnGap.CONSECUTIVE || grid.kind() == TimeGrid.Kind.NONE || rows.keyCount() == 0) {
             boolean irregular = onGap != OnGap.CONSECUTIVE && rows.keyCount() > 1;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,7 +43,7 @@ final class ZoneInference {
     /**
      * Returns the zones on whose clock the phase of {@code keys} in {@code period} has the least {@link Jitter}, if that is significantly less
      * than in UTC. It lists one of each set of equivalent zones: first those that keep changing their clocks, then those in which that phase is
-     * midnight, and then the largest sets.
+     * midnight or else in the hour after it, and then the largest sets.
      *
      * @param keys ascending
      */
@@ -86,7 +87,11 @@ final class ZoneInference {
         long[] commonKeys = toLocalKeys(
                 groupEquivalentZones(bestZones).findFirst().orElseThrow().getFirst());
         long phase = GridPhase.find(commonKeys, period, TimeGrid.MICROS_PER_DAY).phase();
-        Predicate<String> isMidnight = zoneId -> (phase + toLocalKeys(zoneId)[0] - commonKeys[0]) % period == 0;
+        ToLongFunction<String> toLocalPhase =
+                zoneId -> Math.floorMod(phase + toLocalKeys(zoneId)[0] - commonKeys[0], period);
+        boolean hasMidnight = bestZones.stream().anyMatch(zoneId -> toLocalPhase.applyAsLong(zoneId) == 0);
+        long preferredPhase = hasMidnight || period < TimeGrid.MICROS_PER_DAY ? 0 : phase % GridPhase.MICROS_PER_HOUR;
+        Predicate<String> isMidnight = zoneId -> toLocalPhase.applyAsLong(zoneId) == preferredPhase;
         return selectRepresentatives(List.of(
                 bestZones.stream().filter(isMidnight).toList(),
                 bestZones.stream().filter(isMidnight.negate()).toList()));

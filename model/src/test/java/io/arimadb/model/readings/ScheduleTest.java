@@ -29,6 +29,7 @@ class ScheduleTest {
         Predicate<LocalDateTime> saturdayMorning = time -> time.getDayOfWeek().getValue() == 6 && time.getHour() < 12;
         return Stream.of(
                 Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 60, DAYTIME)),
+                Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 60, DAYTIME.and(time -> time.getHour() < 11))),
                 Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 30, DAYTIME.and(WEEKDAY))),
                 Arguments.of(
                         KeyType.TIMESTAMP,

@@ -190,6 +190,26 @@ class TimeGridTest {
                 .isEqualTo(minute * MINUTE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.4, 1, 1, 1", "0.4, 1, 300, 300", "1, 1, 60, 60", "1, 1, 1, 30", "1, 2, 1, 1", "0.7, 1, -60, -60"})
+    void frequentExtraRowsDoNotSetTheInterval(
+            double share, int extraRowCount, int minDelaySeconds, int maxDelaySeconds) {
+        Random random = new Random(1);
+        long[] keys = LongStream.range(0, 3000)
+                .flatMap(i -> LongStream.iterate(
+                                i * HOUR,
+                                key -> key + random.nextLong(minDelaySeconds, maxDelaySeconds + 1) * 1_000_000)
+                        .limit(random.nextDouble() < share ? 1 + extraRowCount : 1))
+                .sorted()
+                .toArray();
+
+        SeriesPlan plan = toSeries(keys, KeyType.TIMESTAMP, OnGap.IGNORE).plan();
+
+        assertThat(plan.grid().getKeyAfter(keys[keys.length - 1], 2)).isEqualTo(3001 * HOUR);
+        assertThat(plan.statistics().readingCount()).isEqualTo(3000);
+        assertThat(plan.statistics().missingCount()).isZero();
+    }
+
     @Test
     void jitteringMajorityKeepsItsPhaseBesideARounderMinority() {
         Random random = new Random(1);

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The grids of a timestamptz whose times follow a local calendar. */
 class ZonedGridTest {
@@ -84,6 +85,31 @@ class ZonedGridTest {
                 300, 300, i -> getWeekdayTime(i, 1).withHour(23).withMinute(59));
     }
 
+    /** These rows are also within two hours after midnight in Amsterdam, which has the same clock changes. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 200, 300})
+    void wideJitterAroundMidnightInLondonKeepsItsHour(int rowCount) {
+        IntToLongFunction schedule =
+                i -> getWeekdayTime(i, 1).atZone(ZoneId.of("Europe/London")).toEpochSecond() * 1_000_000;
+        for (int seed = 0; seed < 10; seed++) {
+            Random random = new Random(seed);
+            long[] keys = IntStream.range(0, rowCount)
+                    .mapToLong(i -> schedule.applyAsLong(i) + random.nextLong(-2160, 2161) * 1_000_000)
+                    .toArray();
+
+            TimeGrid grid = LocalTimedSeries.of(
+                            new Readings(keys, new double[rowCount], rowCount),
+                            new SeriesColumns(KeyType.TIMESTAMPTZ, Long::toString, List.of()),
+                            1)
+                    .getPlan()
+                    .grid();
+
+            assertThat(grid.getKeyAfter(keys[rowCount - 1], 1))
+                    .as("seed %d", seed)
+                    .isEqualTo(schedule.applyAsLong(rowCount));
+        }
+    }
+
     /** The clock jumps from 02:00 to 03:00, so a reading that is 10 seconds before 03:00 shows 01:59:50. */
     @Test
     void rowBesideAClockChangeKeepsItsGridTime() {
@@ -92,6 +118,16 @@ class ZonedGridTest {
         long key = Instant.parse("2019-03-10T07:00:00Z").getEpochSecond() * 1_000_000;
 
         assertThat(grid.getKey(grid.getIndex(key - 10_000_000))).isEqualTo(key);
+    }
+
+    /** The reading of the skipped 02:00 shows 03:00:05, and the next one is due at 04:00. */
+    @Test
+    void forecastAfterASkippedTimeStartsAtTheNextGridTime() {
+        long hour = TimeGrid.MICROS_PER_DAY / 24;
+        TimeGrid grid = new TimeGrid(TimeGrid.Kind.FIXED, 2 * hour, 0, 24 * hour, 0, "Europe/Berlin");
+        long key = Instant.parse("2020-03-29T01:00:00Z").getEpochSecond() * 1_000_000;
+
+        assertThat(grid.getKeyAfter(key + 5_000_000, 1)).isEqualTo(key + hour);
     }
 
     private static LocalDateTime getWeekdayTime(int index, int timesPerDay) {
