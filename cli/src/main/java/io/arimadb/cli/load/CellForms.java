@@ -169,7 +169,7 @@ final class CellForms {
         }
     }
 
-    private static boolean isFractionWithFinalZero(String text) {
+    static boolean isFractionWithFinalZero(String text) {
         if (!text.endsWith("0")) {
             return false;
         }

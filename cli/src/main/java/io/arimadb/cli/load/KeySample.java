@@ -38,6 +38,16 @@ final class KeySample {
         return rowsByHash.values();
     }
 
+    /** Returns whether {@code column} has about the same values at each key of {@code groups}, as a label has and a reading has not. */
+    static boolean hasRecurringValues(Collection<List<Row>> groups, int column) {
+        long valueCount = groups.stream()
+                .flatMap(List::stream)
+                .map(row -> row.getCell(column))
+                .distinct()
+                .count();
+        return 2 * valueCount <= 3L * groups.stream().mapToInt(List::size).max().orElse(0);
+    }
+
     private void addRowByHash(long hash, Row row) {
         List<Row> rows = rowsByHash.computeIfAbsent(hash, _ -> new ArrayList<>());
         if (rows.size() < MAX_ROWS_PER_KEY) {

@@ -3,10 +3,16 @@ package io.arimadb.cli.load;
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.Row;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Refuses rows with the same time and labels in which a floating-point column would make 1.1 and 1.10 equal. */
@@ -23,7 +29,15 @@ final class MergedIdentifierCheck {
     private MergedIdentifierCheck() {}
 
     /** Reads the files twice more, but only for a column that has final zeros and fractions of different lengths. */
-    static void checkFiles(List<RowEncoder> encoders) {
+    static void checkFiles(List<RowEncoder> encoders, Function<RowEncoder, KeySample> sampleFunction) {
+        // Files with the same columns share a sample.
+        List<RowEncoder> distinctEncoders = encoders.stream()
+                .collect(Collectors.toMap(sampleFunction, encoder -> encoder, (first, _) -> first))
+                .values()
+                .stream()
+                .toList();
+        distinctEncoders.forEach(encoder -> checkSeriesColumn(encoder, sampleFunction.apply(encoder)));
+        List<Integer> recurringColumns = listRecurringColumns(distinctEncoders, sampleFunction);
         for (int index = 0; index < encoders.getFirst().getFieldCount(); index++) {
             int column = index;
             List<RowEncoder> candidates = encoders.stream()
@@ -33,9 +47,59 @@ final class MergedIdentifierCheck {
                     && candidates.stream()
                             .anyMatch(encoder ->
                                     encoder.getFile().forms().hasFinalZero(encoder.getSourceColumn(column)))) {
-                checkColumn(candidates, column);
+                checkColumn(candidates, column, recurringColumns);
             }
         }
+    }
+
+    /** Returns the file's stored columns that each separate the series of {@code sample}. */
+    static List<Integer> listSeriesSources(RowEncoder encoder, KeySample sample) {
+        return RepeatedTimes.find(sample).stream()
+                .flatMap(repeats -> IntStream.range(0, encoder.getFieldCount())
+                        .map(encoder::getSourceColumn)
+                        .filter(source -> source != ColumnMapping.ABSENT && repeats.identifiesSeries(source))
+                        .boxed())
+                .toList();
+    }
+
+    /** In the only column that separates the series, any two texts of one number are refused, such as 1 and 1.0. */
+    private static void checkSeriesColumn(RowEncoder encoder, KeySample sample) {
+        List<Integer> sources =
+                encoder.getSeriesSources().isEmpty() ? listSeriesSources(encoder, sample) : encoder.getSeriesSources();
+        for (int column = 0; column < encoder.getFieldCount(); column++) {
+            int source = encoder.getSourceColumn(column);
+            if (!encoder.mayMergeIdentifiers(column) || !sources.equals(List.of(source))) {
+                continue;
+            }
+            for (List<Row> rows : sample.getGroups()) {
+                Map<Double, String> textsByValue = new HashMap<>();
+                for (Row row : rows) {
+                    double value = encoder.parseNumber(row, column);
+                    String text = row.getCell(source);
+                    String firstText = textsByValue.computeIfAbsent(value, _ -> text);
+                    if (!Double.isNaN(value) && !firstText.equals(text)) {
+                        throw new InvalidInputException(
+                                "column \"%s\" has the values \"%s\" and \"%s\" at one time: %s",
+                                encoder.getFile().columnNames().get(source),
+                                firstText,
+                                text,
+                                encoder.describeIdentifierLoss(column));
+                    }
+                }
+            }
+        }
+    }
+
+    /** Returns the table's columns that can be labels. A text that differs in each row, such as a record name, identifies no series. */
+    private static List<Integer> listRecurringColumns(
+            List<RowEncoder> encoders, Function<RowEncoder, KeySample> sampleFunction) {
+        return IntStream.range(0, encoders.getFirst().getFieldCount())
+                .filter(column -> encoders.stream()
+                        .allMatch(encoder -> encoder.getSourceColumn(column) == ColumnMapping.ABSENT
+                                || KeySample.hasRecurringValues(
+                                        sampleFunction.apply(encoder).getGroups(), encoder.getSourceColumn(column))))
+                .boxed()
+                .toList();
     }
 
     private static boolean hasFractionsOfDifferentLengths(List<RowEncoder> encoders, int column) {
@@ -48,9 +112,9 @@ final class MergedIdentifierCheck {
                 > 1;
     }
 
-    private static void checkColumn(List<RowEncoder> encoders, int column) {
+    private static void checkColumn(List<RowEncoder> encoders, int column, List<Integer> recurringColumns) {
         TreeMap<Long, Cell> cellsByHash = new TreeMap<>();
-        scanFractions(encoders, column, (hash, cell) -> {
+        scanFractions(encoders, column, recurringColumns, (hash, cell) -> {
             if (cell.number.endsWith("0")) {
                 cellsByHash.putIfAbsent(hash, cell);
             }
@@ -58,7 +122,7 @@ final class MergedIdentifierCheck {
                 cellsByHash.pollLastEntry();
             }
         });
-        scanFractions(encoders, column, (hash, cell) -> {
+        scanFractions(encoders, column, recurringColumns, (hash, cell) -> {
             Cell other = cellsByHash.getOrDefault(hash, cell);
             if (!other.number.equals(cell.number)) {
                 SourceFile file = other.encoder.getFile();
@@ -72,12 +136,17 @@ final class MergedIdentifierCheck {
     }
 
     /** Passes on each cell that is no integer, with a hash of its value and of its row's time and labels. */
-    private static void scanFractions(List<RowEncoder> encoders, int column, BiConsumer<Long, Cell> consumer) {
+    private static void scanFractions(
+            List<RowEncoder> encoders, int column, List<Integer> recurringColumns, BiConsumer<Long, Cell> consumer) {
+        // Beside a column that recurs too, a recurring number may be a constant reading.
+        boolean hasNumericLabels = !recurringColumns.contains(column);
         for (RowEncoder encoder : encoders) {
             SourceFile file = encoder.getFile();
             int source = encoder.getSourceColumn(column);
             KeyParser parser = encoder.getKeyParser();
             int clockColumn = parser == null ? encoder.getTimeColumn() : parser.getClockColumn();
+            Set<Integer> recurringSources =
+                    recurringColumns.stream().map(encoder::getSourceColumn).collect(Collectors.toSet());
             file.scanRows(row -> encoder.findFraction(row, column).ifPresent(number -> {
                 Hasher hasher = Hashing.sipHash24()
                         .newHasher()
@@ -88,7 +157,8 @@ final class MergedIdentifierCheck {
                         .filter(other -> other != source && other != ColumnMapping.ABSENT)
                         .filter(other -> other == encoder.getTimeColumn()
                                 || encoder.getSeriesSources().contains(other)
-                                || LETTERS.matchesAnyOf(row.getCell(other)))
+                                || (recurringSources.contains(other)
+                                        && (hasNumericLabels || LETTERS.matchesAnyOf(row.getCell(other)))))
                         .forEach(other ->
                                 hasher.putUnencodedChars(row.getCell(other)).putChar('\0'));
                 consumer.accept(hasher.hash().asLong(), new Cell(encoder, row.number(), row.getCell(source), number));

@@ -73,6 +73,7 @@ final class ParallelEncoder {
                         sink.accept(file.input(), rows);
                         rows.streamKeys().forEach(duplicates::addKey);
                     }
+                    FinalZeroCheck.checkFile(assembler.getEncoder(), assembler.getKeySample());
                     samplesByColumns
                             .computeIfAbsent(file.columnNames(), _ -> new KeySample())
                             .addAll(assembler.getKeySample());
@@ -100,7 +101,7 @@ final class ParallelEncoder {
     private static void checkRepeatedTimes(
             List<RowEncoder> encoders, Function<RowEncoder, KeySample> sampleFunction, OptionalLong duplicateKey) {
         if (duplicateKey.isPresent()) {
-            MergedIdentifierCheck.checkFiles(encoders);
+            MergedIdentifierCheck.checkFiles(encoders, sampleFunction);
             encoders.parallelStream().forEach(SubtotalRangeCheck::checkFile);
         }
         Set<List<String>> checkedColumns = new HashSet<>();

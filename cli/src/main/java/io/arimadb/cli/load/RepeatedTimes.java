@@ -29,10 +29,13 @@ record RepeatedTimes(List<List<Row>> groups, boolean isMajority) {
     /** Returns the column that names a series, such as a zone. Unlike readings, it has the same values at each time. */
     Optional<Integer> findSeriesColumn(int columnCount) {
         return IntStream.range(0, columnCount)
-                .filter(column ->
-                        separatesRows(column) && 2 * getDistinctValues(column).size() <= 3 * getMaxRowCount())
+                .filter(this::identifiesSeries)
                 .boxed()
                 .min(Comparator.comparingInt(column -> getDistinctValues(column).size()));
+    }
+
+    boolean identifiesSeries(int column) {
+        return separatesRows(column) && KeySample.hasRecurringValues(groups, column);
     }
 
     /** Returns whether {@code column} differs among all rows of a time, for most times. */

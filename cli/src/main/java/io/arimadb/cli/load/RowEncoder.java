@@ -146,12 +146,18 @@ final class RowEncoder {
     /** Returns a cell with a decimal point and no group separators, if it is a number but no integer. */
     Optional<String> findFraction(Row row, int tableColumn) {
         Field field = fields.get(tableColumn);
+        double value = parseNumber(row, tableColumn);
+        return Double.isNaN(value) || value == Math.rint(value)
+                ? Optional.empty()
+                : Optional.of(getSeparator(row, field).normalizeNumber(file.getValue(row, field.source)));
+    }
+
+    /** Returns NaN if the cell is missing or no number. */
+    double parseNumber(Row row, int tableColumn) {
+        Field field = fields.get(tableColumn);
         String cell = file.getValue(row, field.source);
         DecimalSeparator separator = getSeparator(row, field);
-        double value = separator.parseOrNaN(cell);
-        return Double.isNaN(value) || value == Math.rint(value) || isMissing(cell, field, separator)
-                ? Optional.empty()
-                : Optional.of(separator.normalizeNumber(cell));
+        return isMissing(cell, field, separator) ? Double.NaN : separator.parseOrNaN(cell);
     }
 
     /** Returns the indexes of the file's columns that --series-columns names. */
@@ -159,13 +165,22 @@ final class RowEncoder {
         return seriesSources;
     }
 
-    private boolean hasReading(Row row) {
-        List<Field> readings = fields.stream()
+    /** Counts the numeric columns that neither give the time nor are named by --series-columns. */
+    long countReadingColumns() {
+        return listReadingFields().stream().filter(field -> !field.isKey).count();
+    }
+
+    private List<Field> listReadingFields() {
+        return fields.stream()
                 .filter(field -> field.type.isNumeric()
                         && field.source != ColumnMapping.ABSENT
                         && field.source != periodColumn
                         && !seriesSources.contains(field.source))
                 .toList();
+    }
+
+    private boolean hasReading(Row row) {
+        List<Field> readings = listReadingFields();
         return readings.isEmpty()
                 || readings.stream()
                         .anyMatch(

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Texts that differ, but have the same numeric value. */
@@ -116,9 +117,9 @@ class EqualNumbersTest {
     }
 
     @Test
-    void acceptsEqualReadingsOfNumberedSeriesIfOptionNamesThem() throws Exception {
+    void acceptsEqualReadingsOfNumberedSeries() throws Exception {
         Path file = writeFile("ts,feeder,mw\n" + formatRows("1.5", "%d.5", 3000) + formatRows("2.5", "%d.50", 3000));
-        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("--column-type 'mw=double precision'");
+        assertThat(loadIntoNewTable(file).rows()).hasSize(6000);
         assertThat(LoadedFile.loadWithSeriesColumns(null, List.of(1), file).rows())
                 .hasSize(6000);
     }
@@ -145,10 +146,56 @@ class EqualNumbersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = AssertionError.class)
     void refusesEqualIdentifiersBesideTextThatDiffersInEachRow() throws Exception {
         Path file = writeFile("ts,record,feeder,mw\n1,r1,1.1,5\n1,r2,1.10,6\n2,r3,1.1,7\n2,r4,1.10,9");
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+    }
+
+    @Test
+    void refusesEqualIdentifiersOfShortSeriesBesideTextThatDiffersInEachRow() throws Exception {
+        Path file =
+                writeFile("ts,feeder,record,mw\n" + formatRows("1.1", "a%d,5", 3000) + formatRows("1.10", "b%d,6", 1));
+        assertThat(loadWithAdvice(file).rows()).hasSize(3001).contains("0|1.1|a0|5", "0|1.10|b0|6");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void refusesIdentifierWithFinalZeroWithoutItsEqualNumber(int otherRowCount) throws Exception {
+        Path file =
+                writeFile("ts,feeder,mw\n" + formatRows("1.10", "%d", 100) + formatRows("1.11", "%d", otherRowCount));
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("line 2,");
+        assertThat(loadWithAdvice(file).rows()).hasSize(100 + otherRowCount).contains("0|1.10|0");
+        assertThat(loadIntoNewTable(file, "--column-type=feeder=double precision")
+                        .rows())
+                .contains("0|1.1|0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ts,zone,mw\n1,N,0.10\n2,N,0.10\n3,N,0.10\n4,N,0.10",
+                "ts,price,mw\n1,0.10,5\n2,0.10,6\n3,0.10,7\n4,0.10,8\n5,1.00,9",
+                "ts,zone,latitude,mw\n1,N,53.40,5\n1,S,51.50,6\n2,N,53.40,7\n2,S,51.50,9",
+                "ts,zone,price,mw\n1,N,0.10,5\n1,S,0.10,6\n2,N,0.10,7\n2,S,0.10,9"
+            })
+    void acceptsFinalZeroThatIdentifiesNoSeries(String content) throws Exception {
+        assertThat(loadIntoNewTable(writeFile(content)).rows())
+                .hasSize((int) content.lines().count() - 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = AssertionError.class)
+    void refusesIdentifierWithFinalZeroInSingleRow() throws Exception {
+        Path file = writeFile("ts,feeder,mw\n1,1.10,5");
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+    }
+
+    @Test
+    void refusesIntegerIdentifiersInTwoForms() throws Exception {
+        Path file = writeFile("ts,feeder,mw\n" + formatRows("1", "%d", 100) + formatRows("1.0", "%d", 100));
+        assertThatThrownBy(() -> LoadedFile.loadWithSeriesColumns(null, List.of(1), file))
+                .hasMessageContaining("identifiers could become equal");
+        assertThat(loadWithAdvice(file).rows()).hasSize(200).contains("0|1|0", "0|1.0|0");
     }
 
     private static String formatRows(String feeder, String readingFormat, int rowCount) {
