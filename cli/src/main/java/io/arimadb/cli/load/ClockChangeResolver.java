@@ -1,21 +1,37 @@
 package io.arimadb.cli.load;
 
-import static java.util.stream.Collectors.groupingBy;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.RepeatedHour.TimedRow;
 import io.arimadb.cli.load.file.Row;
+import io.arimadb.sql.type.DateTimes;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 
 /**
  * Assigns instants to local times at clock changes, for each series of a file.
@@ -26,12 +42,15 @@ import java.util.stream.IntStream;
 final class ClockChangeResolver {
     private record SeriesChange(String series, ZoneOffsetTransition transition) {}
 
+    /** The rows within this duration of a clock change show the order and interval of their series. */
+    private static final Duration NEIGHBOR_WINDOW = Duration.ofHours(12);
+
     private final SourceFile file;
     private final KeyParser parser;
     private final ZoneId zone;
     private final Function<Row, String> seriesFunction;
+    private final boolean hasSeriesColumns;
     private final int direction;
-    private final boolean hasOpposingSeries;
     private final BiConsumer<Row, Instant> sink;
 
     /** Creates a resolver. {@code direction} is 1 for a file in order of time, -1 for the reverse, and 0 for no order. */
@@ -39,14 +58,14 @@ final class ClockChangeResolver {
             SourceFile file,
             KeyParser parser,
             Function<Row, String> seriesFunction,
+            boolean hasSeriesColumns,
             int direction,
-            boolean hasOpposingSeries,
             BiConsumer<Row, Instant> sink) {
         this.file = file;
         this.parser = parser;
         this.seriesFunction = seriesFunction;
+        this.hasSeriesColumns = hasSeriesColumns;
         this.direction = direction;
-        this.hasOpposingSeries = hasOpposingSeries;
         this.sink = sink;
         zone = parser.getTimeParser().getZone();
     }
@@ -62,7 +81,7 @@ final class ClockChangeResolver {
     /** Emits {@code rows}, which are in the file's order. */
     void resolveLocalTimes(List<DeferredRow> rows) {
         Map<SeriesChange, List<DeferredRow>> groups = new LinkedHashMap<>();
-        for (DeferredRow row : direction < 0 ? rows.reversed() : rows) {
+        for (DeferredRow row : rows) {
             ZoneOffsetTransition transition = zone.getRules().getTransition(row.localTime());
             if (transition == null) {
                 transition = zone.getRules().getTransition(row.localTime().minusNanos(1));
@@ -82,18 +101,28 @@ final class ClockChangeResolver {
         }
         boolean hasIntervalEnds = groups.entrySet().stream()
                 .anyMatch(group -> showsIntervalEnds(group.getKey().transition, group.getValue()));
+        Map<SeriesChange, RepeatedHour> hours = new LinkedHashMap<>();
         groups.forEach((change, group) -> {
             if (change.transition.isGap()) {
                 resolveGap(change.transition, group);
             } else {
-                boolean mayAscend = mayBeInOrder(group);
-                boolean mayDescend = mayBeInOrder(group.reversed());
-                boolean hasOrder = direction != 0 && (mayAscend != mayDescend || !hasOpposingSeries);
-                resolveOverlap(
-                        change.transition,
-                        mayDescend && !mayAscend ? group.reversed() : group,
-                        hasIntervalEnds,
-                        hasOrder);
+                List<TimedRow> timedRows =
+                        group.stream().map(ClockChangeResolver::toTimedRow).toList();
+                hours.put(change, new RepeatedHour(change.transition, timedRows, hasIntervalEnds, direction));
+            }
+        });
+        int defaultDirection = findDefaultDirection(hours.values());
+        Supplier<ListMultimap<SeriesChange, TimedRow>> neighbors =
+                Suppliers.memoize(() -> readNeighbors(rows, hours.keySet()));
+        hours.forEach((change, hour) -> {
+            List<DeferredRow> group = requireNonNull(groups.get(change));
+            Set<TimedRow> firstRows =
+                    findFirstRows(hour, group, () -> neighbors.get().get(change), defaultDirection);
+            for (DeferredRow row : group) {
+                ZoneOffset offset = firstRows.contains(toTimedRow(row))
+                        ? change.transition.getOffsetBefore()
+                        : change.transition.getOffsetAfter();
+                emitRow(row, row.localTime().toInstant(offset));
             }
         });
     }
@@ -122,67 +151,110 @@ final class ClockChangeResolver {
         }
     }
 
-    private void resolveOverlap(
-            ZoneOffsetTransition transition, List<DeferredRow> rows, boolean hasIntervalEnds, boolean hasOrder) {
-        Map<LocalDateTime, List<DeferredRow>> rowsByTime = rows.stream().collect(groupingBy(DeferredRow::localTime));
-        boolean hasOneStepBack = Math.min(countBackwardSteps(rows), countBackwardSteps(rows.reversed())) <= 1;
-        boolean hasSuffix = rows.stream().anyMatch(DeferredRow::isRepeat);
-        // Without an order, only a suffix shows a second pass.
-        int secondPassIndex = hasOrder && hasOneStepBack ? findSecondPass(rows) : hasSuffix ? rows.size() : -1;
-        for (int index = 0; index < rows.size(); index++) {
-            DeferredRow row = rows.get(index);
-            List<DeferredRow> occurrences = rowsByTime.getOrDefault(row.localTime(), List.of());
-            boolean isSecond;
-            if (occurrences.size() > 2) {
-                throw createError(
-                        row,
-                        "clocks in %s show this time twice, but it has %d rows; select one series with --where, name the columns that identify a series with --replace --series-columns, or write UTC offsets"
-                                .formatted(zone, occurrences.size()));
-            } else if (occurrences.stream().anyMatch(DeferredRow::isRepeat)) {
-                isSecond = row.isRepeat();
-            } else if (occurrences.size() == 2) {
-                isSecond = isSecondByOrder(row, occurrences, hasOrder);
-            } else if (hasIntervalEnds && row.localTime().equals(transition.getDateTimeAfter())) {
-                isSecond = false;
-            } else if (!hasOneStepBack && !hasSuffix && !row.localTime().equals(transition.getDateTimeBefore())) {
-                throw createOrderError(row);
-            } else if (secondPassIndex < 0) {
-                isSecond = assumeSecond(row, transition);
-            } else {
-                // Only a repeat shows that the time at which clocks go back ends an interval before the change.
-                isSecond = row.localTime().equals(transition.getDateTimeBefore()) || index >= secondPassIndex;
+    /** Returns the rows of the first occurrence. Throws unless the file determines them or has the hour only once. */
+    private Set<TimedRow> findFirstRows(
+            RepeatedHour hour, List<DeferredRow> rows, Supplier<List<TimedRow>> neighbors, int defaultDirection) {
+        for (DeferredRow row : rows) {
+            int rowCount = hour.countRowsAtTime(toTimedRow(row));
+            if (rowCount > 2) {
+                throw createAmbiguityError(row, "but it has " + rowCount + " rows");
             }
-            emitRow(
-                    row,
-                    row.localTime().toInstant(isSecond ? transition.getOffsetAfter() : transition.getOffsetBefore()));
         }
-    }
-
-    private InvalidInputException createOrderError(DeferredRow row) {
-        return createError(
-                row,
-                "clocks in " + zone
-                        + " show this time twice, and the file is not in order of time; sort it, select one series with --where, name the columns that identify a series with --replace --series-columns, or write UTC offsets");
-    }
-
-    private boolean isSecondByOrder(DeferredRow row, List<DeferredRow> occurrences, boolean hasOrder) {
-        if (!hasOrder) {
-            throw createOrderError(row);
+        Optional<Set<TimedRow>> firstRows = hour.resolveByNotation();
+        if (firstRows.isPresent()) {
+            return firstRows.get();
         }
-        file.printNotice(
-                parser.getClockColumn(),
-                "telling apart the times that repeat when clocks go back by their order in the file");
-        return row.row().number() != occurrences.getFirst().row().number();
-    }
-
-    private boolean assumeSecond(DeferredRow row, ZoneOffsetTransition transition) {
-        if (!row.localTime().equals(transition.getDateTimeBefore())) {
+        firstRows = hour.resolveByPairs()
+                .or(() -> hour.resolveByOrder(neighbors.get(), defaultDirection, hasSeriesColumns));
+        if (firstRows.isPresent()) {
             file.printNotice(
                     parser.getClockColumn(),
-                    "the hour that repeats when clocks go back in " + zone
-                            + " occurs only once, and is read as the second; if the file ignores clock changes, pass its offset with --time-zone");
+                    "telling apart the times that repeat when clocks go back by their order in the file");
+            return firstRows.get();
         }
-        return true;
+        Set<TimedRow> defaultRows = hour.resolveSingleOccurrence(neighbors.get())
+                .orElseThrow(
+                        () -> createAmbiguityError(
+                                rows.getFirst(),
+                                "and the rows of its series are not in order of time, or too few or irregular to determine the occurrence"));
+        file.printNotice(
+                parser.getClockColumn(),
+                "the hour that repeats when clocks go back in " + zone
+                        + " occurs only once, and is read as the second; if the file ignores clock changes, pass its offset with --time-zone");
+        return defaultRows;
+    }
+
+    private InvalidInputException createAmbiguityError(DeferredRow row, String reason) {
+        return createError(
+                row,
+                "clocks in %s show this time twice, %s; if the file has several series, select one with --where, or name all columns that identify one with --replace --series-columns; otherwise write UTC offsets after the times of this hour"
+                        .formatted(zone, reason));
+    }
+
+    /** Returns the rows near {@code changes}. Reads the file again, unless {@code rows} holds a whole day of periods. */
+    private ListMultimap<SeriesChange, TimedRow> readNeighbors(List<DeferredRow> rows, Set<SeriesChange> changes) {
+        ListMultimap<SeriesChange, TimedRow> neighbors = ArrayListMultimap.create();
+        RangeMap<Instant, ZoneOffsetTransition> windows = TreeRangeMap.create();
+        changes.stream()
+                .map(SeriesChange::transition)
+                .distinct()
+                .forEach(transition -> windows.put(
+                        Range.closed(
+                                transition.getInstant().minus(NEIGHBOR_WINDOW),
+                                transition.getInstant().plus(NEIGHBOR_WINDOW)),
+                        transition));
+        BiConsumer<Row, Instant> collector = (row, instant) -> {
+            ZoneOffsetTransition transition = windows.get(instant);
+            if (transition == null) {
+                return;
+            }
+            LocalDateTime time = LocalDateTime.ofInstant(instant, zone);
+            if (time.isBefore(transition.getDateTimeAfter()) || time.isAfter(transition.getDateTimeBefore())) {
+                neighbors.put(
+                        new SeriesChange(seriesFunction.apply(row), transition),
+                        new TimedRow(row.number(), DateTimes.toEpochMicros(time), false, List.of()));
+            }
+        };
+        if (file.options().getPeriodColumn() == null) {
+            scanInstants(collector);
+        } else {
+            rows.forEach(row ->
+                    collector.accept(row.row(), row.localTime().atZone(zone).toInstant()));
+        }
+        return neighbors;
+    }
+
+    private void scanInstants(BiConsumer<Row, Instant> consumer) {
+        Consumer<Row> rowParser = parser.createPartParser(new KeyParser.Receiver() {
+            @Override
+            public void acceptKey(Row row, long key) {
+                consumer.accept(row, Instant.EPOCH.plus(key, ChronoUnit.MICROS));
+            }
+
+            @Override
+            public void deferRow(Row row, LocalDateTime localTime, boolean isRepeat) {}
+        });
+        file.scanRows(row -> {
+            try {
+                rowParser.accept(row);
+            } catch (InvalidInputException _) {
+                // Footer has already accepted the rows without a valid time as notes.
+            }
+        });
+    }
+
+    /** Returns the file's direction if its series confirm it, and otherwise 0. Series without a direction ascend. */
+    private int findDefaultDirection(Collection<RepeatedHour> hours) {
+        Set<Integer> directions = hours.stream().map(RepeatedHour::getDirection).collect(toSet());
+        return !directions.contains(-direction) && (direction > 0 || directions.contains(direction)) ? direction : 0;
+    }
+
+    private static TimedRow toTimedRow(DeferredRow row) {
+        return new TimedRow(
+                row.row().number(),
+                DateTimes.toEpochMicros(row.localTime()),
+                row.isRepeat(),
+                row.row().cells());
     }
 
     private static boolean showsIntervalEnds(ZoneOffsetTransition transition, List<DeferredRow> rows) {
@@ -190,36 +262,5 @@ final class ClockChangeResolver {
         return transition.isOverlap()
                 && Collections.frequency(times, transition.getDateTimeBefore()) == 2
                 && Collections.frequency(times, transition.getDateTimeAfter()) < 2;
-    }
-
-    /** In order of time, the clock fails to advance at most once. */
-    private static boolean mayBeInOrder(List<DeferredRow> rows) {
-        long backwardStepCount = IntStream.range(1, rows.size())
-                .filter(index ->
-                        !rows.get(index).localTime().isAfter(rows.get(index - 1).localTime()))
-                .count();
-        return backwardStepCount <= 1;
-    }
-
-    /** Unlike {@link #mayBeInOrder}, admits equal times, as in a file that is sorted by local time. */
-    private static long countBackwardSteps(List<DeferredRow> rows) {
-        return IntStream.range(1, rows.size())
-                .filter(index ->
-                        rows.get(index).localTime().isBefore(rows.get(index - 1).localTime()))
-                .count();
-    }
-
-    /** Returns the index of the first row that is marked as a repeat or does not advance the clock, or -1. */
-    private static int findSecondPass(List<DeferredRow> rows) {
-        for (int index = 0; index < rows.size(); index++) {
-            if (rows.get(index).isRepeat()
-                    || (index > 0
-                            && !rows.get(index)
-                                    .localTime()
-                                    .isAfter(rows.get(index - 1).localTime()))) {
-                return index;
-            }
-        }
-        return -1;
     }
 }

@@ -4,16 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.Row;
+import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.sql.type.DateTimes;
 import java.io.IOException;
-import java.time.LocalDateTime;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -113,13 +109,12 @@ final class FileAssembler {
         EncodedPart part = new EncodedPart(encoder.getFieldCount());
         if (!deferredRows.isEmpty()) {
             KeyParser parser = requireNonNull(encoder.getKeyParser());
-            Function<Row, String> seriesFunction = findSeriesFunction();
             ClockChangeResolver resolver = new ClockChangeResolver(
                     encoder.getFile(),
                     parser,
-                    seriesFunction,
+                    findSeriesFunction(),
+                    !encoder.getSeriesSources().isEmpty(),
                     getDirection(),
-                    hasOpposingSeries(parser, seriesFunction),
                     (row, instant) ->
                             encoder.encodeRow(row, parser.getTimeParser().toStoredValue(instant), part));
             if (encoder.getFile().options().getPeriodColumn() == null) {
@@ -134,53 +129,28 @@ final class FileAssembler {
     }
 
     private Function<Row, String> findSeriesFunction() {
+        List<Integer> columns = encoder.getSeriesSources().isEmpty()
+                ? detectSeriesColumn().stream().toList()
+                : encoder.getSeriesSources();
+        return row -> String.join("\0", columns.stream().map(row::getCell).toList());
+    }
+
+    /** At a single time, a numeric identifier cannot be distinguished from a reading. */
+    private Optional<Integer> detectSeriesColumn() {
         KeySample sample = keySample;
-        if (keySample.getGroups().isEmpty()) {
+        if (keySample.getGroups().size() <= 1) {
             sample = new KeySample();
+            sample.addAll(keySample);
             for (DeferredRow row : deferredRows) {
                 sample.addRow(DateTimes.toEpochMicros(row.localTime()), row.row());
             }
         }
-        Function<Row, String> namedSeries = row -> String.join(
-                "\0", encoder.getSeriesSources().stream().map(row::getCell).toList());
-        // --series-columns may name only a group of series, such as a site.
-        if (!encoder.getSeriesSources().isEmpty()
-                && sample.getGroups().stream()
-                        .allMatch(rows ->
-                                rows.stream().map(namedSeries).distinct().count() == rows.size())) {
-            return namedSeries;
-        }
-        Optional<Integer> column = RepeatedTimes.find(sample)
+        return RepeatedTimes.find(sample)
                 .filter(RepeatedTimes::isMajority)
-                .flatMap(repeats ->
-                        repeats.findSeriesColumn(encoder.getFile().columnNames().size()));
-        return row -> column.map(row::getCell).orElse("");
-    }
-
-    /** Returns whether the sampled times increase in one series and decrease in another. */
-    private boolean hasOpposingSeries(KeyParser parser, Function<Row, String> seriesFunction) {
-        Map<String, KeyOrder> ordersBySeries = new HashMap<>();
-        Consumer<Row> rowParser = parser.createPartParser(new KeyParser.Receiver() {
-            @Override
-            public void acceptKey(Row row, long key) {
-                ordersBySeries
-                        .computeIfAbsent(seriesFunction.apply(row), _ -> new KeyOrder())
-                        .addRow(row, key);
-            }
-
-            @Override
-            public void deferRow(Row row, LocalDateTime localTime, boolean isRepeat) {
-                throw new IllegalStateException("keySample holds the deferred row " + row.number());
-            }
-        });
-        keySample.getGroups().stream()
-                .flatMap(List::stream)
-                .sorted(Comparator.comparingLong(Row::number))
-                .forEach(rowParser);
-        return ordersBySeries.values().stream()
-                .map(KeyOrder::getDirection)
-                .toList()
-                .containsAll(List.of(1, -1));
+                .flatMap(repeats -> repeats.findSeriesColumn(
+                                encoder.getFile().columnNames().size())
+                        .filter(column -> repeats.groups().size() > 1
+                                || repeats.getDistinctValues(column).stream().noneMatch(DecimalSeparator::isNumber)));
     }
 
     /** Returns 1 if the file's times mostly increase, -1 if they mostly decrease, and 0 if it has no order. */

@@ -274,8 +274,18 @@ class ClockChangeTest {
     }
 
     @Test
+    void resolvesDirectionOfSeriesByItsNeighbors() throws Exception {
+        LoadedFile loaded = loadIntoNewTable(writeSeriesOfBothDirections("2024-11-02T00:30:00Z", 60), NEW_YORK);
+
+        assertThat(loaded.rows())
+                .hasSize(800)
+                .allMatch(row -> row.endsWith("|at " + loaded.getTime(row).toInstant(ZoneOffset.UTC)));
+    }
+
+    @Test
     void refusesRepeatedTimeOfUnknownDirection() throws Exception {
-        Path file = writeSeriesOfBothDirections("2024-11-02T00:30:00Z", 60);
+        Path file = writeSeriesOfBothDirections("2024-11-02T00:00:00Z", 60);
+        Files.writeString(file, "\n2024-11-03T01:00,E,x\n2024-11-03T01:00,E,y", StandardOpenOption.APPEND);
 
         assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("not in order of time");
     }
@@ -309,12 +319,22 @@ class ClockChangeTest {
     }
 
     @Test
-    void refusesRepeatedHourThatAnotherSeriesPutsOutOfOrder() throws Exception {
+    void refusesRowOfAnotherSeriesOnlyWithinRepeatedHour() throws Exception {
         List<String> lines = new ArrayList<>(List.of("2024-11-03 02:00,B,0"));
         for (String time :
                 List.of("00:00", "00:30", "01:00", "01:15", "01:30", "01:00", "01:30", "02:30", "03:00", "03:30")) {
             lines.add("2024-11-03 " + time + ",A," + lines.size());
         }
+        LoadedFile loaded = loadIntoNewTable(writeFile("time,feeder,v", lines), NEW_YORK);
+        assertThat(loaded.rows())
+                .contains(
+                        "2024-11-03 07:00:00+00|B|0",
+                        "2024-11-03 05:00:00+00|A|3",
+                        "2024-11-03 05:15:00+00|A|4",
+                        "2024-11-03 05:30:00+00|A|5",
+                        "2024-11-03 06:00:00+00|A|6",
+                        "2024-11-03 06:30:00+00|A|7");
+        lines.add(2, lines.removeFirst());
         Path file = writeFile("time,feeder,v", lines);
 
         assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContainingAll("not in order", "--where");
@@ -347,6 +367,32 @@ class ClockChangeTest {
         }
         LoadedFile loaded =
                 loadWithSeriesColumns(null, List.of(2), writeFile("time,running,pump,label", lines), NEW_YORK);
+
+        assertThat(loaded.rows())
+                .hasSameSizeAs(lines)
+                .allMatch(row -> row.endsWith("|at " + loaded.getTime(row).toInstant(ZoneOffset.UTC)));
+    }
+
+    @Test
+    void namedSeriesApplyToSingleDayOfPeriods() throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (int index = 0; index < 25; index++) {
+            String period = index == 2 ? "2X" : Integer.toString(index < 2 ? index + 1 : index);
+            for (String series : List.of("N,a", "N,b", "S,a")) {
+                lines.add("2024-11-03,%s,%s,at %s"
+                        .formatted(
+                                period,
+                                series,
+                                Instant.parse("2024-11-03T04:00:00Z").plusSeconds(3600L * index)));
+            }
+        }
+        LoadedFile loaded = loadWithSeriesColumns(
+                null,
+                List.of(2, 3),
+                writeFile("date,hour,site,meter,label", lines),
+                NEW_YORK,
+                "--period-column=hour",
+                "--period-minutes=60");
 
         assertThat(loaded.rows())
                 .hasSameSizeAs(lines)

@@ -1,0 +1,354 @@
+package io.arimadb.cli.load;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Iterables;
+import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.sql.type.DateTimes;
+import java.time.zone.ZoneOffsetTransition;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The rows of one series in an hour that repeats, both bounds included. Each {@code resolve} method returns the rows of
+ * the first occurrence, or nothing if the file does not determine them. Times are local, in microseconds.
+ */
+final class RepeatedHour {
+    /** A row of the series. A neighbor, which is a row outside the hour, needs no {@code cells}. */
+    record TimedRow(long number, long time, boolean hasSuffix, List<String> cells) {}
+
+    /** Fewer neighbors do not show that the rows are one sorted series. */
+    private static final int MIN_NEIGHBOR_COUNT = 16;
+
+    private final List<TimedRow> rows;
+    private final Map<Long, List<TimedRow>> rowsByTime;
+    private final long startTime;
+    private final long endTime;
+    private final long clockShift;
+    /** The bound on the disorder that jitter causes among undetected series. */
+    private final long maxJitter;
+
+    private final boolean hasIntervalEnds;
+    private final int fileDirection;
+
+    RepeatedHour(ZoneOffsetTransition transition, List<TimedRow> rows, boolean hasIntervalEnds, int fileDirection) {
+        this.rows = rows;
+        this.hasIntervalEnds = hasIntervalEnds;
+        this.fileDirection = fileDirection;
+        rowsByTime = rows.stream().collect(groupingBy(TimedRow::time));
+        startTime = DateTimes.toEpochMicros(transition.getDateTimeAfter());
+        endTime = DateTimes.toEpochMicros(transition.getDateTimeBefore());
+        clockShift = endTime - startTime;
+        maxJitter = clockShift / 4;
+    }
+
+    /** Returns 1 if most steps between the rows increase the time, -1 if most decrease it, and otherwise 0. */
+    int getDirection() {
+        return Long.signum(getSteps(rows).map(Long::signum).sum());
+    }
+
+    int countRowsAtTime(TimedRow row) {
+        return getRowsAtTime(row).size();
+    }
+
+    /** A time without a suffixed row belongs to the first occurrence, unless it follows a suffix in an ordered file. */
+    Optional<Set<TimedRow>> resolveByNotation() {
+        if (rows.stream().noneMatch(TimedRow::hasSuffix) && !rows.stream().allMatch(this::isSingleBound)) {
+            return Optional.empty();
+        }
+        Set<TimedRow> firstRows = new HashSet<>();
+        List<TimedRow> orderedRows =
+                (getDirection() == 0 ? fileDirection : getDirection()) < 0 ? rows.reversed() : rows;
+        boolean isOrdered = fileDirection != 0
+                && getSteps(orderedRows).filter(step -> step < 0).count() <= 1;
+        boolean hasClockChanged = false;
+        long previousTime = Long.MIN_VALUE;
+        for (TimedRow row : orderedRows) {
+            hasClockChanged |= isOrdered && (row.hasSuffix || row.time < previousTime);
+            previousTime = row.time;
+            if (getRowsAtTime(row).stream().anyMatch(TimedRow::hasSuffix)
+                    ? !row.hasSuffix
+                    : isSingleStart(row) || !(hasClockChanged || isSingleEnd(row))) {
+                firstRows.add(row);
+            }
+        }
+        return Optional.of(firstRows);
+    }
+
+    /** Resolves a complete hour, which has two rows for each time, in the file's direction. This needs no neighbors. */
+    Optional<Set<TimedRow>> resolveByPairs() {
+        List<TimedRow> pairedRows =
+                rows.stream().filter(row -> !isSingleBound(row)).toList();
+        Set<Long> times = pairedRows.stream().map(TimedRow::time).collect(toSet());
+        Set<Long> bounds = Set.of(startTime, endTime);
+        if (fileDirection == 0
+                || getDirection() != fileDirection
+                || pairedRows.stream().anyMatch(row -> countRowsAtTime(row) != 2)
+                || times.containsAll(bounds)
+                || !(bounds.containsAll(times) || findLongestGap() <= clockShift - maxJitter)) {
+            return Optional.empty();
+        }
+        return Optional.of(rows.stream()
+                .filter(row -> isSingleBound(row)
+                        ? isSingleStart(row)
+                        : row.equals(getRowsAtTime(row).get(fileDirection > 0 ? 0 : 1)))
+                .collect(toSet()));
+    }
+
+    /**
+     * Resolves each run of consecutive rows in the hour. Undetected series that follow each other have one run each.
+     *
+     * @param defaultDirection the direction of a series that has only one local time, or 0 if it is unknown
+     */
+    Optional<Set<TimedRow>> resolveByOrder(List<TimedRow> neighbors, int defaultDirection, boolean hasSeriesColumns) {
+        List<TimedRow> series = mergeNeighbors(neighbors);
+        boolean hasOneTime = getSteps(series).allMatch(step -> step == 0);
+        boolean fitsOneOccurrence = fitsOneOccurrence(series);
+        Set<TimedRow> firstRows = new HashSet<>();
+        int endIndex = 0;
+        while (endIndex < series.size()) {
+            int startIndex = endIndex++;
+            if (!isInHour(series.get(startIndex))) {
+                continue;
+            }
+            while (endIndex < series.size() && isInHour(series.get(endIndex))) {
+                endIndex++;
+            }
+            List<Run> runs = new ArrayList<>();
+            if (!hasOneTime || defaultDirection > 0) {
+                runs.add(new Run(series, startIndex, endIndex));
+            }
+            if (!hasOneTime || defaultDirection < 0) {
+                runs.add(new Run(series.reversed(), series.size() - endIndex, series.size() - startIndex));
+            }
+            runs.removeIf(run -> run.findOrderedSplits().isEmpty());
+            Optional<List<TimedRow>> runRows =
+                    runs.size() == 1 ? runs.getFirst().findFirstRows(fitsOneOccurrence) : Optional.empty();
+            if (runRows.isEmpty()) {
+                return Optional.empty();
+            }
+            firstRows.addAll(runRows.get());
+        }
+        boolean isOneSeries = hasSeriesColumns || neighbors.size() >= MIN_NEIGHBOR_COUNT || !mayBeTwoSeries(firstRows);
+        return isOneSeries ? Optional.of(firstRows) : Optional.empty();
+    }
+
+    /** Returns whether a column that may be an identifier has one value in {@code firstRows}, and another in the rest. */
+    private boolean mayBeTwoSeries(Set<TimedRow> firstRows) {
+        List<TimedRow> secondRows =
+                rows.stream().filter(row -> !firstRows.contains(row)).toList();
+        List<String> cells = rows.getFirst().cells;
+        long numberCount = cells.stream().filter(DecimalSeparator::isNumber).count();
+        return IntStream.range(0, cells.size())
+                .filter(column -> DecimalSeparator.isNumber(cells.get(column))
+                        ? numberCount > 1
+                        : !cells.get(column).contains(":"))
+                .anyMatch(column -> countValues(firstRows, column) == 1
+                        && countValues(secondRows, column) == 1
+                        && countValues(rows, column) == 2);
+    }
+
+    private static long countValues(Collection<TimedRow> rows, int column) {
+        return rows.stream()
+                .map(row -> Iterables.get(row.cells, column, ""))
+                .distinct()
+                .count();
+    }
+
+    /** Applies the default, the second occurrence, if the series has the hour only once. */
+    Optional<Set<TimedRow>> resolveSingleOccurrence(List<TimedRow> neighbors) {
+        List<TimedRow> series = mergeNeighbors(neighbors);
+        SamplingInterval interval = createInterval(series);
+        long lastTime = sortRowsByTime().getLast().time;
+        if (interval.isRegular()
+                && clockShift < 3 * findLongestGap()
+                && neighbors.stream()
+                        .anyMatch(row -> row.time > lastTime && interval.isTooShort(row.time - lastTime))) {
+            return Optional.empty();
+        }
+        long readingCount = interval.equalsClockShift()
+                ? rows.size()
+                : rows.stream().map(TimedRow::cells).distinct().count();
+        boolean isMonotonic =
+                getSteps(rows).allMatch(step -> step >= 0) || getSteps(rows).allMatch(step -> step <= 0);
+        boolean occursOnce = readingCount == rowsByTime.size()
+                && (rows.stream().filter(row -> !isSingleBound(row)).count() == 1
+                        || (isMonotonic && 3 * findLongestGap() <= clockShift)
+                        || fitsOneOccurrence(series));
+        return occursOnce
+                ? Optional.of(rows.stream().filter(this::isSingleStart).collect(toSet()))
+                : Optional.empty();
+    }
+
+    /** Returns whether the distinct local times continue the interval of {@code series} through the hour. */
+    private boolean fitsOneOccurrence(List<TimedRow> series) {
+        SamplingInterval interval = createInterval(series);
+        return interval.isRegular()
+                && getSteps(sortRowsByTime()).noneMatch(step -> step > 0 && interval.isTooShort(step));
+    }
+
+    /** Returns the longest step between the sorted times, including that from the last to the first an hour later. */
+    private long findLongestGap() {
+        List<TimedRow> sortedRows = sortRowsByTime();
+        return getSteps(sortedRows)
+                .reduce(sortedRows.getFirst().time + clockShift - sortedRows.getLast().time, Math::max);
+    }
+
+    private List<TimedRow> sortRowsByTime() {
+        return rows.stream().sorted(Comparator.comparingLong(TimedRow::time)).toList();
+    }
+
+    private List<TimedRow> mergeNeighbors(List<TimedRow> neighbors) {
+        // The times of one line, in a file with a column for each time of day, have the same number.
+        return Stream.concat(rows.stream(), neighbors.stream())
+                .sorted(Comparator.comparingLong(TimedRow::number)
+                        .thenComparingLong(row -> isInHour(row) ? startTime : row.time))
+                .toList();
+    }
+
+    private SamplingInterval createInterval(List<TimedRow> series) {
+        return new SamplingInterval(series.stream().mapToLong(TimedRow::time), clockShift);
+    }
+
+    private List<TimedRow> getRowsAtTime(TimedRow row) {
+        return rowsByTime.getOrDefault(row.time, List.of());
+    }
+
+    private boolean isInHour(TimedRow row) {
+        return row.time >= startTime && row.time <= endTime;
+    }
+
+    private boolean isSingleBound(TimedRow row) {
+        return isSingleStart(row) || isSingleEnd(row);
+    }
+
+    /** An interval that ends at {@code startTime} precedes the clock change. */
+    private boolean isSingleStart(TimedRow row) {
+        return hasIntervalEnds && row.time == startTime && countRowsAtTime(row) == 1;
+    }
+
+    /** Only a second row at {@code endTime} shows that the first ends an interval before the clock change. */
+    private boolean isSingleEnd(TimedRow row) {
+        return row.time == endTime && countRowsAtTime(row) == 1;
+    }
+
+    private static LongStream getSteps(List<TimedRow> series) {
+        return IntStream.range(1, series.size()).mapToLong(index -> getStep(series, index));
+    }
+
+    private static long getStep(List<TimedRow> series, int index) {
+        return series.get(index).time - series.get(index - 1).time;
+    }
+
+    /** Consecutive rows in the hour, read as ascending. A split is the index of the first row after the clock change. */
+    private final class Run {
+        private final List<TimedRow> series;
+        private final int startIndex;
+        private final int endIndex;
+
+        Run(List<TimedRow> series, int startIndex, int endIndex) {
+            this.series = series;
+            this.startIndex = startIndex;
+            this.endIndex = endIndex;
+        }
+
+        /** Returns the splits with which the instants do not decrease from the previous neighbor to the next. */
+        List<Integer> findOrderedSplits() {
+            if ((startIndex > 0 && getStep(series, startIndex) < 0)
+                    || (endIndex < series.size() && getStep(series, endIndex) < 0)) {
+                return List.of();
+            }
+            int minSplit = startIndex;
+            int maxSplit = endIndex;
+            for (int index = startIndex; index < endIndex; index++) {
+                TimedRow row = series.get(index);
+                boolean isStepBack = index > startIndex && getStep(series, index) < 0;
+                if (isStepBack || isSingleStart(row)) {
+                    minSplit = isSingleStart(row) ? index + 1 : index;
+                }
+                if (isStepBack || isSingleEnd(row)) {
+                    maxSplit = Math.min(maxSplit, index);
+                }
+            }
+            return IntStream.rangeClosed(minSplit, maxSplit).boxed().toList();
+        }
+
+        /** Returns the rows before the only split that fits the order, or else the order and the interval. */
+        Optional<List<TimedRow>> findFirstRows(boolean fitsOneOccurrence) {
+            List<TimedRow> neighbors =
+                    series.stream().filter(row -> !isInHour(row)).toList();
+            if (fileDirection == 0 && getSteps(neighbors).anyMatch(step -> step < 0)) {
+                return Optional.empty();
+            }
+            List<TimedRow> block = findBlock();
+            SamplingInterval interval = createInterval(block);
+            List<Integer> splits = findOrderedSplits();
+            boolean hasStepBack = hasConclusiveStepBack(block);
+            if (!hasStepBack) {
+                splits = interval.isRegular() ? filterByInterval(splits, interval) : List.of();
+            }
+            if (splits.size() != 1) {
+                return Optional.empty();
+            }
+            int split = splits.getFirst();
+            // A split that implies missing rows may instead be a late or additional row of a single occurrence.
+            boolean impliesGap = split > startIndex
+                    && split < endIndex
+                    && getStep(series, split) != 0
+                    && interval.isTooLong(getStep(series, split) + clockShift);
+            return impliesGap && (fitsOneOccurrence || !hasStepBack)
+                    ? Optional.empty()
+                    : Optional.of(series.subList(startIndex, split));
+        }
+
+        /** Returns whether the run has a backward step that jitter does not explain. */
+        private boolean hasConclusiveStepBack(List<TimedRow> block) {
+            List<TimedRow> runRows = series.subList(startIndex, endIndex);
+            List<TimedRow> neighbors =
+                    block.stream().filter(row -> !isInHour(row)).toList();
+            if (neighbors.size() >= MIN_NEIGHBOR_COUNT && getSteps(neighbors).allMatch(step -> step >= 0)) {
+                return getSteps(runRows).anyMatch(step -> step < 0);
+            }
+            return getSteps(runRows).anyMatch(step -> step <= -maxJitter)
+                    && getSteps(runRows).allMatch(step -> step <= clockShift - maxJitter);
+        }
+
+        /** A step that is too short for {@code interval} must be the split, unless it leads to a resent row. */
+        private List<Integer> filterByInterval(List<Integer> splits, SamplingInterval interval) {
+            boolean mayRepeatReading = interval.equalsClockShift();
+            List<Integer> shortStepIndexes = IntStream.rangeClosed(
+                            Math.max(1, startIndex), Math.min(endIndex, series.size() - 1))
+                    .filter(index -> interval.isTooShort(getStep(series, index)))
+                    .filter(index ->
+                            mayRepeatReading || !series.get(index).cells.equals(series.get(index - 1).cells))
+                    .boxed()
+                    .toList();
+            return splits.stream()
+                    .filter(split -> shortStepIndexes.stream().allMatch(split::equals))
+                    .toList();
+        }
+
+        /** Returns the run with its neighbors up to the long backward steps at which other series start. */
+        private List<TimedRow> findBlock() {
+            int blockStart = startIndex;
+            while (blockStart > 0 && getStep(series, blockStart) >= -clockShift) {
+                blockStart--;
+            }
+            int blockEnd = endIndex;
+            while (blockEnd < series.size() && getStep(series, blockEnd) >= -clockShift) {
+                blockEnd++;
+            }
+            return series.subList(blockStart, blockEnd);
+        }
+    }
+}
