@@ -22,3 +22,17 @@ refused meters that report at different minutes (`refusesJitteredHourWithLateRow
 **With two or three rows a day, a final `00:00` was stored a day early** (`midnight_of_long_intervals`, found by a model testing the loader). Those rows
 made the file seem unordered, which disabled the check. It now also applies if a fifth of the rows are early (`refusesMidnightThatEndsDayOfFewRows`).
 Cost: `00:00` and `12:00` of descending dates need `--midnight start`.
+
+**Jittered times and resent rows were stored an hour off in ordered files** (`load_jitter_in_repeated_hour`, found by a model testing the loader).
+The second occurrence began at the first step that did not advance the clock. An hourly series with jitter may lack such a step, and a resent row
+or a second series adds one. `RepeatedHour` replaces those rules. A row gets an occurrence only from a suffix, from a complete hour of pairs, or from
+the only direction and split that fit the order and interval of its series within 12 hours. Otherwise the default applies if the series has the hour
+once, and any other file is refused. Test: `RepeatedHourPropertyTest`.
+
+@TABLE@
+
+Costs: an hour that is not a complete set of pairs makes each pass read the file once more, in one thread. Irregular series and undetected jittered
+series without a backward step are refused, also where the default happened to be correct. The limits on jitter and regularity are thresholds, not proofs.
+
+Failed attempts: the first version treated all identical rows as resent, which shifted constant readings beside a missing row
+(`resolvesConstantReadingsWithMissingRow`), and inferred interval ends from a resent `02:00` (`REGRESSION_SEEDS`).

@@ -15,3 +15,6 @@ dates among times of day. Among other ranges of dates it is stored at its start,
 A model testing that fix found that a subtotal with times of day has the same form as hourly ranges (`subtotal_range_of_same_form`). If times repeat,
 `SubtotalRangeCheck` reads a file of ranges again, and refuses a range of a day or more that has the start of a shorter one. Daily and hourly series in
 one such file need `--where`.
+
+A range from `00:00` to `23:59`, or to `24:00` without a second date, counted as 0 days and escaped that check. It now counts as a day
+(`SubtotalRangeCheckTest`).

@@ -14,4 +14,7 @@ dropped at the skipped time (`readings_at_skipped_time_dropped`), and that dupli
 `refusesRepeatedHourOfOverlappingExports`.
 
 562a77dc added the detected column to those of `--series-columns`, which split a series whose other column changed between the two passes
-(`guess_overrides_series_columns`). Named columns that separate the sampled rows now apply alone (`namedSeriesAreNotSplitByAnotherColumn`).
+(`guess_overrides_series_columns`). 255ea72c applied them alone, but only if they separated all sampled rows. A model testing it found that one
+duplicate, or a file of only that hour or day, discarded them (`load_series_columns_ignored`). Named columns now always define the series
+(`namedSeriesAreNotSplitByAnotherColumn`, `namedSeriesApplyToSingleDayOfPeriods`, `RepeatedHourPropertyTest`). Cost: columns that name only a group of
+series, such as a site, are refused at the repeated hour.

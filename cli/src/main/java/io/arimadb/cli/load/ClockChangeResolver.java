@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
@@ -261,6 +262,9 @@ final class ClockChangeResolver {
         List<LocalDateTime> times = rows.stream().map(DeferredRow::localTime).toList();
         return transition.isOverlap()
                 && Collections.frequency(times, transition.getDateTimeBefore()) == 2
-                && Collections.frequency(times, transition.getDateTimeAfter()) < 2;
+                && Collections.frequency(times, transition.getDateTimeAfter()) < 2
+                && ImmutableMultiset.copyOf(times).entrySet().stream()
+                        .allMatch(entry -> entry.getCount() == 2
+                                || transition.getDateTimeAfter().equals(entry.getElement()));
     }
 }

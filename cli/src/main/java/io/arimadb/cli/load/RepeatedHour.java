@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -67,14 +68,14 @@ final class RepeatedHour {
             return Optional.empty();
         }
         Set<TimedRow> firstRows = new HashSet<>();
-        List<TimedRow> orderedRows =
-                (getDirection() == 0 ? fileDirection : getDirection()) < 0 ? rows.reversed() : rows;
+        List<TimedRow> orderedRows = fileDirection < 0 ? rows.reversed() : rows;
         boolean isOrdered = fileDirection != 0
-                && getSteps(orderedRows).filter(step -> step < 0).count() <= 1;
+                && getDirection() == fileDirection
+                && getSteps(orderedRows).filter(step -> step <= 0).count() == 1;
         boolean hasClockChanged = false;
         long previousTime = Long.MIN_VALUE;
         for (TimedRow row : orderedRows) {
-            hasClockChanged |= isOrdered && (row.hasSuffix || row.time < previousTime);
+            hasClockChanged |= isOrdered && row.time <= previousTime;
             previousTime = row.time;
             if (getRowsAtTime(row).stream().anyMatch(TimedRow::hasSuffix)
                     ? !row.hasSuffix
@@ -115,6 +116,7 @@ final class RepeatedHour {
         boolean hasOneTime = getSteps(series).allMatch(step -> step == 0);
         boolean fitsOneOccurrence = fitsOneOccurrence(series);
         Set<TimedRow> firstRows = new HashSet<>();
+        boolean isOneSeries = hasSeriesColumns || neighbors.size() >= MIN_NEIGHBOR_COUNT;
         int endIndex = 0;
         while (endIndex < series.size()) {
             int startIndex = endIndex++;
@@ -134,17 +136,18 @@ final class RepeatedHour {
             runs.removeIf(run -> run.findOrderedSplits().isEmpty());
             Optional<List<TimedRow>> runRows =
                     runs.size() == 1 ? runs.getFirst().findFirstRows(fitsOneOccurrence) : Optional.empty();
-            if (runRows.isEmpty()) {
+            if (runRows.isEmpty()
+                    || (!isOneSeries
+                            && mayBeTwoSeries(series.subList(startIndex, endIndex), Set.copyOf(runRows.get())))) {
                 return Optional.empty();
             }
             firstRows.addAll(runRows.get());
         }
-        boolean isOneSeries = hasSeriesColumns || neighbors.size() >= MIN_NEIGHBOR_COUNT || !mayBeTwoSeries(firstRows);
-        return isOneSeries ? Optional.of(firstRows) : Optional.empty();
+        return Optional.of(firstRows);
     }
 
     /** Returns whether a column that may be an identifier has one value in {@code firstRows}, and another in the rest. */
-    private boolean mayBeTwoSeries(Set<TimedRow> firstRows) {
+    private static boolean mayBeTwoSeries(List<TimedRow> rows, Set<TimedRow> firstRows) {
         List<TimedRow> secondRows =
                 rows.stream().filter(row -> !firstRows.contains(row)).toList();
         List<String> cells = rows.getFirst().cells;
@@ -176,12 +179,10 @@ final class RepeatedHour {
                         .anyMatch(row -> row.time > lastTime && interval.isTooShort(row.time - lastTime))) {
             return Optional.empty();
         }
-        long readingCount = interval.equalsClockShift()
-                ? rows.size()
-                : rows.stream().map(TimedRow::cells).distinct().count();
+
         boolean isMonotonic =
                 getSteps(rows).allMatch(step -> step >= 0) || getSteps(rows).allMatch(step -> step <= 0);
-        boolean occursOnce = readingCount == rowsByTime.size()
+        boolean occursOnce = rows.size() == rowsByTime.size()
                 && (rows.stream().filter(row -> !isSingleBound(row)).count() == 1
                         || (isMonotonic && 3 * findLongestGap() <= clockShift)
                         || fitsOneOccurrence(series));
@@ -194,7 +195,16 @@ final class RepeatedHour {
     private boolean fitsOneOccurrence(List<TimedRow> series) {
         SamplingInterval interval = createInterval(series);
         return interval.isRegular()
+                && hasDistinctTimes(interval)
                 && getSteps(sortRowsByTime()).noneMatch(step -> step > 0 && interval.isTooShort(step));
+    }
+
+    /** Ignores one resent row, unless it may be the next reading of {@code interval}. */
+    private boolean hasDistinctTimes(SamplingInterval interval) {
+        boolean hasResentRow = !interval.equalsClockShift()
+                && IntStream.range(1, rows.size())
+                        .anyMatch(index -> rows.get(index).cells.equals(rows.get(index - 1).cells));
+        return rows.size() == rowsByTime.size() + (hasResentRow ? 1 : 0);
     }
 
     /** Returns the longest step between the sorted times, including that from the last to the first an hour later. */
@@ -306,7 +316,13 @@ final class RepeatedHour {
                     && split < endIndex
                     && getStep(series, split) != 0
                     && interval.isTooLong(getStep(series, split) + clockShift);
-            return impliesGap && (fitsOneOccurrence || !hasStepBack)
+            // Equal rows are two readings only on an exact schedule, which a few jittered times do not show.
+            boolean maySplitResentRow = split > startIndex
+                    && split < endIndex
+                    && series.get(split).cells.equals(series.get(split - 1).cells)
+                    && neighbors.size() < MIN_NEIGHBOR_COUNT
+                    && series.get(split).time % TimeUnit.MINUTES.toMicros(1) != 0;
+            return maySplitResentRow || (impliesGap && (fitsOneOccurrence || !hasStepBack))
                     ? Optional.empty()
                     : Optional.of(series.subList(startIndex, split));
         }

@@ -28,7 +28,7 @@ final class SamplingInterval {
     }
 
     boolean isRegular() {
-        return holdsForMostSteps(step -> 2 * step > medianStep && !isTooLong(step));
+        return !isTooShort(medianStep) && holdsForMostSteps(step -> 2 * step > medianStep && !isTooLong(step));
     }
 
     /** Returns whether consecutive readings have the same local time when clocks go back. */

@@ -5,12 +5,16 @@ import io.arimadb.cli.load.text.DateFormat;
 import io.arimadb.cli.load.text.TimeRanges;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a range of a day or more that starts with a shorter range of its file. {@link CellForms} cannot tell them apart. */
 final class SubtotalRangeCheck {
     /** Bounds the memory for a file of long ranges. */
     private static final int MAX_ROW_COUNT = 1 << 14;
+
+    /** A range from 00:00 to 23:59 or 24:00, whose end needs no date. */
+    private static final Pattern WHOLE_DAY_RANGE = Pattern.compile("[^:]*(?<!\\d)0?0:00.*[^\\d:](23:59|24:00).*");
 
     private final SourceFile file;
     private final int timeColumn;
@@ -50,7 +54,7 @@ final class SubtotalRangeCheck {
         file.scanRows(row -> {
             String cell = row.getCell(timeColumn);
             Row longRow = longRowsByStart.get(format.ranges().removeEnd(cell));
-            if (longRow != null && TimeRanges.countDays(cell, format.order()) == 0) {
+            if (longRow != null && !spansDay(cell)) {
                 throw file.createCellError(
                         longRow,
                         timeColumn,
@@ -60,6 +64,11 @@ final class SubtotalRangeCheck {
         });
     }
 
+    private boolean spansDay(String cell) {
+        return TimeRanges.countDays(cell, format.order()) > 0
+                || WHOLE_DAY_RANGE.matcher(cell).matches();
+    }
+
     private void addRow(Row row) {
         String cell = row.getCell(timeColumn);
         String start = format.ranges().removeEnd(cell);
@@ -67,7 +76,7 @@ final class SubtotalRangeCheck {
             return;
         }
         lastRow = row;
-        if (TimeRanges.countDays(cell, format.order()) > 0 && longRowsByStart.size() < MAX_ROW_COUNT) {
+        if (spansDay(cell) && longRowsByStart.size() < MAX_ROW_COUNT) {
             longRowsByStart.putIfAbsent(start, lastRow);
         }
     }

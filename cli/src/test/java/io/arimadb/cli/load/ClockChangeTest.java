@@ -399,6 +399,22 @@ class ClockChangeTest {
                 .allMatch(row -> row.endsWith("|at " + loaded.getTime(row).toInstant(ZoneOffset.UTC)));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 7, 8, 11})
+    void resolvesConstantReadingsWithMissingRow(int missingIndex) throws Exception {
+        List<Instant> times = IntStream.range(0, 20)
+                .filter(index -> index != missingIndex)
+                .mapToObj(index -> Instant.parse("2024-11-03T04:00:00Z").plusSeconds(900L * index))
+                .toList();
+        List<String> lines = times.stream()
+                .map(time -> LocalDateTime.ofInstant(time, ZoneId.of("America/New_York")) + ",0")
+                .toList();
+        LoadedFile loaded = loadIntoNewTable(writeFile("time,v", lines), NEW_YORK);
+
+        assertThat(loaded.rows().stream().map(row -> loaded.getTime(row).toInstant(ZoneOffset.UTC)))
+                .containsExactlyInAnyOrderElementsOf(times);
+    }
+
     @Test
     void refusesJitteredHourWithLateRow() throws Exception {
         Path file = writeTimes("2024-11-03 ", "00:21 00:42 01:01 01:22 01:43 01:24 01:05 01:46 02:07 02:28");

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,6 +24,7 @@ class RepeatedHourPropertyTest {
     private static final ZoneId ZONE = ZoneId.of("America/New_York");
     private static final Instant TRANSITION = Instant.parse("2024-11-03T06:00:00Z");
     private static final int SEED_COUNT = 1500;
+    private static final int[] REGRESSION_SEEDS = {2750, 3441, 4824, 8516, 8886};
 
     private enum RowOrder {
         BY_INSTANT,
@@ -81,7 +83,8 @@ class RepeatedHourPropertyTest {
     @Test
     void storesTrueInstantsOrRefuses() throws Exception {
         List<String> failures = new ArrayList<>();
-        for (int seed = 0; seed < SEED_COUNT; seed++) {
+        for (int seed : IntStream.concat(IntStream.range(0, SEED_COUNT), IntStream.of(REGRESSION_SEEDS))
+                .toArray()) {
             Random random = new Random(seed);
             Scenario scenario = generateScenario(random);
             List<Reading> readings = generateReadings(scenario, random);
