@@ -29,10 +29,17 @@ or a second series adds one. `RepeatedHour` replaces those rules. A row gets an 
 the only direction and split that fit the order and interval of its series within 12 hours. Otherwise the default applies if the series has the hour
 once, and any other file is refused. Test: `RepeatedHourPropertyTest`.
 
-@TABLE@
+| 10,000 files of that test's generator | Correct | Incorrect | Refused | Refused although clean and ordered |
+|---|---|---|---|---|
+| 0.5.0 | 3,784 | 3,713 | 2,503 | 210 |
+| Before this fix | 4,582 | 2,239 | 3,179 | 154 |
+| After | 6,087 | 0 | 3,913 | 0 |
+
+279 of the refused files were correct in 0.5.0. All are shuffled or jittered, most with several undetected series. The default remains the second
+occurrence for a series that ends within the first, or whose interval exceeds an hour, and for a single `02:00` that ends an interval.
 
 Costs: an hour that is not a complete set of pairs makes each pass read the file once more, in one thread. Irregular series and undetected jittered
-series without a backward step are refused, also where the default happened to be correct. The limits on jitter and regularity are thresholds, not proofs.
+series without a backward step are refused, as are files sorted by local time that lack a row, also where the default happened to be correct. The limits on jitter and regularity are thresholds, not proofs.
 
 Failed attempts: the first version treated all identical rows as resent, which shifted constant readings beside a missing row
 (`resolvesConstantReadingsWithMissingRow`), and inferred interval ends from a resent `02:00` (`REGRESSION_SEEDS`).
