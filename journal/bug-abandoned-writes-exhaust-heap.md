@@ -11,6 +11,9 @@ By reading, a canceled sort left its block in the same way.
 **Fix.** While abandoned writes hold over a sixth of the heap, the worker refuses further ones, which go to a spare or fail with `57P03`. A canceled sort keeps its reservation until its
 write ends. A limit on all running writes was rejected, since it would refuse loads that a healthy disk completes.
 
-**Tests.** `BlockReplicationTest.stalledDiskAcceptsNoWritesBeyondTheMemoryOfAbandonedOnes` and `interruptedCallerWaitsForItsDiskOperation`.
+**Second fix.** A model testing that fix ended a worker with single-row INSERTs (`abandoned_small_writes_end_worker`). Each counted under 1 KB, but kept a call and a platform thread.
+The worker now also refuses beyond 256 abandoned calls, copies and deletions of blocks included.
+
+**Tests.** `BlockReplicationTest.stalledDiskAcceptsNoWritesBeyondTheMemoryOfAbandonedOnes`, `stalledDiskAcceptsALimitedNumberOfAbandonedCalls` and `interruptedCallerWaitsForItsDiskOperation`.
 
 **Cost.** After many large writes are canceled at once, others are retried until the disk has completed those.

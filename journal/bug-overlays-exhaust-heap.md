@@ -22,7 +22,7 @@ The same check found four smaller faults:
 **Tests.** `RedistributionTest`: `fetchesNoOverlayBeyondItsMemoryLimit` and the three after it; `BufferPoolTest.waitingReservationEvictsTheFreeBuffers`;
 `RangeSorterTest.sortThatOutgrowsItsReservationEvictsCaches`.
 
-**Cost.** Late rows beyond the limit cross the network at each rebuild until they are clustered. Full chunks of the default size need a heap of 75 MiB, or 96 MiB with duplicates or irregular times.
+**Cost.** Late rows beyond the limit cross the network at each rebuild until they are clustered. Full chunks of the default size need a heap of [80 MiB](bug-irregular-chunk-exhausts-heap.md), or 96 MiB with duplicates or irregular times.
 
 **Failed attempts.** A limit of the whole heap still let a worker with 64 MiB exit. 26823cbe counted 88 bytes a row for duplicates, and a model testing it showed that this refused fits that had
 completed with 112 MiB (`fitting_chunk_refused`; `RedistributionTest.buildsAChunkWithADuplicateInAHeapOf105BytesARow`).

@@ -8,6 +8,7 @@ import io.arimadb.rpc.scheduler.SystemClock;
 import io.grpc.Channel;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -19,6 +20,7 @@ import java.util.random.RandomGenerator;
 public final class WorkerDirectory {
     private final Function<NodeAddress, Channel> transport;
     private final Scheduler scheduler;
+    private final Map<Integer, WriteWindow> writeWindows = new ConcurrentHashMap<>();
     private volatile Map<Integer, NodeAddress> addresses = Map.of();
 
     /** Uses the network, real time and virtual threads. */
@@ -43,6 +45,10 @@ public final class WorkerDirectory {
 
     public Map<Integer, NodeAddress> getAddresses() {
         return addresses;
+    }
+
+    public WriteWindow getWriteWindow(int workerId) {
+        return writeWindows.computeIfAbsent(workerId, _ -> new WriteWindow());
     }
 
     public Channel getChannel(int workerId) {

@@ -20,7 +20,6 @@ public final class GridSorter {
     private static final int BUCKET_BITS = 15;
     private static final int BUCKET_SIZE = 1 << BUCKET_BITS;
 
-    private final KeyValueSorter overflowSorter = new KeyValueSorter();
     private final KeyValueBuffer overflow = new KeyValueBuffer();
     private final KeyValueBuffer samples = new KeyValueBuffer();
     private final double[] bucketValues = new double[BUCKET_SIZE];
@@ -51,6 +50,7 @@ public final class GridSorter {
         this.range = range;
         this.maxPairCount = maxPairCount;
         overflow.clear();
+        overflow.setExpectedMaxSize(maxPairCount);
         samples.clear();
         slotCount = 0;
         filledCount = 0;
@@ -99,7 +99,8 @@ public final class GridSorter {
 
     /** Returns the retained pairs in key order. Can be called once, after {@link #fillSlots}. */
     public KeyValueBuffer mergePairs() {
-        overflowSorter.sort(overflow);
+        // Its scratch memory is as large as the overflow, and must be free while the caller encodes the result.
+        new KeyValueSorter().sort(overflow);
         int remainingCount = overflow.size();
         overflow.reserve(maxPairCount - remainingCount);
         overflow.resize(remainingCount + filledCount);

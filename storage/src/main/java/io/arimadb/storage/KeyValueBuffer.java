@@ -16,6 +16,7 @@ public final class KeyValueBuffer {
     private long[] keys = {};
     private double[] values = {};
     private int size;
+    private int expectedMaxSize;
 
     /** Returns whether {@code value} is {@link #NULL_VALUE}, as opposed to a number or a stored NaN. */
     public static boolean isNull(double value) {
@@ -49,10 +50,18 @@ public final class KeyValueBuffer {
         size += other.size;
     }
 
+    /** Stops the capacity from growing beyond {@code expectedMaxSize} while the pairs fit in that. */
+    void setExpectedMaxSize(int expectedMaxSize) {
+        this.expectedMaxSize = expectedMaxSize;
+    }
+
     /** Ensures capacity for {@code count} more pairs. */
     public void reserve(int count) {
         if (count > keys.length - size) {
             int capacity = Math.max(Math.addExact(size, count), size + size / 2);
+            if (size + count <= expectedMaxSize) {
+                capacity = Math.min(capacity, expectedMaxSize);
+            }
             keys = Arrays.copyOf(keys, capacity);
             values = Arrays.copyOf(values, capacity);
         }

@@ -169,6 +169,20 @@ class KeyValueSorterTest {
         assertThat(sorter.getSlots().firstKey()).isEqualTo(1L << 39);
     }
 
+    @Test
+    void capacityForIrregularKeysDoesNotExceedThePairCount() {
+        Random random = new Random(1);
+        GridSorter sorter = new GridSorter();
+        for (int pairCount = 10_000; pairCount < 10_003; pairCount++) {
+            sorter.reset(new KeyRange(0, 1L << 40), pairCount);
+            random.longs(pairCount, 0, 1L << 40).sorted().forEach(key -> addPair(sorter, key, 1));
+
+            sorter.fillSlots();
+
+            assertThat(sorter.mergePairs().getKeys().length).isEqualTo(pairCount);
+        }
+    }
+
     private static void assertSortedPairs(KeyValueBuffer pairs, Multiset<Map.Entry<Long, Double>> expected) {
         Multiset<Map.Entry<Long, Double>> actual = HashMultiset.create();
         IntStream.range(0, pairs.size())

@@ -11,6 +11,7 @@ import io.arimadb.rpc.proto.BlockIdMessage;
 import io.arimadb.rpc.proto.CompactBlocksRequest;
 import io.arimadb.rpc.proto.CompactionSource;
 import io.arimadb.rpc.proto.CopyBlockRequest;
+import io.arimadb.rpc.proto.WriteBlockResponse;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Tombstones;
@@ -89,11 +90,11 @@ final class SimulatedBlockService {
         }
     }
 
-    Acknowledgement writeBlock(BlockData request) {
+    WriteBlockResponse writeBlock(BlockData request) {
         try {
             BlockId blockId = BlockMessages.fromMessage(BlockIdMessage.parseFrom(request.getData()));
             storeBlock(blockId, cluster.plantedFault != PlantedFault.WRITE_ACKNOWLEDGED_BEFORE_SYNC);
-            return Acknowledgement.getDefaultInstance();
+            return WriteBlockResponse.getDefaultInstance();
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError(e);
         }

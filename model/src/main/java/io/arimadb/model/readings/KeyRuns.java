@@ -81,14 +81,28 @@ public record KeyRuns(long step, long[] firstKeys, int[] firstRows) {
             spacings[i] = keys[row + 1] - keys[row];
         }
         Arrays.sort(spacings);
-        Builder runs = new Builder(spacings[spacings.length / 2]);
-        for (int start = 0, end = 1; start < readings.count(); start = end++) {
-            while (end < readings.count() && keys[end] - keys[end - 1] == runs.step) {
-                end++;
-            }
-            runs.addRun(keys[start], end - start);
+        long step = spacings[spacings.length / 2];
+        // Each row may start a run, and growing arrays would then take three times the memory of the result.
+        int runCount = 0;
+        for (int row = 0; row < readings.count(); row = findRunEnd(readings, row, step)) {
+            runCount++;
         }
-        return runs.build();
+        long[] firstKeys = new long[runCount];
+        int[] firstRows = new int[runCount + 1];
+        for (int run = 0; run < runCount; run++) {
+            firstKeys[run] = keys[firstRows[run]];
+            firstRows[run + 1] = findRunEnd(readings, firstRows[run], step);
+        }
+        return new KeyRuns(step, firstKeys, firstRows);
+    }
+
+    private static int findRunEnd(Readings readings, int firstRow, long step) {
+        long[] keys = readings.keys();
+        int end = firstRow + 1;
+        while (end < readings.count() && keys[end] - keys[end - 1] == step) {
+            end++;
+        }
+        return end;
     }
 
     /** Moves the numbers among the first {@code slotCount} of {@code slots} to its start, and returns their keys. NaN is an empty slot. */

@@ -2,12 +2,30 @@ package io.arimadb.model.readings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class KeyRunsTest {
+    /** A worker accepts a chunk by its number of rows, before it knows the number of runs. */
+    @Test
+    void irregularKeysAllocateOnlyTheirRuns() {
+        int rowCount = 1 << 20;
+        long[] keys = new Random(1).longs(rowCount, 0, 1L << 50).sorted().toArray();
+        Readings readings = new Readings(keys, new double[rowCount], rowCount);
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+        KeyRuns runs = KeyRuns.of(readings);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(13L * rowCount);
+        assertThat(runs.readKeys(0, rowCount)).isEqualTo(keys);
+    }
+
     private static final TimeGrid GRID = new TimeGrid(TimeGrid.Kind.FIXED, 30, 0, 0, 0, "");
 
     @Test

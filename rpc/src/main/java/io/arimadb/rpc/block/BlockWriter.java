@@ -18,7 +18,7 @@ import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.EncodedBlock;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -53,7 +53,11 @@ public final class BlockWriter {
                 .setData(UnsafeByteOperations.unsafeWrap(block.bytes()))
                 .setKeepsDiskReserve(target.getKeepsDiskReserve())
                 .build();
-        return BlockMessages.toWrittenBlock(block, writeReplicas(target, List.of(), stub -> stub.writeBlock(data)));
+        List<Integer> replicaIds = writeReplicas(
+                target,
+                List.of(),
+                (workerId, stub) -> workers.getWriteWindow(workerId).writeBlock(stub, data));
+        return BlockMessages.toWrittenBlock(block, replicaIds);
     }
 
     /** As {@link #write} for a block that is durable on its listed replicas, from which the others copy it. */
@@ -67,13 +71,15 @@ public final class BlockWriter {
         return holderIds.size() >= target.getReplicaWorkerIdsCount()
                 ? block
                 : block.toBuilder()
-                        .addAllReplicaWorkerIds(writeReplicas(target, holderIds, stub -> stub.copyBlock(request)))
+                        .addAllReplicaWorkerIds(writeReplicas(target, holderIds, (_, stub) -> stub.copyBlock(request)))
                         .build();
     }
 
     /** Returns the workers besides {@code holderIds} that acknowledged {@code method}, in the order of {@code target}. */
     private List<Integer> writeReplicas(
-            BlockTarget target, List<Integer> holderIds, Consumer<BlockServiceGrpc.BlockServiceBlockingStub> method) {
+            BlockTarget target,
+            List<Integer> holderIds,
+            BiConsumer<Integer, BlockServiceGrpc.BlockServiceBlockingStub> method) {
         List<Integer> candidates = Stream.concat(
                         target.getReplicaWorkerIdsList().stream(), target.getSpareWorkerIdsList().stream())
                 .distinct()
@@ -86,8 +92,10 @@ public final class BlockWriter {
                     Lists.transform(
                             candidates,
                             workerId -> scheduler.createCandidate(workerId, () -> {
-                                method.accept(BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
-                                        .withDeadlineAfter(WRITE_TIMEOUT));
+                                method.accept(
+                                        workerId,
+                                        BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
+                                                .withDeadlineAfter(WRITE_TIMEOUT));
                                 return workerId;
                             })),
                     replicaCount - holderIds.size(),

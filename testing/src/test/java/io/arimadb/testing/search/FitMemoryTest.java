@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.NodeSpec;
+import io.arimadb.cli.cluster.Role;
 import io.arimadb.common.TaskGroup;
+import io.arimadb.model.readings.Readings;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.TestLaunchSettings;
 import io.arimadb.testing.search.SearchSession.Fit;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -97,6 +101,41 @@ class FitMemoryTest {
             assertThat(List.of(complete, gapped)).allMatch(fit -> fit.error() == null);
             assertThat(complete.rowCount()).isEqualTo(32_000_000);
             assertThat(cluster.getWorkers()).allMatch(ProcessNode::isRunning);
+        }
+    }
+
+    /** The worker has nearly the smallest heap that accepts such chunks. */
+    @Test
+    void fullChunksOfShuffledIrregularTimesAreBuilt() throws Exception {
+        Fit fit = fitShuffledIrregularTimes("-Xmx104m", 4096);
+
+        assertThat(fit.error()).isNull();
+        assertThat(fit.rowCount()).isEqualTo(2 << 20);
+    }
+
+    @Test
+    void chunkThatLeavesTooLittleOfASmallHeapIsRefused() throws Exception {
+        assertThat(fitShuffledIrregularTimes("-Xmx64m", 6200).error()).contains("needs 48 MiB", "limit of 40 MiB");
+    }
+
+    /** A chunk spans 2^32 keys. */
+    private static Fit fitShuffledIrregularTimes(String workerHeapOption, long meanKeyStep) throws Exception {
+        TestLaunchSettings settings = new TestLaunchSettings() {
+            @Override
+            public List<String> getJavaOptions(NodeSpec node) {
+                return node.role() == Role.WORKER
+                        ? List.of(workerHeapOption, "-XX:ActiveProcessorCount=2", "-XX:+UseG1GC")
+                        : List.of();
+            }
+        };
+        Readings readings = SearchSession.generateReadings(2 << 20);
+        Random random = new Random(1);
+        Arrays.setAll(readings.keys(), row -> meanKeyStep * row + random.nextInt(4000));
+        try (ProcessCluster cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null, 1 << 20), settings);
+                SearchSession session = openSession(cluster)) {
+            session.execute("SET statement_timeout = '3min'");
+            session.loadShuffled(readings, 1);
+            return session.runSearch("(1,0,0)", "on_gap => 'consecutive'").getFirst();
         }
     }
 

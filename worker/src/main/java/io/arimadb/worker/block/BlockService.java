@@ -28,6 +28,7 @@ import io.arimadb.rpc.proto.ListBlocksRequest;
 import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.rpc.proto.VisibleBlock;
+import io.arimadb.rpc.proto.WriteBlockResponse;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Tombstones;
@@ -36,6 +37,7 @@ import io.arimadb.worker.block.generator.BlockGenerator;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -49,6 +51,13 @@ import java.util.function.Supplier;
 /** The gRPC handlers of blocks.proto. */
 public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     private static final String SCAN_QUEUE_KEY = "block scans";
+
+    /** A received block is on the heap twice, so the windows of three coordinators take half of the budget. */
+    private static final int WRITE_WINDOW_DIVISOR = 12;
+
+    /** Each keeps a platform thread and its gRPC state, however small its block. */
+    private static final int MAX_ABANDONED_CALL_COUNT = 256;
+
     private static final ExecutorService DISK_THREADS = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("block-io-", 0).daemon().factory());
 
@@ -81,32 +90,17 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     }
 
     @Override
-    public void writeBlock(BlockData request, StreamObserver<Acknowledgement> observer) {
+    public void writeBlock(BlockData request, StreamObserver<WriteBlockResponse> observer) {
         long byteCount = 2L * request.getData().size();
-        Context call = Context.current();
-        bytesByRunningWrite.put(call, byteCount);
         // The message has arrived, and its sender may be this worker, holding a reservation. So this must not wait.
         try (var _ = budget.chargeBytes("(transfers)", "receiving a block", byteCount)) {
-            acknowledgeAfter(observer, () -> {
-                checkAbandonedWrites();
-                store.write(request.getData().toByteArray(), request.getKeepsDiskReserve());
+            RpcCalls.respond(observer, () -> {
+                runDiskCall(
+                        byteCount, () -> store.write(request.getData().toByteArray(), request.getKeepsDiskReserve()));
+                return WriteBlockResponse.newBuilder()
+                        .setWindowBytes(budget.getCapacityBytes() / WRITE_WINDOW_DIVISOR)
+                        .build();
             });
-        } finally {
-            bytesByRunningWrite.remove(call);
-        }
-    }
-
-    /** Senders bound the writes that they wait for. Those that they have given up stay here until the disk completes them. */
-    private void checkAbandonedWrites() {
-        long abandonedBytes = bytesByRunningWrite.entrySet().stream()
-                .filter(write -> write.getKey().isCancelled())
-                .mapToLong(Map.Entry::getValue)
-                .sum();
-        if (abandonedBytes > budget.getMaxStepBytes()) {
-            throw new ArimadbException(
-                    ErrorCode.UNAVAILABLE,
-                    "a worker's disk is stalled or too slow: its abandoned writes hold %d bytes of heap, and the limit is %d"
-                            .formatted(abandonedBytes, budget.getMaxStepBytes()));
         }
     }
 
@@ -226,10 +220,36 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
         Blocking.await(operation);
     }
 
-    private static void acknowledgeAfter(StreamObserver<Acknowledgement> observer, Runnable action) {
+    private void acknowledgeAfter(StreamObserver<Acknowledgement> observer, Runnable action) {
         RpcCalls.respond(observer, () -> {
-            runOnDiskThread(action);
+            runDiskCall(0, action);
             return Acknowledgement.getDefaultInstance();
         });
+    }
+
+    /** Senders bound the calls that they wait for. Those that they have given up stay here until the disk completes them. */
+    private void runDiskCall(long byteCount, Runnable action) {
+        LongSummaryStatistics abandonedBytes = bytesByRunningWrite.entrySet().stream()
+                .filter(write -> write.getKey().isCancelled())
+                .mapToLong(Map.Entry::getValue)
+                .summaryStatistics();
+        if (abandonedBytes.getSum() > budget.getMaxStepBytes()
+                || abandonedBytes.getCount() > MAX_ABANDONED_CALL_COUNT) {
+            throw new ArimadbException(
+                    ErrorCode.UNAVAILABLE,
+                    "a worker's disk is stalled or too slow: its %d abandoned writes hold %d bytes of heap, and the limits are %d writes and %d bytes"
+                            .formatted(
+                                    abandonedBytes.getCount(),
+                                    abandonedBytes.getSum(),
+                                    MAX_ABANDONED_CALL_COUNT,
+                                    budget.getMaxStepBytes()));
+        }
+        Context call = Context.current();
+        bytesByRunningWrite.put(call, byteCount);
+        try {
+            runOnDiskThread(action);
+        } finally {
+            bytesByRunningWrite.remove(call);
+        }
     }
 }

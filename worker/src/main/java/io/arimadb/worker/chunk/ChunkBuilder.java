@@ -45,6 +45,9 @@ final class ChunkBuilder {
     /** The pairs of a merge. */
     private static final long BYTES_PER_MERGED_ROW = Long.BYTES + Double.BYTES;
 
+    /** An idle worker's heap, and the regions that the collector cannot fill with large arrays. */
+    private static final long BASE_HEAP_BYTES = 24 << 20;
+
     private final ChunkStore store;
     private final RangeExchange exchange;
     private final OverlayCache overlayCache;
@@ -113,11 +116,16 @@ final class ChunkBuilder {
     private void checkHeapSize(PlannedChunk chunk, long extraBytesPerRow) {
         long byteCount = (BYTES_PER_FETCHED_ROW + BYTES_PER_SORTED_ROW + extraBytesPerRow) * chunk.getStoredRowCount();
         long heapBytes = MemoryBudget.HEAP_DIVISOR * exchange.budget().getCapacityBytes();
-        if (byteCount > heapBytes / 4 * 3) {
+        long maxBytes = Math.min(heapBytes / 4 * 3, Runtime.getRuntime().maxMemory() - BASE_HEAP_BYTES);
+        if (byteCount > maxBytes) {
             throw new ArimadbException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "a chunk of %d rows needs %d MiB, over three quarters of a worker's heap of %d MiB; give the workers a larger heap, or use a cluster with a smaller --chunk-rows"
-                            .formatted(chunk.getStoredRowCount(), Math.ceilDiv(byteCount, 1 << 20), heapBytes >> 20));
+                    "a chunk of %d rows needs %d MiB, over the limit of %d MiB for a worker's heap of %d MiB; give the workers a larger heap, or use a cluster with a smaller --chunk-rows"
+                            .formatted(
+                                    chunk.getStoredRowCount(),
+                                    Math.ceilDiv(byteCount, 1 << 20),
+                                    maxBytes >> 20,
+                                    heapBytes >> 20));
         }
     }
 

@@ -15,13 +15,13 @@ import com.google.protobuf.ByteString;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.common.TaskGroup;
 import io.arimadb.common.WorkingMemory;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
-import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.BlockData;
 import io.arimadb.rpc.proto.BlockIdList;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
@@ -29,26 +29,35 @@ import io.arimadb.rpc.proto.CompactBlocksRequest;
 import io.arimadb.rpc.proto.CompactionSource;
 import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.rpc.proto.ListBlocksRequest;
+import io.arimadb.rpc.proto.WriteBlockResponse;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.block.BlockEncoder;
+import io.arimadb.storage.block.EncodedBlock;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the calls that move blocks between workers: write, copy, delete and compact. */
 class BlockReplicationTest {
@@ -81,7 +90,7 @@ class BlockReplicationTest {
         servers.startWorker(directory.resolve("full"), 1);
         servers.startServer(new BlockServiceGrpc.BlockServiceImplBase() {
             @Override
-            public void writeBlock(BlockData request, StreamObserver<Acknowledgement> observer) {}
+            public void writeBlock(BlockData request, StreamObserver<WriteBlockResponse> observer) {}
         });
 
         WrittenBlock written = writer.write(ROWS, 0, createTarget(ID, List.of(0, 3, 4), 0, 99, 1, 2));
@@ -90,6 +99,42 @@ class BlockReplicationTest {
         assertThat(written.getRowCount()).isEqualTo(4);
         assertThat(BlockMessages.fromMessage(written.getKeyRange())).isEqualTo(new KeyRange(0, 3));
         assertThat(stores).allMatch(store -> store.verify(ID) && store.getUsedBytes(0) == written.getByteCount());
+    }
+
+    @Test
+    void writesInFlightFillButNeverExceedTheWindowOfTheirWorker() {
+        RowBatch rows = createRows(200_000, Math::sqrt);
+        EncodedBlock block = BlockEncoder.encode(ID, rows, 0);
+        WriteBlockResponse response = WriteBlockResponse.newBuilder()
+                .setWindowBytes(block.bytes().length * 7L / 2)
+                .build();
+        AtomicInteger receivedCount = new AtomicInteger();
+        Semaphore diskPermits = new Semaphore(1);
+        servers.startServer(new BlockServiceGrpc.BlockServiceImplBase() {
+            @Override
+            public void writeBlock(BlockData request, StreamObserver<WriteBlockResponse> observer) {
+                if (request.getData().size() == block.bytes().length) {
+                    receivedCount.incrementAndGet();
+                    diskPermits.acquireUninterruptibly();
+                }
+                RpcCalls.respond(observer, () -> response);
+            }
+        });
+        writer.write(block, createTarget(ID, List.of(3)));
+        FutureTask<List<WrittenBlock>> writes = new FutureTask<>(() -> TaskGroup.mapConcurrently(
+                Collections.nCopies(10, createTarget(ID, List.of(3))),
+                target -> servers.createWriter().write(block, target)));
+
+        Thread.startVirtualThread(writes);
+
+        await().atMost(TIMEOUT).until(() -> receivedCount.get() >= 1 + 3);
+        // A small block bypasses the full window, and a spare takes a large one.
+        writer.write(ROWS, 0, createTarget(ID, List.of(3)));
+        assertThat(writer.write(block, createTarget(ID, List.of(0, 3), 1)).getReplicaWorkerIdsList())
+                .containsExactly(0, 1);
+        assertThat(receivedCount).hasValue(1 + 3);
+        diskPermits.release(11);
+        assertThat(Blocking.await(writes)).hasSize(10);
     }
 
     @Test
@@ -134,10 +179,7 @@ class BlockReplicationTest {
         try (BlockStore store = new BlockStore(List.of(segment), 0, budget)) {
             servers.startServer(new BlockService(
                     store, () -> "disk", new WorkerDirectory(new RpcChannels(null)), servers.getExecutor(), budget));
-            // Opening a FIFO for writing blocks until it has a reader.
-            Path fifo = segment.resolve("blocks/" + ID + ".tmp");
-            assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor())
-                    .isZero();
+            Path fifo = createFifo(segment);
             BlockData large = BlockData.newBuilder()
                     .setData(ByteString.copyFrom(TestBlocks.encodeBlock(ID, 400_000)))
                     .build();
@@ -157,12 +199,50 @@ class BlockReplicationTest {
                     .untilAsserted(() -> assertThat(smallWrite.get())
                             .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
                             .hasMessageContaining("disk is stalled"));
-            try (InputStream input = Files.newInputStream(fifo)) {
-                Files.delete(fifo);
-                ByteStreams.exhaust(input);
-            }
+            drainFifo(fifo);
             await().atMost(TIMEOUT).until(() -> smallWrite.get() == null);
         }
+    }
+
+    /** Each of these calls keeps a platform thread, whatever the size of its block. */
+    @ParameterizedTest
+    @ValueSource(strings = {"write", "copy", "delete"})
+    void stalledDiskAcceptsALimitedNumberOfAbandonedCalls(String methodName) throws Exception {
+        var stub = servers.createStub(0);
+        BlockData block = BlockData.newBuilder()
+                .setData(ByteString.copyFrom(TestBlocks.encodeBlock(ID, 2)))
+                .build();
+        BlockIdList deletion = stub.listBlocks(ListBlocksRequest.getDefaultInstance()).toBuilder()
+                .addIds(BlockMessages.toMessage(ID))
+                .build();
+        Path fifo = createFifo(directory.resolve("worker-0"));
+        Thread.startVirtualThread(new FutureTask<>(() -> stub.writeBlock(block)));
+        await().atMost(TIMEOUT).until(() -> stores.getFirst().getUsedBytes(0) > 0);
+        Callable<Object> call = () -> {
+            var expiringStub = stub.withDeadlineAfter(Duration.ofMillis(500));
+            return switch (methodName) {
+                case "write" -> expiringStub.writeBlock(block);
+                case "copy" ->
+                    expiringStub.copyBlock(CopyBlockRequest.newBuilder()
+                            .setId(BlockMessages.toMessage(ID))
+                            .addSourceWorkerIds(1)
+                            .build());
+                default -> expiringStub.deleteBlocks(deletion);
+            };
+        };
+        stores.get(1).write(block.getData().toByteArray());
+
+        try {
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(TaskGroup.mapConcurrently(
+                                    Collections.nCopies(100, call),
+                                    request -> String.valueOf(catchThrowable(request::call))))
+                            .anyMatch(failure -> failure.contains("disk is stalled")));
+        } finally {
+            drainFifo(fifo);
+        }
+
+        await().atMost(TIMEOUT).ignoreExceptions().until(() -> stub.writeBlock(block), _ -> true);
     }
 
     /** A canceled sort would otherwise release the reservation of the block that the disk thread still holds. */
@@ -235,6 +315,21 @@ class BlockReplicationTest {
 
     private static CompactionSource.Builder createSource(BlockId id, CommitOrder order) {
         return CompactionSource.newBuilder().setBlock(BlockMessages.toVisibleBlock(id, order));
+    }
+
+    /** Stalls the write of {@link #ID}, since opening a FIFO for writing blocks until it has a reader. */
+    private static Path createFifo(Path segment) throws Exception {
+        Path fifo = segment.resolve("blocks/" + ID + ".tmp");
+        assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor())
+                .isZero();
+        return fifo;
+    }
+
+    private static void drainFifo(Path fifo) throws IOException {
+        try (InputStream input = Files.newInputStream(fifo)) {
+            Files.delete(fifo);
+            ByteStreams.exhaust(input);
+        }
     }
 
     private void copyToFirstWorker(Integer... sourceWorkerIds) {

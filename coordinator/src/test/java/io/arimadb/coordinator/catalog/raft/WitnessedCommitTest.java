@@ -330,9 +330,10 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
                 .isEqualTo(cluster.getCatalog(0).read().getLineage().position());
     }
 
-    @Test
-    void singleCoordinatorCommitsNothingBeforeItsWorkerHasAnswered() throws IOException {
-        rollBackSingleCoordinatorAndStopWorker(true);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void singleCoordinatorCommitsNothingBeforeItsWorkerHasAnswered(boolean keepsOriginalFiles) throws IOException {
+        rollBackSingleCoordinatorAndStopWorker(keepsOriginalFiles);
 
         var commit = startCommit("diverged");
 
