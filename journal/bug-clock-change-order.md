@@ -14,7 +14,7 @@ The fixes have no cost beyond those refusals.
 
 **Rows in the repeated hour were stored an hour off** if their order meant nothing: in a shuffled file that has the hour once, or beside a few rows of
 a series that the sampled times did not show. Any step back counted as the clock change. A model found this with generated files. If the times step back
-more than once, one that occurs only once is now refused (`refusesRepeatedHourThatAnotherSeriesPutsOutOfOrder`). Otherwise an unordered file has the second
+more than once, one that occurs only once is now refused (`refusesRowOfAnotherSeriesOnlyWithinRepeatedHour`). Otherwise an unordered file has the second
 occurrence (`readsSingleHourOfUnorderedFileAsSecondOccurrence`).
 The first attempt (93c80322) took such times as second occurrences and refused the others. A model testing it found that this shifted jittered times and
 refused meters that report at different minutes (`refusesJitteredHourWithLateRow`, `resolvesSeriesThatReportAtDifferentMinutes`).
