@@ -20,11 +20,7 @@ writes the snapshot. No verdict is made while the follower answers. On a slow li
 
 The record's new field does not affect the state, so the catalog's format stays 6. The verdicts of release 0.5.0 lack it, and count from the next verdict on.
 
-**Regression.** A part of a snapshot had 1 MiB. On a slow link, a leader that needed the follower stepped down and began again, without end.
-5f5e5b21 made this common, as a model that tested it found (`slow_link_snapshot_never_arrives.py`). Keepalives alone did not help, since they queue
-behind the part. A part now has 19 KiB, which the slowest link carries in one heartbeat interval, at the cost of one round trip each. `CatchUpTest` covers it.
-With a round trip of 200 ms, a snapshot of 17 MB arrived after 184 s instead of 11 s (`high_latency_snapshot.py`, one run each). Parts that grow on a fast
-link were rejected on paper: a link that is throttled after a burst would bring the endless restarts back.
+**Regression.** More frequent snapshots exposed [the size of their parts](bug-snapshot-part-size.md).
 
 **Rejected on paper.** `recover` could fall back to the last state that is whole. The follower would have to keep that state beside its log, and the
 fallback would give up the models and rows that it had already received.

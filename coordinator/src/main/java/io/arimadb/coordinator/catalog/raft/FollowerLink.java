@@ -27,6 +27,9 @@ final class FollowerLink {
     /** {@link #catchUpIndex} covers the records from this index on. */
     private long firstScannedIndex;
 
+    private String transferId = "";
+    private SnapshotBatcher batcher = new SnapshotBatcher(System::nanoTime);
+
     FollowerLink(LogAppender appender) {
         this.appender = appender;
         term = appender.getServer().getInfo().getCurrentTerm();
@@ -36,6 +39,15 @@ final class FollowerLink {
 
     LogAppender getAppender() {
         return appender;
+    }
+
+    /** Returns a new batcher for each new {@code partTransferId}. */
+    synchronized SnapshotBatcher getBatcher(String partTransferId) {
+        if (!transferId.equals(partTransferId)) {
+            transferId = partTransferId;
+            batcher = new SnapshotBatcher(System::nanoTime);
+        }
+        return batcher;
     }
 
     /** {@code logIndex} must be committed. */

@@ -216,6 +216,12 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        return getLink(request.getServerRequest())
+                .getBatcher(request.getSnapshotChunk().getRequestId())
+                .addPart(request, this::sendSnapshotPart);
+    }
+
+    private InstallSnapshotReplyProto sendSnapshotPart(InstallSnapshotRequestProto request) throws IOException {
         InstallSnapshotRequestProto.SnapshotChunkProto part = request.getSnapshotChunk();
         long lastIndex = part.getTermIndex().getIndex();
         AppendEntriesRequestProto keepalive = createKeepalive(request.getServerRequest(), request.getLeaderTerm());
@@ -289,7 +295,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
      * arrived, so the next one waits for the reply to a keepalive. That bounds the log of an unreachable follower.
      */
     private FollowerLink prepareLink(RaftRpcRequestProto header, long term, long lastIndex) throws IOException {
-        FollowerLink link = requireNonNull(links.get(RaftPeerId.valueOf(header.getReplyId())));
+        FollowerLink link = getLink(header);
         try {
             checkPermission(header, () -> node.checkFollower(getRecipientId(header)));
             if (link.isAwaitingReply() || node.getLogBounds().hasBound(getRecipientId(header))) {
@@ -361,6 +367,10 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         } catch (ArimadbException e) {
             throw new IOException(e);
         }
+    }
+
+    private FollowerLink getLink(RaftRpcRequestProto header) {
+        return requireNonNull(links.get(RaftPeerId.valueOf(header.getReplyId())));
     }
 
     private static int getRecipientId(RaftRpcRequestProto header) {

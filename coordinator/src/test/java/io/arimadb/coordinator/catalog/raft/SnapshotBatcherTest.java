@@ -1,0 +1,67 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Random;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sends a snapshot over a simulated link, whose first {@code burstBytes} are not throttled. */
+class SnapshotBatcherTest {
+    private static final int SNAPSHOT_BYTES = 18_000_000;
+    private static final InstallSnapshotReplyProto REPLY =
+            InstallSnapshotReplyProto.newBuilder().setTerm(7).build();
+
+    private double elapsedSeconds;
+
+    @ParameterizedTest
+    @CsvSource({
+        "0.08, 1e8, 0, 5",
+        "0.2, 1e8, 0, 12",
+        "0.001, 65536, 0, 280",
+        "0.001, 65536, 262144, 280",
+        "0.02, 1e6, 4000000, 20"
+    })
+    void usesTheBandwidthAndNoRequestOutlastsTheElectionTimeout(
+            double roundTripSeconds, double bytesPerSecond, int burstBytes, double maxSeconds) throws IOException {
+        byte[] snapshot = new byte[SNAPSHOT_BYTES];
+        new Random(1).nextBytes(snapshot);
+        ByteArrayOutputStream received = new ByteArrayOutputStream();
+        SnapshotBatcher batcher = new SnapshotBatcher(() -> (long) (elapsedSeconds * 1e9));
+
+        for (int offset = 0; offset < SNAPSHOT_BYTES; offset += RaftSettings.SNAPSHOT_PART_BYTES) {
+            InstallSnapshotReplyProto reply = batcher.addPart(createPart(snapshot, offset), batch -> {
+                var chunk = batch.getSnapshotChunk().getFileChunks(0);
+                assertThat(chunk.getOffset()).isEqualTo(received.size());
+                chunk.getData().writeTo(received);
+                assertThat(batch.getSnapshotChunk().getDone()).isEqualTo(received.size() == SNAPSHOT_BYTES);
+                int throttledBytes = Math.clamp(
+                        (long) received.size() - burstBytes, 0, chunk.getData().size());
+                double seconds = roundTripSeconds + throttledBytes / bytesPerSecond;
+                assertThat(seconds).isLessThan(RaftSettings.MAX_ELECTION_TIMEOUT.toMillis() / 1e3);
+                elapsedSeconds += seconds;
+                return REPLY;
+            });
+            assertThat(reply).isEqualTo(REPLY);
+        }
+
+        assertThat(received.toByteArray()).isEqualTo(snapshot);
+        assertThat(elapsedSeconds).isLessThan(maxSeconds);
+    }
+
+    private static InstallSnapshotRequestProto createPart(byte[] snapshot, int offset) {
+        int byteCount = Math.min(RaftSettings.SNAPSHOT_PART_BYTES, snapshot.length - offset);
+        InstallSnapshotRequestProto.Builder request = InstallSnapshotRequestProto.newBuilder();
+        request.getSnapshotChunkBuilder()
+                .setDone(offset + byteCount == snapshot.length)
+                .addFileChunksBuilder()
+                .setOffset(offset)
+                .setData(ByteString.copyFrom(snapshot, offset, byteCount));
+        return request.build();
+    }
+}
