@@ -70,4 +70,8 @@ Single feeders still cover 89 to 98% over 336 steps. Two measurements show that 
 So the expected failure, which required 92 to 98% of ten feeders, would fail exact intervals nine times in ten. `intervalsShrinkWithTheEchoOfAJump` now
 requires a mean of 93 to 97%, and no significant difference between the feeders.
 
+A model that did not write that change checked it with its own simulation of 2,000 groups of ten series. Exact intervals passed the old test in 10% of them, and the new one in 95%.
+Intervals that were 15% too narrow or 20% too wide passed the new one in about 1% of 400. On the test's feeders and 80 new ones, the F statistic between feeders was 0.99, and 12% were outside 92 to 98%, against 21% for exact intervals.
+The first six origins of a feeder covered 95.4%, and the later ones 95.5%.
+
 A further attempt shrank the amplitudes separately for blocks of 1, 4, 16 and more phases. It left 12 and 5 feeders outside, against 6 and 4 without it, and was not kept.
