@@ -1,6 +1,6 @@
 # Drawn runs moved coefficients by many standard errors
 
-Case `numerics_drawn_value_bias.py` (K10), found by a model that tested the numerics. **The bias of a slow MA root of an integrated series is fixed; that of a stationary one, and the error on merged feeders, are open.**
+Case `numerics_drawn_value_bias.py` (K10), found by a model that tested the numerics. **The bias of a plain order's MA root of up to 0.95 is fixed; that of most slower ones, that of a seasonal order, and the error on merged feeders are open.**
 
 A cell has the shifts from the complete series' fit, in reported standard errors, over four to six patterns with 10% of 4 million rows missing. For
 the feeders, order (3,1,0), it is the first coefficient. The last row's standard errors include the draws' noise, which adds 4%.
@@ -41,8 +41,38 @@ Constant weights between the knots did not help a series with a trend, which is 
 
 **Cost.** The draws of such a series took about three times as long, and seven times if the weights are negative. Those of feeders and of vic_elec barely changed.
 
-**Open.** The last row is a series of differences, whose sum is nearly constant. Its coefficient moves by up to 0.04, because each error of a draw stays in that sum. With 1% missing, fourteen rounds
-of fitting and drawing lowered the shift from 105 standard errors to 2 to 5; with 10% they do not suffice. `GapSamplerTest.gapsDoNotBiasASlowMaRootOfAStationarySeries` is expected to fail.
+**Open.** The last row is a series of differences, whose sum is nearly constant. Its coefficient moves by up to 0.04, because each error of a draw stays in that sum. The fix of the next section
+lowers that bias, but does not remove it. `GapSamplerTest.gapsDoNotBiasASlowMaRootOfAStationarySeries` is expected to fail.
+
+## Slow roots at other frequencies
+
+Case `draw_bias_positive_ma`, found by a model that tested the previous fix. The weights of a positive MA coefficient alternate, so their sum did not show it.
+The spectrum is also near 0 at such a root's frequency, and each gap's errors fill it in, so fitting and drawing converge slowly.
+
+**Fix.** The *spread* of weights is the squared sum of their magnitudes over the sum of their squares. A plain order's window whose first 16 weights spread over more than 8 lags is drawn again with 128 lags,
+in up to 240 iterations: 3 plus a quarter of the squared spread times the gaps per row. A cell has the mean shift in standard errors at 10,000 rows. The first and last rows have 120 seeds, and the others 12.
+
+| Draw | `(0,1,1)`, 0.9, 9% missing | 0.95, 9% | `(0,0,1)`, -0.9, 9% |
+|---|---|---|---|
+| Before | -4.1 | -11.8 | 2.9 |
+| 32 lags, 66 iterations | -0.9 | -6.3 | 1.3 |
+| 64 lags, 6 iterations | -5.1 | -14.8 | 4.6 |
+| Alternating weights that are linear between knots, 14 iterations | 1.2 | -4.5 | 1.2 |
+| 128 lags, 10 iterations, the first 5 without noise | 7.8 | 3.6 | -5.1 |
+| **128 lags, iterations by the spread** | 0.5 | -1.1 | -0.4 |
+
+Those seeds chose the factor of a quarter. The case's own now give 0.8 and -0.7; a factor of 0.4 gave 1.03 and 0.6, which failed it. With 9% missing, a mean of 20 seeds has a noise of about 1.
+
+**Test.** `GapSamplerTest.gapsDoNotBiasAnMaRootNearASpectralZero`.
+
+**Cost.** The draws of such a series take 10 to 20 microseconds a row with 9% missing singly, against 2 to 5. Few windows of feeders reach the threshold, but some of vic_elec do.
+
+**Open**, all with 9 to 10% missing singly:
+
+- A root of 0.98 is still off by about 10 standard errors, from 29. `denseGapsDoNotBiasAVerySlowPositiveMaRoot` is expected to fail.
+- Single fits of 0.9 and 0.95 scatter by 4 and 5 standard errors around the complete series'. Drawing from the mean of the later iterations' weights did not lower that.
+- A seasonal order's draws have only five lags after each season, where a slow root's weights repeat. An MA coefficient of 0.9 was off by 51 standard errors at 30,000 rows, and by 14 with 1% missing. Enabling the
+  fix for such orders changed nothing, because the truncated weights do not spread. More lags after each season are left to try. `gapsDoNotBiasASlowMaRootOfASeasonalOrder` is expected to fail.
 
 ## Jumps between feeders
 

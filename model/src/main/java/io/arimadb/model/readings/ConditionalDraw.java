@@ -56,6 +56,23 @@ final class ConditionalDraw {
     /** Negative tail weights show a spectrum near 0 at low frequencies. The draws' errors fill it in, so the alternation converges slowly. */
     private static final double SPECTRAL_ZERO_CONTRACTION = 0.8;
 
+    /** The lags from 0 that every long window's model has. */
+    private static final int COMMON_LAG_COUNT = 16;
+
+    /** The weights of an MA root of 0.8 spread over that many of those lags, at any frequency. Those of load spread over 3 to 9. */
+    private static final double MIN_SLOW_ROOT_SPREAD = 8;
+
+    /** With denser gaps, an iteration is slow and even the most iterations remove little bias. */
+    private static final double MAX_SLOW_ROOT_GAPS_PER_ROW = 0.15;
+
+    private static final int SLOW_ROOT_LAG_COUNT = 128;
+
+    /** The iterations for each gap per row, and for each unit of the squared spread. See journal/bug-drawn-value-bias.md. */
+    private static final double SLOW_ROOT_ITERATION_FACTOR = 0.25;
+
+    private static final int MIN_SLOW_ROOT_ITERATION_COUNT = 3;
+    private static final int MAX_SLOW_ROOT_ITERATION_COUNT = 240;
+
     private final int period;
 
     /** The first {@link #rowCount} elements are the current rows, scaled and centered. */
@@ -185,7 +202,7 @@ final class ConditionalDraw {
         }
         double contraction = isDirect ? 0 : getContraction();
         double deviation = 0;
-        double tailWeight = 0;
+        double[] weights = {1};
         for (double bias = 1; bias > BIAS_TOLERANCE && iteration < MAX_ITERATION_COUNT; ) {
             if (drawsHead) {
                 reverseRows();
@@ -195,13 +212,20 @@ final class ConditionalDraw {
             }
             Autoregression model = fitAndDraw(lags, differenceCount, isDirect, iteration++);
             double nextDeviation = model.deviation();
-            tailWeight = Arrays.stream(model.weights()).skip(FIRST_TAIL_LAG).sum();
+            weights = model.weights();
             baseline.rejectOutliers(values);
             // Under a strong season, the line's error is many times the deviation, which then keeps falling.
             bias = contraction * Math.max(bias, nextDeviation > 0 ? deviation / nextDeviation - 1 : 0);
             deviation = nextDeviation;
         }
-        if (period == 1 && rowCount >= MIN_LONG_MEMORY_ROW_COUNT && Math.abs(tailWeight) > MIN_TAIL_WEIGHT) {
+        if (period > 1 || rowCount < MIN_LONG_MEMORY_ROW_COUNT) {
+            return;
+        }
+        double tailWeight = Arrays.stream(weights).skip(FIRST_TAIL_LAG).sum();
+        if (computeSpread(Arrays.copyOf(weights, COMMON_LAG_COUNT)) > MIN_SLOW_ROOT_SPREAD
+                && computeGapsPerRow() <= MAX_SLOW_ROOT_GAPS_PER_ROW) {
+            redrawWithSlowRoot(baseline, lags, differenceCount, iteration);
+        } else if (Math.abs(tailWeight) > MIN_TAIL_WEIGHT) {
             redrawWithLongMemory(
                     baseline,
                     lags,
@@ -209,6 +233,38 @@ final class ConditionalDraw {
                     iteration,
                     tailWeight < 0 ? SPECTRAL_ZERO_CONTRACTION : getContraction());
         }
+    }
+
+    /**
+     * Alternates fitting and drawing with more lags. The spectrum is near 0 at the frequency of a slow MA root, where the errors at the
+     * ends of each gap fill it in. So the number of iterations grows with the number of gaps, and as the weights spread.
+     */
+    private void redrawWithSlowRoot(GapBaseline baseline, int[] lags, int differenceCount, int firstIteration) {
+        int[] allLags = limitLags(IntStream.concat(
+                        IntStream.rangeClosed(0, SLOW_ROOT_LAG_COUNT),
+                        Arrays.stream(lags).filter(lag -> lag > SLOW_ROOT_LAG_COUNT))
+                .toArray());
+        double gapsPerRow = computeGapsPerRow();
+        double iterationCount = MIN_SLOW_ROOT_ITERATION_COUNT;
+        for (int i = 0; i < Math.min(iterationCount, MAX_SLOW_ROOT_ITERATION_COUNT); i++) {
+            double spread = computeSpread(fitAndDraw(allLags, differenceCount, false, firstIteration + i)
+                    .weights());
+            baseline.rejectOutliers(values);
+            iterationCount = MIN_SLOW_ROOT_ITERATION_COUNT + SLOW_ROOT_ITERATION_FACTOR * gapsPerRow * spread * spread;
+        }
+    }
+
+    private double computeGapsPerRow() {
+        long gapCount = IntStream.range(0, missingRows.length)
+                .filter(i -> i == 0 || missingRows[i] > missingRows[i - 1] + 1)
+                .count();
+        return (double) gapCount / rowCount;
+    }
+
+    /** Returns the effective number of {@code weights}: n if n have equal magnitudes and the others are 0. */
+    private static double computeSpread(double[] weights) {
+        double sum = Arrays.stream(weights).map(Math::abs).sum();
+        return sum * sum / WindowSums.sumProducts(weights, 0, 0, weights.length);
     }
 
     /** Alternates fitting and drawing with {@code lags} and interpolated weights between and after them. A few parameters then reach as far as a slow MA root. */

@@ -186,6 +186,55 @@ class GapSamplerTest {
                 seed -> createRunMask(rowCount, runLength, seed));
     }
 
+    /** The spectrum is near 0 at the highest frequency, at a period of 3, or at frequency 0. With 9% missing, the mean of 20 seeds would have a noise of 0.8. */
+    @ParameterizedTest
+    @CsvSource({"1, 0.9, 0, 0.02", "1, 0.95, 0, 0.01", "1, 0.95, 0.9, 0.01", "0, -0.95, 0, 0.01"})
+    void gapsDoNotBiasAnMaRootNearASpectralZero(int differenceCount, double ma1, double ma2, double missingShare) {
+        List<Double> ma = ma2 == 0 ? List.of(ma1) : List.of(ma1, ma2);
+        assertUnbiased(
+                Order.of(0, differenceCount, ma.size()),
+                false,
+                20,
+                1,
+                seed -> {
+                    double[] values = TestSeries.simulateArma(ROW_COUNT, seed, List.of(), ma);
+                    return differenceCount == 0 ? values : TestSeries.integrateValues(values);
+                },
+                seed -> {
+                    double[] uniform =
+                            new SplittableRandom(-seed).doubles(ROW_COUNT).toArray();
+                    return row -> uniform[row] < missingShare;
+                });
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-drawn-value-bias.md", withExceptions = AssertionError.class)
+    void denseGapsDoNotBiasAVerySlowPositiveMaRoot() {
+        assertUnbiased(
+                Order.of(0, 1, 1),
+                false,
+                SEED_COUNT,
+                1,
+                seed -> TestSeries.integrateValues(TestSeries.simulateArma(ROW_COUNT, seed, List.of(), List.of(0.98))),
+                seed -> createRunMask(ROW_COUNT, 1, seed));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-drawn-value-bias.md", withExceptions = AssertionError.class)
+    void gapsDoNotBiasASlowMaRootOfASeasonalOrder() {
+        assertUnbiased(
+                Order.parse("(0,0,1)(0,1,0)[48]"),
+                false,
+                SEED_COUNT,
+                1,
+                seed -> {
+                    double[] values = TestSeries.simulateArma(ROW_COUNT, seed, List.of(), List.of(0.9));
+                    Arrays.setAll(values, row -> values[row] + (row < 48 ? 0 : values[row - 48]));
+                    return values;
+                },
+                seed -> createRunMask(ROW_COUNT, 1, seed));
+    }
+
     @Test
     @ExpectedToFail(value = "journal/bug-drawn-value-bias.md", withExceptions = AssertionError.class)
     void gapsDoNotBiasASlowMaRootOfAStationarySeries() {
