@@ -6,10 +6,11 @@ Case `full_workers_block_confirmation.py`, found by a model that tested the core
 
 **Cause.** A worker saved its catalog position in a new file, for which the blocks had left no space. So no commit could be witnessed.
 
-**Fix.** The position is padded to a fixed size and overwritten in place. Earlier releases ignore the padding, so the file's format stays 1.
+**Fix.** The position is padded to a fixed size and overwritten in place.
 
 A worker that was already full at the upgrade could not replace its unpadded file (`full_worker_upgrade_blocks_drop.py`). Extending that file is not atomic.
-So until there is space, it is overwritten at its old size, without the commit's time, which only messages use.
+So until there is space, it is overwritten at its old size, without the cluster id, which the worker knows (format 2). The first attempt left out
+the commit's time. That freed too few bytes for the term and index after a recovery, as a model that tested it found (`unpadded_position_after_recovery.py`).
 
 **Tests.** `CatalogWitnessTest.savesPositionsWhileNoFileCanBeCreated` and `overwritesAnUnpaddedFileWhileNoFileCanBeCreated`.
 

@@ -8,7 +8,7 @@ import java.util.Comparator;
 /** Operations on {@link CatalogPosition}. */
 public final class CatalogPositions {
     public static final MessageFile<CatalogPosition> FILE_FORMAT =
-            new MessageFile<>(0x41524350, 1, CatalogPosition.parser());
+            new MessageFile<>(0x41524350, 2, CatalogPosition.parser());
 
     /** Raft's order of log entries. */
     public static final Comparator<CatalogPosition> ORDER =
@@ -21,9 +21,6 @@ public final class CatalogPositions {
     }
 
     public static String describePosition(CatalogPosition position) {
-        if (position.getTimeMicros() == 0) {
-            return "log index " + position.getLogIndex();
-        }
         return "log index %d of %s"
                 .formatted(
                         position.getLogIndex(),

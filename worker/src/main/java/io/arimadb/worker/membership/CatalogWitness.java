@@ -57,7 +57,10 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
         this.clusterId = clusterId;
         file = dataDirectory.resolve("catalog-position");
         savedPosition = RpcCalls.call(() -> CatalogPositions.FILE_FORMAT.findMessage(file))
-                .map(position -> position.toBuilder().clearPadding().build())
+                .map(position -> position.toBuilder()
+                        .setClusterId(position.getClusterId().isEmpty() ? clusterId.get() : position.getClusterId())
+                        .clearPadding()
+                        .build())
                 .orElse(CatalogPosition.getDefaultInstance());
         latestPosition = savedPosition;
         summaryFile = dataDirectory.resolve("catalog-summary");
@@ -197,16 +200,16 @@ public final class CatalogWitness extends WitnessServiceGrpc.WitnessServiceImplB
                 CatalogPositions.FILE_FORMAT.replaceFile(file, padded);
                 return;
             } catch (IOException e) {
-                // Up to release 0.5.0 the file had no padding, and extending it is not atomic. Only messages use the
-                // time.
-                CatalogPosition untimed = position.toBuilder().clearTimeMicros().build();
-                long paddingBytes = fileBytes - MessageFile.getFileSize(addPadding(untimed, 1)) + 1;
+                // Up to release 0.5.0 the file had no padding, and extending it is not atomic.
+                // From format version 2, an empty cluster id stands for the worker's own.
+                CatalogPosition compact = position.toBuilder().clearClusterId().build();
+                long paddingBytes = fileBytes - MessageFile.getFileSize(addPadding(compact, 1)) + 1;
                 if (paddingBytes < 1
                         || paddingBytes > PADDED_POSITION_BYTES
                         || file.toFile().length() != fileBytes) {
                     throw e;
                 }
-                padded = addPadding(untimed, (int) paddingBytes);
+                padded = addPadding(compact, (int) paddingBytes);
             }
         }
         CatalogPositions.FILE_FORMAT.overwriteFile(file, padded);

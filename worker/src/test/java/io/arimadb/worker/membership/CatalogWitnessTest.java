@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -67,28 +69,34 @@ class CatalogWitnessTest {
     @Test
     void overwritesAnUnpaddedFileWhileNoFileCanBeCreated(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("catalog-position");
-        CatalogPosition.Builder position = createPosition("own", 7).toBuilder().setTimeMicros(1_800_000_000_000_000L);
-        CatalogPositions.FILE_FORMAT.replaceFile(file, position.build());
+        CatalogPosition.Builder position =
+                createPosition(UUID.randomUUID().toString(), 7).toBuilder().setTimeMicros(1_800_000_000_000_000L);
+        new MessageFile<>(CatalogPositions.FILE_FORMAT.magic(), 1, CatalogPosition.parser())
+                .replaceFile(file, position.build());
         long unpaddedBytes = Files.size(file);
         Path temporaryFile = Files.createDirectory(directory.resolve("catalog-position.tmp"));
-        try (CatalogWitness witness = new CatalogWitness(directory, () -> "own", () -> 1);
+
+        for (long number : List.of(8L, 128L, 1L << 60)) {
+            assertSurvivesRestart(
+                    directory, position.setTerm(number).setLogIndex(number).build());
+            assertThat(file).hasSize(unpaddedBytes);
+        }
+
+        Files.delete(temporaryFile);
+        assertSurvivesRestart(directory, position.setLogIndex(Long.MAX_VALUE).build());
+        assertThat(CatalogPositions.FILE_FORMAT.readMessage(file).getClusterId())
+                .isEqualTo(position.getClusterId());
+    }
+
+    private static void assertSurvivesRestart(Path directory, CatalogPosition position) {
+        try (CatalogWitness witness = new CatalogWitness(directory, position::getClusterId, () -> 1);
                 RpcServer server = RpcServer.start(HOST, 0, null, List.of(witness));
                 RpcChannels channels = new RpcChannels(null)) {
             var stub = WitnessServiceGrpc.newBlockingStub(channels.getChannel(new NodeAddress(HOST, server.getPort())));
-            for (long logIndex : List.of(8L, 128L, 1L << 40)) {
-                var _ = stub.savePosition(position.setLogIndex(logIndex).build());
-
-                assertThat(file).hasSize(unpaddedBytes);
-                assertThat(CatalogPositions.FILE_FORMAT.readMessage(file).toBuilder()
-                                .clearPadding()
-                                .build())
-                        .isEqualTo(position.clone().clearTimeMicros().build());
-            }
-
-            Files.delete(temporaryFile);
-            var _ = stub.savePosition(position.setLogIndex(Long.MAX_VALUE).build());
-            assertThat(CatalogPositions.FILE_FORMAT.readMessage(file).getTimeMicros())
-                    .isEqualTo(position.getTimeMicros());
+            assertThat(stub.savePosition(position)).isEqualTo(position);
+        }
+        try (CatalogWitness witness = new CatalogWitness(directory, position::getClusterId, () -> 1)) {
+            assertThat(witness.getLatestPosition()).isEqualTo(position);
         }
     }
 
