@@ -7,10 +7,13 @@ Case `full_leader_blocks_returning_coordinator.py`, found by a model that tested
 **Cause.** A leader [removes a peer's log bound durably](bug-election-retains-later-blocks.md) before it sends more. That needs a new `disk-history` file,
 which a full disk refuses. The log is preallocated and still accepted entries, so nothing made the leader step down.
 
-**Fix.** A failed save shows in `/health`. After 5 s the coordinator withdraws like a stalled one, if the others are a healthy majority.
+**Fix.** A failed save shows in `/health`. Once it has blocked a peer for 5 s, the coordinator withdraws like a stalled one, if the others are a healthy majority.
+
+**Failed attempt.** At first any failed save led to the withdrawal. If the other disks filled seconds later, none could save a vote, and no leader was left for
+the DROP that would free them (`full_leader_withdraws_without_successor.py`, by a model that tested it).
 
 **Rejected on paper.** Overwriting `disk-history` in place would hide the full disk from a leader that must also write a snapshot for that peer.
 
-**Test.** `RaftCatalogTest.leaderThatCannotSaveItsDiskHistoryIsReplacedAndRejoins`.
+**Tests.** `RaftCatalogTest.leaderThatCannotSaveItsDiskHistoryIsReplacedAndRejoins` and `leaderThatCannotSaveItsDiskHistoryServesWhileItBlocksNoPeer`.
 
-**Cost.** A full coordinator drops out sooner. A peer that returns with an empty disk is no voter, so it waits until the leader has space.
+**Cost.** A peer that returns with an empty disk is no voter, so it waits until the leader has space.

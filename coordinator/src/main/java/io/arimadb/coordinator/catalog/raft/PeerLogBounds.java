@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Bounds the transactions in an unreachable coordinator's log across elections and restarts, which {@link FollowerLink} cannot. Every
@@ -21,6 +22,7 @@ final class PeerLogBounds {
     /** By idle peer: where the local log ended after the last exchange. */
     private final Map<Integer, Long> lastEntryIndexes = new HashMap<>();
 
+    private final Set<Integer> blockedPeerIds = ConcurrentHashMap.newKeySet();
     private volatile List<CoordinatorStatus> statuses = List.of();
 
     PeerLogBounds(DiskHistoryStore history, int coordinatorCount) {
@@ -36,8 +38,15 @@ final class PeerLogBounds {
     void removeBound(int peerId) throws IOException {
         forgetBound(peerId);
         if (history.hasSavedLogBound(peerId)) {
+            blockedPeerIds.add(peerId);
             history.saveChanges();
         }
+    }
+
+    /** Returns whether the entries of a reachable peer wait for a {@link #removeBound} that is not saved. */
+    boolean blocksPeer() {
+        blockedPeerIds.removeIf(peerId -> !history.hasSavedLogBound(peerId) || hasBound(peerId));
+        return !blockedPeerIds.isEmpty();
     }
 
     synchronized void recordRound(

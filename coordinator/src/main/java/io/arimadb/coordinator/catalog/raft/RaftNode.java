@@ -4,6 +4,7 @@ import static io.arimadb.coordinator.catalog.raft.CatalogFiles.GROUP_ID;
 
 import com.google.common.base.Suppliers;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.DiskMonitor;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -124,7 +125,7 @@ final class RaftNode implements AutoCloseable {
                 this, history, admission, new SnapshotReceiver(files, server, rollbackGuard), positionWatcher);
         stallGuard = new StallGuard(
                 files.directory(), coordinatorCount, () -> server.findDivision().map(RaftServer.Division::getRaftLog));
-        stallGuard.addWriteCheck(() -> history.findSaveFailure().isEmpty());
+        stallGuard.addWriteCheck(() -> !logBounds.blocksPeer());
         try {
             rpcServer = RpcServer.start(
                     config.bindHost(),
@@ -365,7 +366,7 @@ final class RaftNode implements AutoCloseable {
                 .setHistory(history.getHistory())
                 .putAllWitnessedPositions(rollbackGuard.getWitnessedPositions())
                 .setCommitAgeMicros(getTimeMicros() - history.getPositionTimeMicros())
-                .setDiskDelayMillis(stallGuard.getDelay().toMillis())
+                .setDiskDelayMillis(getDiskDelay().toMillis())
                 .build();
     }
 
@@ -503,6 +504,11 @@ final class RaftNode implements AutoCloseable {
                         ? state.getLineage().position().getTimeMicros()
                         : getTimeMicros());
         stateListener.accept(state);
+    }
+
+    /** A disk that accepts no new file cannot save a vote, so the peers must take it for stalled. */
+    private Duration getDiskDelay() {
+        return history.findSaveFailure().isPresent() ? DiskMonitor.STALL_TIMEOUT : stallGuard.getDelay();
     }
 
     /** After a failed write, the log makes no progress either. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.arimadb.common.DiskMonitor;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
@@ -127,19 +128,50 @@ class RaftCatalogTest extends RaftCatalogTestBase {
     }
 
     @Test
-    void leaderThatCannotSaveItsDiskHistoryIsReplacedAndRejoins() throws IOException {
+    void leaderThatCannotSaveItsDiskHistoryServesWhileItBlocksNoPeer() throws IOException {
         startCluster(3);
         int fullId = cluster.waitForLeader();
-        int otherId = (fullId + 1) % 3;
-        Path obstacle = cluster.getDataDirectory(fullId).resolve("catalog/disk-history.tmp");
-        await().atMost(CatalogCluster.TIMEOUT)
-                .ignoreExceptions()
-                .until(() -> Files.createDirectory(obstacle), Files::isDirectory);
-        createUser(otherId, "acknowledged");
+        var _ = blockHistoryFile(fullId);
+        createUser(fullId, "first");
 
         await().atMost(CatalogCluster.TIMEOUT)
-                .until(() -> cluster.getCatalog(fullId).getNode().findFailure().isPresent()
-                        && cluster.waitForLeader() != fullId);
+                .during(DiskMonitor.STALL_TIMEOUT.multipliedBy(2))
+                .until(() -> {
+                    assertThat(cluster.getCatalog(fullId).getNode().findFailure())
+                            .isEmpty();
+                    return cluster.getCatalog(fullId).findFault().isPresent();
+                });
+
+        assertThat(StallGuard.isHealthyVoter(cluster.getCatalog(fullId).getStatus()))
+                .isFalse();
+        createUser(fullId, "second");
+        assertUserExists("second", 0, 1, 2);
+    }
+
+    /** Returns a directory that has the name of the disk history's temporary file. */
+    private Path blockHistoryFile(int coordinatorId) {
+        Path path = cluster.getDataDirectory(coordinatorId).resolve("catalog/disk-history.tmp");
+        return await().atMost(CatalogCluster.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> Files.createDirectory(path), Files::isDirectory);
+    }
+
+    @Test
+    void leaderThatCannotSaveItsDiskHistoryIsReplacedAndRejoins() throws IOException {
+        startCluster(3);
+        int returningId = (cluster.waitForLeader() + 1) % 3;
+        cluster.stopNodes(returningId);
+        int fullId = await().atMost(CatalogCluster.TIMEOUT)
+                .until(
+                        cluster::waitForLeader,
+                        id -> cluster.getCatalog(id).getNode().getLogBounds().hasBound(returningId));
+        Path obstacle = blockHistoryFile(fullId);
+        createUser(fullId, "acknowledged");
+
+        cluster.startNodes(returningId);
+
+        assertUserExists("acknowledged", returningId);
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> cluster.waitForLeader() != fullId);
 
         assertThat(cluster.getCatalog(fullId).findFault()).get().asString().contains("cannot write its catalog");
         Files.delete(obstacle);
