@@ -12,6 +12,10 @@ The recovery [ended before the first compaction](bug-recover-without-workers.md)
 **Fix.** The leader writes its commit index into each record, so a log proves all but its last entries. The field does not affect the state, and the
 catalog's format stays the same. If those last entries change rows, the recovery [needs the workers](bug-recover-keeps-aborted-insert.md).
 
-**Test.** `CoordinatorProgressTest.logProvesCommitsThatTheDiskHistoryLacks`.
+**Sibling.** With a damaged `disk-history`, every entry counted as committed, and an aborted TRUNCATE removed a table's rows (`recover_without_disk_history.py`,
+by a model that tested this fix). The same held if the file had the position of another coordinator's recovery. A saved position now proves only entries of its
+own term. In a log of an earlier release, a commit record proves the start of its transaction.
+
+**Tests.** `CoordinatorProgressTest.logProvesCommitsThatTheDiskHistoryLacks` and `commitRecordProvesTheStartOfItsTransaction`.
 
 **Cost.** Up to 11 bytes per record.

@@ -11,6 +11,9 @@ no worker kept it. Reads of its time range then failed, and so did those of ackn
 coordinator, so the operator can start them. If their disks are lost, the models must still be recoverable: `--accept-worker-loss` says so, and the
 [earlier rule](bug-recover-without-workers.md) applies. If it is given for workers that later return, either wrong guess remains possible.
 
+At first any quorum counted as deciding. But a full worker saves a later term without its lineage, and then only the blocks of all workers decide
+(`recover_guesses_after_full_workers.py`, by a model that tested this fix). An emptied worker also counted twice towards N.
+
 **Rejected on paper.** Ending before every unproven insertion would lose acknowledged rows. Retaining aborted blocks for an absent coordinator would
 let one failed load fill the disks, and would not decide a DROP.
 

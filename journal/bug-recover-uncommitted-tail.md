@@ -25,4 +25,4 @@ decides the question, and the rules above remain for workers that lack it.
 **Test.** `UncommittedTailTest`.
 
 **Cost.** If the cluster went on without the survivor and no worker has the lineage, a deletion of the survivor's last second may have to be repeated. It is after the
-time on the report's `Kept` line. With an unreadable `disk-history`, all entries are applied, as before.
+time on the report's `Kept` line.

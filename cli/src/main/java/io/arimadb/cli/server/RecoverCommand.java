@@ -72,7 +72,9 @@ public final class RecoverCommand implements Callable<Integer> {
             List<CatalogState> states = recovery.getSurvivingStates();
             WorkerSurvey survey = surveyor.surveyWorkers(
                     workerAddresses.stream().map(NodeAddress::parse).toList());
-            CatalogState survivor = UncommittedTail.chooseState(states, survey);
+            CatalogState survivor = UncommittedTail.chooseState(
+                    states,
+                    acceptsWorkerLoss ? survey.acceptWorkerLoss(states.getLast().getReplicationFactor()) : survey);
             CatalogState recovered = recovery.createRecoveredState(survivor, surveyor.getLatestPosition(survey));
             LossReport.describeLoss(survivor, recovered, recovery.countUnreadableEntries(), survey)
                     .forEach(System.out::println);

@@ -21,8 +21,10 @@ public final class UncommittedTail {
      * may list deleted blocks.
      */
     public static boolean needsMoreWorkers(List<CatalogState> states, WorkerSurvey survey) {
-        return !survey.hasQuorum(states.getLast().getReplicationFactor())
-                && !hasLaterLineage(states.getLast(), survey)
+        CatalogState last = states.getLast();
+        // Without the lineage of a later term, only the absence of a block from all workers shows that it was aborted.
+        return !(hasLaterTerm(last, survey) ? survey.isComplete() : survey.hasQuorum(last.getReplicationFactor()))
+                && !hasLaterLineage(last, survey)
                 && IntStream.range(findCommittedIndex(states, survey), states.size() - 1)
                         .anyMatch(index -> addsBlocks(states.get(index), states.get(index + 1))
                                 || removesRows(states.get(index), states.get(index + 1)));
@@ -31,8 +33,7 @@ public final class UncommittedTail {
     /** @param states the last one that is known to be committed, and then the state after each later entry */
     public static CatalogState chooseState(List<CatalogState> states, WorkerSurvey survey) {
         CatalogState last = states.getLast();
-        boolean hasLaterTerm =
-                survey.latestPosition().getTerm() > last.getLineage().position().getTerm();
+        boolean hasLaterTerm = hasLaterTerm(last, survey);
         if (!hasLaterTerm && survey.hasQuorum(last.getReplicationFactor())) {
             return last;
         }
@@ -53,6 +54,10 @@ public final class UncommittedTail {
                         survey.isCommitted(states.get(index).getLineage().position()))
                 .max()
                 .orElse(0);
+    }
+
+    private static boolean hasLaterTerm(CatalogState last, WorkerSurvey survey) {
+        return survey.latestPosition().getTerm() > last.getLineage().position().getTerm();
     }
 
     /** Returns whether the workers know which of the entries up to {@code last} a later leader kept. */

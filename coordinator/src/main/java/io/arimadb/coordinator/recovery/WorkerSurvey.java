@@ -21,6 +21,13 @@ public record WorkerSurvey(
         Set<BlockId> storedBlockIds,
         List<String> failures) {
 
+    /** Returns the survey that holds if the workers without an answer have lost their blocks. Without a quorum, their positions are still missing. */
+    public WorkerSurvey acceptWorkerLoss(int replicationFactor) {
+        return hasQuorum(replicationFactor)
+                ? new WorkerSurvey(latestPosition, lineage, workerIds, storedBlockIds, List.of())
+                : this;
+    }
+
     /** Returns whether a block that is not in {@code storedBlockIds} exists nowhere. It may have moved to any worker. */
     boolean isComplete() {
         return failures.isEmpty();
@@ -28,8 +35,10 @@ public record WorkerSurvey(
 
     /** Returns whether too few workers gave no answer to have witnessed a commit, or to hold all replicas of a block. */
     boolean hasQuorum(int replicationFactor) {
+        // A worker with an emptied disk answers with id 0, and its former id is among the failures.
+        int answerCount = workerIds.size() - (workerIds.contains(0) ? 1 : 0);
         return isComplete()
-                || failures.size() < Math.min(replicationFactor, Math.ceilDiv(workerIds.size() + failures.size(), 2));
+                || failures.size() < Math.min(replicationFactor, Math.ceilDiv(answerCount + failures.size(), 2));
     }
 
     /** Returns whether the workers know that the record at {@code position} was committed. */

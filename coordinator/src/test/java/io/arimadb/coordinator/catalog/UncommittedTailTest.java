@@ -127,6 +127,28 @@ class UncommittedTailTest {
     }
 
     @Test
+    void laterTermWithoutItsLineageNeedsAllWorkers() {
+        var _ = recordState(() -> fixture.appendRows(TABLE, 1, 98));
+        WorkerSurvey survey = new WorkerSurvey(
+                CatalogPosition.newBuilder().setTerm(LATER_TERM).build(),
+                Lineage.EMPTY,
+                Set.of(1, 3),
+                Set.of(committedId),
+                List.of("worker 2"));
+
+        assertThat(UncommittedTail.needsMoreWorkers(states, survey)).isTrue();
+        assertThat(UncommittedTail.chooseState(states, survey.acceptWorkerLoss(2)))
+                .isSameAs(states.getFirst());
+    }
+
+    @Test
+    void unregisteredWorkerDoesNotCountTowardsTheQuorum() {
+        var _ = recordState(() -> fixture.appendRows(TABLE, 1, 98));
+
+        assertThat(needsMoreWorkers(Set.of(0, 1), List.of("worker 2"))).isTrue();
+    }
+
+    @Test
     void unprovenEntryNeedsWorkersOnlyIfItChangesRows() {
         fixture.createTable(ADMINISTRATOR, "empty");
         states.add(catalog.read());

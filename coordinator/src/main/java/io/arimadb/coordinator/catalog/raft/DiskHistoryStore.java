@@ -72,14 +72,12 @@ final class DiskHistoryStore {
     }
 
     /**
-     * Returns the last commit that a stopped coordinator saved. Returns nothing if its file is absent or damaged, or if it is
-     * the only coordinator, whose entries no other leader can have discarded.
+     * Returns the last commit that a stopped coordinator saved, which is the default instance if its file is absent or damaged. Returns
+     * nothing if it is the only coordinator, whose entries no other leader can have discarded.
      */
     static Optional<CatalogPosition> readPosition(Path file) throws IOException {
-        return FORMAT.findMessage(file)
-                .filter(stored -> stored.getHistory().getBootCountsCount() > 1)
-                .map(StoredDiskHistory::getPosition)
-                .filter(position -> position.getIncarnation() != 0);
+        StoredDiskHistory stored = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
+        return stored.getHistory().getBootCountsCount() == 1 ? Optional.empty() : Optional.of(stored.getPosition());
     }
 
     /** Makes a stopped single coordinator's directory count as an original, which no copy of it does. */

@@ -34,7 +34,7 @@ public final class OfflineRecovery implements AutoCloseable {
         this.clock = clock;
         log = new StoredLog(files);
         survivingStates = log.replayEntries(DiskHistoryStore.readPosition(files.getHistoryFile())
-                .map(position -> Math.max(position.getLogIndex(), log.getLoggedCommitIndex()))
+                .map(log::findCommitIndex)
                 .orElse(Long.MAX_VALUE));
         if (survivingStates.getLast().getClusterId().isEmpty()) {
             throw createRefusal("%s holds no readable catalog; use another coordinator's directory", files);

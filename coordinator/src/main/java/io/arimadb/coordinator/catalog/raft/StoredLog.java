@@ -3,6 +3,9 @@ package io.arimadb.coordinator.catalog.raft;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.rpc.MessageFile;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.CatalogRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,14 +75,20 @@ final class StoredLog {
         return isDamaged;
     }
 
-    /** Returns the highest index that the records show to be committed, or 0. */
-    long getLoggedCommitIndex() {
-        return entries.stream()
-                .mapToLong(entry -> RaftStateMachine.parseRecord(entry).getCommitIndex())
-                .reduce(0, Math::max);
+    /** Returns the highest index that the records or {@code committed} prove, or 0. That position may be of another history. */
+    long findCommitIndex(CatalogPosition committed) {
+        long commitIndex = 0;
+        for (LogEntryProto entry : entries) {
+            CatalogRecord record = RaftStateMachine.parseRecord(entry);
+            // No witness knows a record of format version 1, so those are all kept.
+            boolean isCommitted = record.getFormatVersion() == 1
+                    || (entry.getTerm() == committed.getTerm() && entry.getIndex() <= committed.getLogIndex());
+            commitIndex = Math.max(commitIndex, isCommitted ? entry.getIndex() : record.getCommitIndex());
+        }
+        return commitIndex;
     }
 
-    /** Returns the state at {@code commitIndex}, or the nearest one, and then the state after each later entry. */
+    /** Returns the state at {@code commitIndex}, or the latest that a transaction proves, and then the state after each later entry. */
     List<CatalogState> replayEntries(long commitIndex) throws IOException {
         CatalogState state = snapshotFile == null
                 ? CatalogState.EMPTY
@@ -88,6 +97,7 @@ final class StoredLog {
         for (LogEntryProto entry : entries) {
             if (entry.getIndex() > commitIndex) {
                 states.add(state);
+                removeEarlierStates(states, RaftStateMachine.parseRecord(entry).getCommand());
             }
             state = RaftStateMachine.applyEntry(state, entry);
         }
@@ -110,6 +120,16 @@ final class StoredLog {
         }
         for (SegmentFile segment : usableSegments) {
             segment.repairFile(syncedIndex, segment.equals(usableSegments.getLast()));
+        }
+    }
+
+    /** A transaction's id is known only once its start is committed. Up to release 0.5.0, a log has no other proof. */
+    private static void removeEarlierStates(List<CatalogState> states, CatalogCommand command) {
+        long transactionId = Math.max(
+                command.getCommitTransaction().getTransactionId(),
+                command.getReplaceBlocks().getTransactionId());
+        if (states.getLast().isTransactionOpen(transactionId)) {
+            states.removeIf(state -> !state.isTransactionOpen(transactionId));
         }
     }
 

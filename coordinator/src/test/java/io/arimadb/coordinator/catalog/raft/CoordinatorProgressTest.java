@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogFixture;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,8 +95,9 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
                         cluster.getCatalog(0).getCoordinatorProgress().get(1).savedCommitIndex() >= commitIndex);
     }
 
-    @Test
-    void logProvesCommitsThatTheDiskHistoryLacks() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"stale", "corrupt", "recovered elsewhere"})
+    void logProvesCommitsThatTheDiskHistoryLacks(String historyState) throws IOException {
         startCluster(3);
         cluster.stopNodes(1);
         Path historyFile =
@@ -103,7 +108,15 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
         createUser(1, "unproven");
         cluster.stopNodes(0, 1, 2);
         // On a full disk, only the preallocated log changes.
-        Files.write(historyFile, staleHistory);
+        Files.write(historyFile, historyState.equals("corrupt") ? new byte[20] : staleHistory);
+        if (historyState.equals("recovered elsewhere")) {
+            DiskHistoryStore history = new DiskHistoryStore(historyFile, 1, 3);
+            history.recordRecovery(history.getPosition().toBuilder()
+                    .setTerm(1_000_000)
+                    .setLogIndex(1_000_000)
+                    .build());
+            history.saveChanges();
+        }
 
         try (OfflineRecovery recovery = OfflineRecovery.open(cluster.getDataDirectory(1))) {
             assertThat(recovery.getSurvivingStates().getFirst().findUser("proven"))
@@ -113,6 +126,23 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
             assertThat(recovery.getSurvivingStates().getLast().findUser("unproven"))
                     .isPresent();
         }
+    }
+
+    @Test
+    void commitRecordProvesTheStartOfItsTransaction() throws IOException {
+        startCluster(1);
+        CatalogFixture fixture = new CatalogFixture(cluster.getCatalog(0));
+        fixture.createTable(UserIdentity.FIRST_ADMINISTRATOR, "readings");
+        fixture.appendRows("readings", 0, 9);
+        fixture.appendRows("readings", 10, 19);
+        cluster.stopNodes(0);
+
+        List<CatalogState> states =
+                new StoredLog(CatalogFiles.inDataDirectory(cluster.getDataDirectory(0))).replayEntries(0);
+
+        assertThat(states)
+                .extracting(state -> state.getTable("readings").getBlocks().size())
+                .containsExactly(1, 2);
     }
 
     private long beginTransaction() {
