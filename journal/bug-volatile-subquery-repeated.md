@@ -10,6 +10,9 @@ in a correlated one, and so had turned an error into this wrong answer.
 and the FROM items of an EXISTS. Other FROM items stay, since PostgreSQL repeated them too. A guard does not enter a nested volatile subquery.
 Test: "An uncorrelated volatile subquery" in `queries.sql` of `DifferentialQueryTest`.
 
+A first version named the common table by the position of the call, which a function in FROM lacks, so two subqueries shared one result. A model found that by reading the fix.
+The name is now a hash of the syntax tree and the SQL. Test: "Each volatile subquery" in `queries.sql`.
+
 Open: a volatile subquery inside a correlated one is still repeated for each of its rows if it reads a common table of that correlated query, or only columns
 of a query further out. `evaluatesAVolatileSubqueryOfANestedCommonTableOnce` and `evaluatesAVolatileSubqueryOnceForEachRowThatItReads` in `GuardedEvaluationTest` are expected to fail.
 

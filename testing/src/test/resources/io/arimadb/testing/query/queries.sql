@@ -325,3 +325,8 @@ SELECT count(*) FROM (SELECT site + (SELECT random()) FROM readings GROUP BY sit
 
 -- An unused aggregate in a correlated subquery.
 SELECT (SELECT sum(m) FROM (SELECT max(o.ts) AS m, count(*) AS n FROM readings o WHERE o.ts < r.ts) q) FROM readings r ORDER BY ts;
+
+-- Each volatile subquery has its own values, and is evaluated once for an outer row.
+SELECT (SELECT (SELECT x * 0 + 1 FROM random() x) + (SELECT x * 0 + 5 FROM random() x) WHERE ts > 0) FROM readings ORDER BY ts;
+SELECT (SELECT (SELECT * FROM random()) = (SELECT * FROM random()) WHERE ts > 0) FROM readings ORDER BY ts;
+SELECT count(*) FROM generate_series(1, 200) i WHERE 1 NOT IN (SELECT nullif(k, 2) FROM generate_series(1, 2) k WHERE i > 0 ORDER BY random() LIMIT 1);

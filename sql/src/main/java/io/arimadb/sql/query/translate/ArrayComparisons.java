@@ -32,8 +32,7 @@ final class ArrayComparisons {
         Expr operand = Coercions.castForComparison(left, type);
         Expr elements = CastTranslator.mapElements(array, element -> Coercions.castForComparison(element, type));
         if (SubqueryTranslator.isCorrelated(array.sql(), scope) || BuiltInFunctions.dependsOnRow(children.getLast())) {
-            return matchAnyElement(
-                    operand, elements, (value, element) -> Comparisons.compareValues(value, operator, element));
+            return compareWithElements(operand, operator, elements.sql());
         }
         return Expr.createPredicate("CASE WHEN %s IS NOT NULL THEN %s %s ANY (SELECT unnest(%s)) END"
                 .formatted(array.sql(), operand.sql(), operator, elements.sql()));
@@ -52,20 +51,31 @@ final class ArrayComparisons {
         String negation = quantifier.isCallOf(TokenRewriter.LIKE_ANY) ? "" : "NOT ";
         Expr hasMatch = matchAnyElement(
                 text.isUntyped() ? CastTranslator.castValue(text, SqlType.of(PgType.TEXT)) : text,
-                patterns,
+                patterns.sql(),
+                SqlType.of(PgType.TEXT),
                 (value, pattern) -> Expr.createPredicate(negation
                         + Call.callFunction(call.getFunctionName(), value, pattern)
                                 .sql()));
         return Expr.createPredicate(negation + hasMatch.sql());
     }
 
-    /** Evaluates {@code operand} and {@code array} once for each row, and outside the lambdas, which cannot have a subquery. */
-    private static Expr matchAnyElement(Expr operand, Expr array, BinaryOperator<Expr> matcher) {
-        Expr matches = CastTranslator.mapElements(
-                Expr.of("struct_extract(operands, 'elements')", array.type()),
-                element -> matcher.apply(Expr.of("struct_extract(operands, 'value')", operand.type()), element));
+    /** Returns {@code operand op ANY (array)} for an array of the operand's type, without a join. */
+    static Expr compareWithElements(Expr operand, String operator, String arraySql) {
+        return matchAnyElement(
+                operand,
+                arraySql,
+                operand.type(),
+                (value, element) -> Comparisons.compareValues(value, operator, element));
+    }
+
+    /** Evaluates the operand and the array once for each row, and outside the lambdas, which cannot have a subquery. */
+    private static Expr matchAnyElement(
+            Expr operand, String arraySql, SqlType elementType, BinaryOperator<Expr> matcher) {
+        Expr isMatch = matcher.apply(
+                Expr.of("struct_extract(operands, 'value')", operand.type()), Expr.of("element", elementType));
         return Expr.createPredicate("""
-                list_reduce(list_extract(list_transform([{'value': %s, 'elements': %s}], lambda operands: %s), 1), \
-                lambda has_match, is_match: has_match OR is_match, false)""".formatted(operand.sql(), array.sql(), matches.sql()));
+                list_reduce(list_extract(list_transform([{'value': %s, 'elements': %s}], \
+                lambda operands: list_transform(struct_extract(operands, 'elements'), lambda element: %s)), 1), \
+                lambda has_match, is_match: has_match OR is_match, false)""".formatted(operand.sql(), arraySql, isMatch.sql()));
     }
 }

@@ -10,9 +10,9 @@ import java.util.regex.Pattern;
 final class SubqueryTranslator {
     private static final Pattern RELATION_DEPTH = Pattern.compile("relation_(\\d{1,9})_");
 
-    /** A scalar subquery is volatile to DuckDB, because of the call that raises the error for a second row. One in FROM is not. */
-    private static final Pattern VOLATILE_SQL =
-            Pattern.compile("(?<!(?<!DISTINCT) FROM )\\((SELECT|WITH) |random|sleep_ms|error\\(|" + PgCatalog.PREFIX);
+    /** Catalog functions and views can expand to a scalar subquery. */
+    private static final Pattern VOLATILE_SQL = Pattern.compile(
+            "\\b(random|sleep_ms|error|" + PgCatalog.PREFIX + "\\w+)\\(|\"(pg_catalog|information_schema)\\.");
 
     private SubqueryTranslator() {}
 
@@ -89,23 +89,16 @@ final class SubqueryTranslator {
                 .toList();
         String rowsSql = query.convertColumns((column, index) -> Coercions.castForComparison(column, types.get(index)))
                 .sql();
-        return Expr.createPredicate(formatAny(converted, operator, rowsSql, scope));
+        // For a volatile correlated subquery, DuckDB decides between NULL and false by its rows for all outer rows
+        // together. It refuses a correlated subquery of several columns.
+        return converted.size() == 1 && isCorrelated(rowsSql, scope) && isVolatileInDuckDb(getBody(subquery), rowsSql)
+                ? ArrayComparisons.compareWithElements(converted.getFirst(), operator, "ARRAY(" + rowsSql + ")")
+                : Expr.createPredicate("(%s) %s ANY (%s)".formatted(Expr.joinSql(converted, ", "), operator, rowsSql));
     }
 
-    /**
-     * If a correlated subquery is volatile, DuckDB decides between NULL and false by its rows for all outer rows together. The
-     * operand is then compared only with the values that are not NULL. An aggregate lists the results for the three outcomes
-     * of that comparison: false, true and NULL. DuckDB refuses a correlated subquery for several {@code operands}.
-     */
-    private static String formatAny(List<Expr> operands, String operator, String rowsSql, Scope scope) {
-        String comparison = "(%s) %s ANY".formatted(Expr.joinSql(operands, ", "), operator);
-        if (operands.size() > 1
-                || !isCorrelated(rowsSql, scope)
-                || !VOLATILE_SQL.matcher(rowsSql).find()) {
-            return "%s (%s)".formatted(comparison, rowsSql);
-        }
-        return """
-                list_extract((SELECT [nullif(count(*) > count(candidate), true), true, nullif(count(*) > 0, true)] FROM %2$s), \
-                coalesce((%1$s (SELECT candidate FROM %2$s WHERE candidate IS NOT NULL))::INTEGER + 1, 3))""".formatted(comparison, "(" + rowsSql + ") AS candidates(candidate)");
+    /** A scalar subquery is volatile to DuckDB, because of the call that raises the error for a second row. */
+    private static boolean isVolatileInDuckDb(Node query, String sql) {
+        return query.containsMatch(node -> node.getText("subquery_type").equals("SCALAR"))
+                || VOLATILE_SQL.matcher(sql).find();
     }
 }

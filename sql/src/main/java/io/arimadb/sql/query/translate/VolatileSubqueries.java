@@ -1,7 +1,7 @@
 package io.arimadb.sql.query.translate;
 
+import com.google.common.hash.Hashing;
 import io.arimadb.sql.query.syntax.Node;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -18,16 +18,16 @@ final class VolatileSubqueries {
 
     /** Makes {@code sql} such a common table and returns a query of it, if that is necessary and possible. */
     static Optional<String> hoistQuery(Node body, String sql, Scope scope) {
-        List<Node> calls =
-                scope.depth() > scope.withClause().depth() ? body.findAll(BuiltInFunctions::isVolatile) : List.of();
-        if (calls.isEmpty()
+        if (scope.depth() <= scope.withClause().depth()
+                || !body.containsMatch(BuiltInFunctions::isVolatile)
                 || body.hasType("RECURSIVE_CTE_NODE")
                 || SubqueryTranslator.isCorrelated(sql, scope)
                 || body.containsMatch(node -> scope.isNestedCommonTable(node.getText("table_name")))) {
             return Optional.empty();
         }
-        // The copies of one subquery, as in a guard, share its definition.
-        String name = "volatile_%s_%d".formatted(calls.getFirst().getText("query_location"), scope.depth());
+        // The tree has positions in the text, so only the copies of one subquery, as in a simple CASE, share a
+        // definition.
+        String name = "volatile_" + Hashing.sha256().hashUnencodedChars(body + sql);
         scope.withClause().definitionsByName().putIfAbsent(name, "MATERIALIZED (" + sql + ")");
         return Optional.of("SELECT * FROM " + name);
     }
