@@ -125,6 +125,11 @@ public final class GridSorter {
         samples.appendAll(pairs);
         if (samples.size() >= SAMPLE_COUNT) {
             chooseGrid();
+            if (slotCount == 0) {
+                // All pairs will overflow, and need the memory of an earlier sort's slots.
+                slots = new double[0];
+                slotOffsets = new short[0];
+            }
             partitionPairs(samples);
         }
     }

@@ -183,6 +183,19 @@ class KeyValueSorterTest {
         }
     }
 
+    @Test
+    void irregularKeysReleaseTheSlotsOfAnEarlierSort() {
+        GridSorter sorter = new GridSorter();
+        sorter.reset(new KeyRange(0, 99), 100);
+        IntStream.range(0, 100).forEach(key -> addPair(sorter, key, 1));
+
+        sorter.reset(new KeyRange(0, 1L << 40), 100);
+        new Random(1).longs(100, 0, 1L << 40).forEach(key -> addPair(sorter, key, 1));
+        sorter.fillSlots();
+
+        assertThat(sorter.getSlots().values()).isEmpty();
+    }
+
     private static void assertSortedPairs(KeyValueBuffer pairs, Multiset<Map.Entry<Long, Double>> expected) {
         Multiset<Map.Entry<Long, Double>> actual = HashMultiset.create();
         IntStream.range(0, pairs.size())

@@ -3,6 +3,7 @@ package io.arimadb.worker.chunk;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
@@ -27,6 +28,8 @@ import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Builds chunks: pulls their rows from the blocks that hold them, and sorts them. */
@@ -51,6 +54,9 @@ final class ChunkBuilder {
     private final ChunkStore store;
     private final RangeExchange exchange;
     private final OverlayCache overlayCache;
+
+    /** A chunk that needs over a third of the heap leaves no room even for the fetched rows of others of its size. */
+    private final Semaphore oversizedBatchPermit = new Semaphore(1, true);
 
     ChunkBuilder(ChunkStore store, RangeExchange exchange, OverlayCache overlayCache) {
         this.overlayCache = overlayCache;
@@ -144,22 +150,39 @@ final class ChunkBuilder {
         IntSummaryStatistics rowCounts =
                 batch.stream().mapToInt(PlannedChunk::getStoredRowCount).summaryStatistics();
         long byteCount = estimateBatchBytes(rowCounts, exchange.executor().getThreadCount());
-        try (MemoryBudget.Reservation _ = exchange.reserveMemory(template, byteCount)) {
-            return ImmutableMap.copyOf(exchange.processRanges(
-                    template, inputs.sources(), request.getWorkerId(), slices -> {
-                        PlannedChunk chunk = batch.get(slices.rangeIndex());
-                        List<OverlayCache.Overlay> overlays = inputs.overlays().get(chunk);
+        Supplier<Map<PlannedChunk, Long>> build = () -> ImmutableMap.copyOf(exchange.processRanges(
+                template, inputs.sources(), request.getWorkerId(), slices -> {
+                    PlannedChunk chunk = batch.get(slices.rangeIndex());
+                    List<OverlayCache.Overlay> overlays = inputs.overlays().get(chunk);
+                    runWithUnreservedBytes(byteCount - exchange.budget().getMaxStepBytes(), () -> {
                         try (Scratch scratch = Scratch.acquireForSorting()) {
                             buildChunk(chunk, slices, overlays, tombstones, scratch);
                         }
-                        return Map.entry(
-                                chunk,
-                                slices.remoteByteCount()
-                                        + overlays.stream()
-                                                .mapToLong(OverlayCache.Overlay::fetchedByteCount)
-                                                .sum());
-                    }));
+                    });
+                    return Map.entry(
+                            chunk,
+                            slices.remoteByteCount()
+                                    + overlays.stream()
+                                            .mapToLong(OverlayCache.Overlay::fetchedByteCount)
+                                            .sum());
+                }));
+        try (MemoryBudget.Reservation _ = exchange.reserveMemory(template, byteCount)) {
+            return byteCount > exchange.budget().getMaxShareBytes()
+                    ? Blocking.callWithPermit(oversizedBatchPermit, build)
+                    : build.get();
         }
+    }
+
+    /** Counts what a single chunk needs beyond its reservation. {@code build} may then be aborted before it stores the chunk, and repeated. */
+    private static void runWithUnreservedBytes(long byteCount, Runnable build) {
+        if (byteCount <= 0) {
+            build.run();
+            return;
+        }
+        var _ = WorkingMemory.PROCESS.callWithBytes(byteCount, () -> {
+            build.run();
+            return build;
+        });
     }
 
     private void buildChunk(

@@ -2,11 +2,16 @@ package io.arimadb.worker.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.io.Closer;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.common.WorkingMemory;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.NodeAddress;
@@ -39,6 +44,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -46,6 +52,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -72,6 +80,7 @@ class RedistributionTest {
     private final List<Path> dataDirectories = new ArrayList<>();
     private final List<BlockStore> blockStores = new ArrayList<>();
     private final List<ChunkStore> chunkStores = new ArrayList<>();
+    private final AtomicInteger openCount = new AtomicInteger();
     private int builderId;
 
     @BeforeEach
@@ -93,7 +102,10 @@ class RedistributionTest {
                     null,
                     List.of(new ChunkService(
                             chunks,
-                            blocks::open,
+                            id -> {
+                                openCount.incrementAndGet();
+                                return blocks.open(id);
+                            },
                             blocks::write,
                             workers,
                             executor,
@@ -234,6 +246,44 @@ class RedistributionTest {
         BlockSource lateBlock = writeLateBlock(5, 2);
 
         assertThat(buildChunk(1, 5, Tombstones.EMPTY, 3, lateBlock)).isPositive();
+    }
+
+    /** Each such build reserves only a sixth of the heap, so the budget alone would admit several. */
+    @Test
+    void onlyABuildBeyondItsReservationWaitsForWorkingMemory() {
+        FutureTask<Long> build = new FutureTask<>(() -> buildChunk(1, 4, Tombstones.EMPTY, 0));
+
+        // The runs of keys take 5 MiB of the remainder, and the build exceeds worker 4's reservation by 4 MiB.
+        long heldBytes = Runtime.getRuntime().maxMemory() / 6 - (7 << 20);
+
+        boolean wasBuilt = WorkingMemory.PROCESS.callWithBytes(heldBytes, () -> {
+            assertTimeoutPreemptively(Duration.ofMinutes(1), () -> buildChunk(1, 4, Tombstones.EMPTY, 0));
+            builderId = 4;
+            Thread.startVirtualThread(build);
+            return Blocking.waitUntilDone(build, Duration.ofSeconds(2));
+        });
+
+        assertThat(wasBuilt).isFalse();
+        assertThat(Blocking.await(build)).isZero();
+    }
+
+    @Test
+    void buildOfOverAThirdOfTheHeapFetchesNoRowsBesideAnother() {
+        builderId = 4;
+        buildChunk(1, 4, Tombstones.EMPTY, 0);
+        int openCountPerBuild = openCount.getAndSet(0);
+        FutureTask<List<Long>> builds = new FutureTask<>(
+                () -> TaskGroup.mapConcurrently(List.of(2, 3), tableId -> buildChunk(tableId, 4, Tombstones.EMPTY, 0)));
+
+        int concurrentOpenCount = WorkingMemory.PROCESS.callWithBytes(Long.MAX_VALUE, () -> {
+            Thread.startVirtualThread(builds);
+            await().atMost(Duration.ofMinutes(1)).until(() -> openCount.get() >= openCountPerBuild);
+            Blocking.sleep(Duration.ofSeconds(1));
+            return openCount.get();
+        });
+
+        assertThat(Blocking.await(builds)).hasSize(2);
+        assertThat(concurrentOpenCount).isEqualTo(openCountPerBuild).isPositive();
     }
 
     @Test
