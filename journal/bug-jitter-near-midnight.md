@@ -33,9 +33,13 @@ the rows too. In three, a clock change has only one or two weekends on one side.
 `ScheduleTest.officeHoursKeepTheirOwnClock` and three tests of `TimeGridTest` failed before. Of 2,500 random office schedules, none has fewer right forecast times than with 1aa1bb47.
 
 **Midnights in London, up to 36 minutes early or late, were forecast an hour early** (`london_midnight_hour_early`, a lead of the same model). Midnight in Amsterdam
-was the roundest time within reach, although no row was near it. If all rows are well after that time, their mean now wins if it is whole half hours later
-(`ZonedGridTest.wideJitterAroundMidnightInLondonKeepsItsHour`). That also restores most half hours in India and Adelaide. Rows that are always 10 to 50 minutes late
-are the same data, and get the half hour too; so did 4 of 20,000 generated series by chance. Ranking all zones by the time after midnight failed: it moved 01:00 in Sydney to Adelaide.
+was the roundest time within reach, although no row was near it. If all rows are well after that time, their mean now wins if it is whole hours later
+(`ZonedGridTest.wideJitterAroundMidnightInLondonKeepsItsHour`).
+
+797caee8 also moved to half hours, and preferred zones in which the rows are shortly after midnight. A model testing it found that 08:30 in Berlin got `SystemV/MST7MDT`
+(`grid_prefers_rare_zone`), and a job that is 10 to 110 minutes late got 01:00 (`grid_delayed_midnight_job`). Both additions are undone, and the rows must start 20 minutes late.
+1aa1bb47 chose such zones for whole hours too. The SystemV zones are now excluded, and a zone that later changes its standard offset ranks last
+(`TimeGridTest.rareZoneDoesNotReplaceBerlin`, `longDelaysKeepMidnight`).
 
 **What remains.** Below about 12 rows, jitter can still give a wrong step, and random times a grid. On a two-hour grid, a clock change forward and
 one back give the same phase, so the zone can be wrong if the sample lacks the rows at the change.

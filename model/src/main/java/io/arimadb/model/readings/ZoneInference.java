@@ -3,6 +3,7 @@ package io.arimadb.model.readings;
 import com.google.common.primitives.ImmutableLongArray;
 import java.time.DayOfWeek;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.Arrays;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,7 +43,7 @@ final class ZoneInference {
     /**
      * Returns the zones on whose clock the phase of {@code keys} in {@code period} has the least {@link Jitter}, if that is significantly less
      * than in UTC. It lists one of each set of equivalent zones: first those that keep changing their clocks, then those in which that phase is
-     * midnight or else in the hour after it, and then the largest sets.
+     * midnight, and then the largest sets.
      *
      * @param keys ascending
      */
@@ -64,9 +64,11 @@ final class ZoneInference {
                 .toList()));
     }
 
+    /** No region follows the rules of the SystemV zones. */
     private static Stream<String> listChangingZones() {
         return ZoneId.getAvailableZoneIds().stream()
-                .filter(zoneId -> !ZoneId.of(zoneId).getRules().isFixedOffset())
+                .filter(zoneId -> !zoneId.startsWith("SystemV/")
+                        && !ZoneId.of(zoneId).getRules().isFixedOffset())
                 .sorted();
     }
 
@@ -87,11 +89,7 @@ final class ZoneInference {
         long[] commonKeys = toLocalKeys(
                 groupEquivalentZones(bestZones).findFirst().orElseThrow().getFirst());
         long phase = GridPhase.find(commonKeys, period, TimeGrid.MICROS_PER_DAY).phase();
-        ToLongFunction<String> toLocalPhase =
-                zoneId -> Math.floorMod(phase + toLocalKeys(zoneId)[0] - commonKeys[0], period);
-        boolean hasMidnight = bestZones.stream().anyMatch(zoneId -> toLocalPhase.applyAsLong(zoneId) == 0);
-        long preferredPhase = hasMidnight || period < TimeGrid.MICROS_PER_DAY ? 0 : phase % GridPhase.MICROS_PER_HOUR;
-        Predicate<String> isMidnight = zoneId -> toLocalPhase.applyAsLong(zoneId) == preferredPhase;
+        Predicate<String> isMidnight = zoneId -> (phase + toLocalKeys(zoneId)[0] - commonKeys[0]) % period == 0;
         return selectRepresentatives(List.of(
                 bestZones.stream().filter(isMidnight).toList(),
                 bestZones.stream().filter(isMidnight.negate()).toList()));
@@ -102,9 +100,17 @@ final class ZoneInference {
         return zoneLists.stream()
                 .flatMap(this::groupEquivalentZones)
                 .map(ZoneInference::chooseZoneName)
-                .sorted(Comparator.comparing(
-                        zoneId -> listNextTransitions(zoneId).size() < COMPARED_TRANSITION_COUNT))
+                .sorted(Comparator.comparing(zoneId -> !keepsClockChanges(zoneId)))
                 .toList();
+    }
+
+    /** Returns whether the zone continues to change its clock, with the standard offset that it has at the last key. */
+    private boolean keepsClockChanges(String zoneId) {
+        ZoneRules rules = ZoneId.of(zoneId).getRules();
+        ZoneOffset standardOffset = rules.getStandardOffset(TimeGrid.toInstant(keys[keys.length - 1]));
+        List<ZoneOffsetTransition> transitions = listNextTransitions(zoneId);
+        return transitions.size() == COMPARED_TRANSITION_COUNT
+                && rules.getStandardOffset(transitions.getLast().getInstant()).equals(standardOffset);
     }
 
     /** Returns how far the zone's clock has moved at each key since the first. */

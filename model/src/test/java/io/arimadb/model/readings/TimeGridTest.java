@@ -7,6 +7,7 @@ import io.arimadb.model.readings.SeriesColumns.KeyType;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.temporal.TemporalAdjusters;
@@ -208,6 +209,46 @@ class TimeGridTest {
         assertThat(plan.grid().getKeyAfter(keys[keys.length - 1], 2)).isEqualTo(3001 * HOUR);
         assertThat(plan.statistics().readingCount()).isEqualTo(3000);
         assertThat(plan.statistics().missingCount()).isZero();
+    }
+
+    /** Each series is at or just after midnight in a zone that later leaves Berlin's clock changes. */
+    @ParameterizedTest
+    @CsvSource({
+        "2026-07-01T08:30, 184, 5",
+        "2026-07-01T08:00, 184, 5",
+        "2021-01-01T02:30, 1095, 7",
+        "2021-01-01T02:00, 1095, 7",
+        "2020-01-01T04:30, 1096, 5",
+        "2020-01-01T04:00, 1096, 5"
+    })
+    void rareZoneDoesNotReplaceBerlin(LocalDateTime start, int dayCount, int daysPerWeek) {
+        long[] times = IntStream.range(0, dayCount + 350)
+                .mapToObj(start::plusDays)
+                .filter(time -> time.getDayOfWeek().getValue() <= daysPerWeek)
+                .mapToLong(time -> toKey(time.atZone(ZoneId.of("Europe/Berlin"))))
+                .toArray();
+        int rowCount = times.length - 50 * daysPerWeek;
+
+        TimeGrid grid = toSeries(Arrays.copyOf(times, rowCount), KeyType.TIMESTAMPTZ, OnGap.IGNORE)
+                .plan()
+                .grid();
+
+        assertThat(IntStream.rangeClosed(1, times.length - rowCount)
+                        .mapToLong(step -> grid.getKeyAfter(times[rowCount - 1], step))
+                        .toArray())
+                .as(grid.zoneId())
+                .isEqualTo(Arrays.copyOfRange(times, rowCount, times.length));
+    }
+
+    @Test
+    void longDelaysKeepMidnight() {
+        Random random = new Random(1);
+        long[] keys = LongStream.range(0, 400)
+                .map(day -> 24 * day * HOUR + random.nextLong(10 * MINUTE, 110 * MINUTE))
+                .toArray();
+
+        assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.ERROR).plan().grid().phase())
+                .isZero();
     }
 
     @Test
