@@ -43,3 +43,7 @@ series without a backward step are refused, as are files sorted by local time th
 
 Failed attempts: the first version treated all identical rows as resent, which shifted constant readings beside a missing row
 (`resolvesConstantReadingsWithMissingRow`), and inferred interval ends from a resent `02:00` (`REGRESSION_SEEDS`).
+
+A model testing that fix found that it refused ascending hourly files: those of one day with two numeric columns, and those with gaps or special reports
+(`loader_sorted_hourly_file_refused`). Four neighbors that strictly ascend, mostly by a quarter of an hour or more, now show one sorted series
+(`RepeatedHourPropertyTest.loadsSortedHourlySeries`).

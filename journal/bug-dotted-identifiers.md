@@ -10,30 +10,31 @@ for identifiers knew only cells of digits. Four checks now apply to a floating-p
 | `RowEncoder` refuses a fraction with a final zero in one of the `--series-columns` | `ReplacedSeriesTest.refusesIdentifierWithFinalZeroUnlessItIsText` |
 | `Replacement` deletes a stored row with a fraction in such a column only if the files have an identical row | `ReplacedSeriesTest.refusesToDeleteReadingsByFractionThatMayHaveLostItsFinalZero` |
 | `MergedIdentifierCheck` refuses one fraction in two texts at the same time and labels, anywhere in the load's files | `EqualNumbersTest.refusesEqualIdentifiersInFileSortedBySeries`, `ReplacedSeriesTest.refusesEqualIdentifiersInTwoFiles` |
-| `FinalZeroCheck` refuses a final zero in the only column that separates a file's series or, if none does, in a constant column | `EqualNumbersTest.refusesIdentifierWithFinalZeroWithoutItsEqualNumber`, `ReplacedSeriesTest.keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns` |
+| `FinalZeroCheck` refuses a final zero in the only column that separates a file's series | `EqualNumbersTest.refusesIdentifierWithFinalZeroWithoutItsEqualNumber` |
 
 Cost: correcting a series such as 1.5 in a floating-point column needs `--column-type`, and two tests of `LoadCommandTest` now pass it. Files
 whose times repeat, and whose column has final zeros and fractions of different lengths, are read twice more. Equal readings of two precisions at one
-time can need `--column-type` if their series report at different times. Beyond 2^18 final zeros, a sample of them is compared.
+time can need `--column-type` if only numbers identify their series, and those report at different times. Beyond 2^18 final zeros, a sample of them is compared.
 
 Failed attempts: refusing every fraction in a series column also refused new series and unchanged repetitions. Comparing the first 1,000 rows missed a
 file sorted by feeder, and at first refused the readings 0 and 0.0 of two zones (`loader_valid_files_refused`). Comparing only the rows of `KeySample`
 was rejected, as it would miss a feeder with few rows. Ignoring the time in columns with few values (e2d80b84) missed short series and refused readings whose
 precision changed (`merged_identifiers_no_longer_refused`).
 
-A model testing the fix found that a text that differs in each row, such as a record name, counted as a label and hid the merge. A label must now have
+A model testing the fix found that a text that differs in each row, such as a record name, counted as a label and hid the merge. Beside a possible identifier, a label must now have
 the same values at the sampled times (`refusesEqualIdentifiersOfShortSeriesBesideTextThatDiffersInEachRow`). Such a column of numbers is a label for the readings
 beside it (`acceptsEqualReadingsOfNumberedSeries`).
 A model testing the loader also saw the identifiers 1 and 1.0 merge (`refusesIntegerIdentifiersInTwoForms`).
 
-The file of the feeder 1.10 alone is byte for byte that of a constant price of 1.10. So the fourth check also refuses such a price, and a reading that is constant
-throughout a file, until `--column-type` names its type. Inferring `text` instead was rejected: it would silently change the type of the price.
+The file of the feeder 1.10 alone is byte for byte that of a constant price of 1.10. Failed attempt: c2a765a3 refused both. A model testing it
+showed that tariffs, coordinates and a steady battery voltage then failed a nightly load on some days (`loader_constant_reading_refused`), so that part was undone. It also
+ignored the names of sparse meters beside their readings (`acceptsSparseMetersWithDifferentPrecision`). Inferring `text` instead was rejected: it would silently change the type of the price.
 
 ## Open
 
 1.10 is still stored as 1.1 if nothing in its load sets it apart from a reading, and 1.1 is absent at its times:
 
-- the file has under four rows, or one time (`EqualNumbersTest.refusesIdentifierWithFinalZeroInSingleRow`);
+- the file has one series, one time or under four rows (`ReplacedSeriesTest.keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns`);
 - the file's series share no times, or only two columns together separate them.
 
 Rows of 1.1 then join that series. A replacing load deletes its rows only if the files have identical ones, or with an option that says so. Refusing

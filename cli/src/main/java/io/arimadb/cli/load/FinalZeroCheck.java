@@ -1,9 +1,7 @@
 package io.arimadb.cli.load;
 
 import io.arimadb.cli.load.file.Row;
-import io.arimadb.cli.load.text.DecimalSeparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /** Refuses a fraction such as 1.10 in a floating-point column that may identify a file's series, since another load may store 1.1. */
@@ -13,7 +11,7 @@ final class FinalZeroCheck {
 
     private FinalZeroCheck() {}
 
-    /** Checks the only column that separates the series or, if none does, the constant columns. */
+    /** Checks the only column that separates the series. A constant column may as well be a price. */
     static void checkFile(RowEncoder encoder, KeySample sample) {
         List<Row> rows = sample.getGroups().stream().flatMap(List::stream).toList();
         if (!encoder.getSeriesSources().isEmpty()
@@ -25,7 +23,8 @@ final class FinalZeroCheck {
         SourceFile file = encoder.getFile();
         List<Integer> seriesSources = MergedIdentifierCheck.listSeriesSources(encoder, sample);
         IntStream.range(0, encoder.getFieldCount())
-                .filter(encoder::mayMergeIdentifiers)
+                .filter(column -> encoder.mayMergeIdentifiers(column)
+                        && seriesSources.equals(List.of(encoder.getSourceColumn(column))))
                 .forEach(column -> {
                     int source = encoder.getSourceColumn(column);
                     rows.stream()
@@ -34,26 +33,9 @@ final class FinalZeroCheck {
                             .filter(row -> encoder.findFraction(row, column).isPresent())
                             .map(row -> row.getCell(source))
                             .findFirst()
-                            .filter(text -> seriesSources.isEmpty()
-                                    ? isConstant(file, rows, source, text)
-                                    : seriesSources.equals(List.of(source)))
                             .ifPresent(text -> {
                                 throw file.createValueError(source, text, encoder.describeIdentifierLoss(column));
                             });
                 });
-    }
-
-    /** Reads the file again if all {@code sampledRows} have {@code text}. */
-    private static boolean isConstant(SourceFile file, List<Row> sampledRows, int source, String text) {
-        if (sampledRows.stream().anyMatch(row -> !row.getCell(source).equals(text))) {
-            return false;
-        }
-        AtomicBoolean hasOtherNumber = new AtomicBoolean();
-        file.scanRows(row -> hasOtherNumber.compareAndSet(false, isOtherNumber(row.getCell(source), text)));
-        return !hasOtherNumber.get();
-    }
-
-    private static boolean isOtherNumber(String cell, String text) {
-        return !cell.equals(text) && DecimalSeparator.isNumber(cell);
     }
 }

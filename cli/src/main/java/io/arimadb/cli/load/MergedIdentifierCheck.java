@@ -138,13 +138,14 @@ final class MergedIdentifierCheck {
     /** Passes on each cell that is no integer, with a hash of its value and of its row's time and labels. */
     private static void scanFractions(
             List<RowEncoder> encoders, int column, List<Integer> recurringColumns, BiConsumer<Long, Cell> consumer) {
-        // Beside a column that recurs too, a recurring number may be a constant reading.
-        boolean hasNumericLabels = !recurringColumns.contains(column);
         for (RowEncoder encoder : encoders) {
             SourceFile file = encoder.getFile();
             int source = encoder.getSourceColumn(column);
             KeyParser parser = encoder.getKeyParser();
             int clockColumn = parser == null ? encoder.getTimeColumn() : parser.getClockColumn();
+            // Beside readings, any text or recurring number is a label. Beside a possible identifier, only a recurring
+            // text is.
+            boolean hasReadings = !recurringColumns.contains(column) || encoder.countReadingColumns() < 2;
             Set<Integer> recurringSources =
                     recurringColumns.stream().map(encoder::getSourceColumn).collect(Collectors.toSet());
             file.scanRows(row -> encoder.findFraction(row, column).ifPresent(number -> {
@@ -157,8 +158,9 @@ final class MergedIdentifierCheck {
                         .filter(other -> other != source && other != ColumnMapping.ABSENT)
                         .filter(other -> other == encoder.getTimeColumn()
                                 || encoder.getSeriesSources().contains(other)
-                                || (recurringSources.contains(other)
-                                        && (hasNumericLabels || LETTERS.matchesAnyOf(row.getCell(other)))))
+                                || (LETTERS.matchesAnyOf(row.getCell(other))
+                                        ? hasReadings || recurringSources.contains(other)
+                                        : hasReadings && recurringSources.contains(other)))
                         .forEach(other ->
                                 hasher.putUnencodedChars(row.getCell(other)).putChar('\0'));
                 consumer.accept(hasher.hash().asLong(), new Cell(encoder, row.number(), row.getCell(source), number));

@@ -31,6 +31,9 @@ final class RepeatedHour {
     /** Fewer neighbors do not show that the rows are one sorted series. */
     private static final int MIN_NEIGHBOR_COUNT = 16;
 
+    /** This many suffice if they are too far apart to be the rows of several series at one scheduled time. */
+    private static final int MIN_SPARSE_NEIGHBOR_COUNT = 4;
+
     private final List<TimedRow> rows;
     private final Map<Long, List<TimedRow>> rowsByTime;
     private final long startTime;
@@ -116,7 +119,10 @@ final class RepeatedHour {
         boolean hasOneTime = getSteps(series).allMatch(step -> step == 0);
         boolean fitsOneOccurrence = fitsOneOccurrence(series);
         Set<TimedRow> firstRows = new HashSet<>();
-        boolean isOneSeries = hasSeriesColumns || neighbors.size() >= MIN_NEIGHBOR_COUNT;
+        boolean isOneSeries = hasSeriesColumns
+                || neighbors.size() >= MIN_NEIGHBOR_COUNT
+                || isSparseAndAscending(neighbors)
+                || isSparseAndAscending(neighbors.reversed());
         int endIndex = 0;
         while (endIndex < series.size()) {
             int startIndex = endIndex++;
@@ -144,6 +150,13 @@ final class RepeatedHour {
             firstRows.addAll(runRows.get());
         }
         return Optional.of(firstRows);
+    }
+
+    /** Returns whether the times of {@code neighbors} strictly increase, mostly by more than jitter. */
+    private boolean isSparseAndAscending(List<TimedRow> neighbors) {
+        return neighbors.size() >= MIN_SPARSE_NEIGHBOR_COUNT
+                && getSteps(neighbors).allMatch(step -> step > 0)
+                && 3 * getSteps(neighbors).filter(step -> step < maxJitter).count() < neighbors.size();
     }
 
     /** Returns whether a column that may be an identifier has one value in {@code firstRows}, and another in the rest. */
@@ -305,7 +318,7 @@ final class RepeatedHour {
             List<Integer> splits = findOrderedSplits();
             boolean hasStepBack = hasConclusiveStepBack(block);
             if (!hasStepBack) {
-                splits = interval.isRegular() ? filterByInterval(splits, interval) : List.of();
+                splits = filterSplits(splits, interval, neighbors);
             }
             if (splits.size() != 1) {
                 return Optional.empty();
@@ -321,6 +334,7 @@ final class RepeatedHour {
                     && split < endIndex
                     && series.get(split).cells.equals(series.get(split - 1).cells)
                     && neighbors.size() < MIN_NEIGHBOR_COUNT
+                    && !(isSparseAndAscending(neighbors) && interval.equalsClockShift())
                     && series.get(split).time % TimeUnit.MINUTES.toMicros(1) != 0;
             return maySplitResentRow || (impliesGap && (fitsOneOccurrence || !hasStepBack))
                     ? Optional.empty()
@@ -332,7 +346,9 @@ final class RepeatedHour {
             List<TimedRow> runRows = series.subList(startIndex, endIndex);
             List<TimedRow> neighbors =
                     block.stream().filter(row -> !isInHour(row)).toList();
-            if (neighbors.size() >= MIN_NEIGHBOR_COUNT && getSteps(neighbors).allMatch(step -> step >= 0)) {
+            if (isSparseAndAscending(neighbors)
+                    || (neighbors.size() >= MIN_NEIGHBOR_COUNT
+                            && getSteps(neighbors).allMatch(step -> step >= 0))) {
                 return getSteps(runRows).anyMatch(step -> step < 0);
             }
             return getSteps(runRows).anyMatch(step -> step <= -maxJitter)
@@ -351,6 +367,22 @@ final class RepeatedHour {
                     .toList();
             return splits.stream()
                     .filter(split -> shortStepIndexes.stream().allMatch(split::equals))
+                    .toList();
+        }
+
+        /** Applies the interval, which may be hourly with gaps. Beside additional rows, only an equal time is conclusive. */
+        private List<Integer> filterSplits(List<Integer> splits, SamplingInterval interval, List<TimedRow> neighbors) {
+            boolean isSparse = isSparseAndAscending(neighbors);
+            boolean hasInterval = interval.isRegular()
+                    || (isSparse && getSteps(neighbors).allMatch(step -> step >= clockShift - maxJitter));
+            List<Integer> intervalSplits = hasInterval ? filterByInterval(splits, interval) : List.of();
+            if (!intervalSplits.isEmpty() || !isSparse) {
+                return intervalSplits;
+            }
+            boolean isHourly = interval.isTooShort(clockShift / 2);
+            return splits.stream()
+                    .filter(split -> split > startIndex && split < endIndex && getStep(series, split) == 0)
+                    .filter(split -> isHourly || !series.get(split).cells.equals(series.get(split - 1).cells))
                     .toList();
         }
 

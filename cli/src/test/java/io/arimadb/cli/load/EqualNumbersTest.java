@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Texts that differ, but have the same numeric value. */
 class EqualNumbersTest {
@@ -158,13 +157,11 @@ class EqualNumbersTest {
         assertThat(loadWithAdvice(file).rows()).hasSize(3001).contains("0|1.1|a0|5", "0|1.10|b0|6");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 100})
-    void refusesIdentifierWithFinalZeroWithoutItsEqualNumber(int otherRowCount) throws Exception {
-        Path file =
-                writeFile("ts,feeder,mw\n" + formatRows("1.10", "%d", 100) + formatRows("1.11", "%d", otherRowCount));
+    @Test
+    void refusesIdentifierWithFinalZeroWithoutItsEqualNumber() throws Exception {
+        Path file = writeFile("ts,feeder,mw\n" + formatRows("1.10", "%d", 100) + formatRows("1.11", "%d", 100));
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("line 2,");
-        assertThat(loadWithAdvice(file).rows()).hasSize(100 + otherRowCount).contains("0|1.10|0");
+        assertThat(loadWithAdvice(file).rows()).hasSize(200).contains("0|1.10|0");
         assertThat(loadIntoNewTable(file, "--column-type=feeder=double precision")
                         .rows())
                 .contains("0|1.1|0");
@@ -174,7 +171,7 @@ class EqualNumbersTest {
     @ValueSource(
             strings = {
                 "ts,zone,mw\n1,N,0.10\n2,N,0.10\n3,N,0.10\n4,N,0.10",
-                "ts,price,mw\n1,0.10,5\n2,0.10,6\n3,0.10,7\n4,0.10,8\n5,1.00,9",
+                "ts,price,mw\n1,0.10,5\n2,0.10,6\n3,0.10,7\n4,0.10,8",
                 "ts,zone,latitude,mw\n1,N,53.40,5\n1,S,51.50,6\n2,N,53.40,7\n2,S,51.50,9",
                 "ts,zone,price,mw\n1,N,0.10,5\n1,S,0.10,6\n2,N,0.10,7\n2,S,0.10,9"
             })
@@ -184,10 +181,11 @@ class EqualNumbersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = AssertionError.class)
-    void refusesIdentifierWithFinalZeroInSingleRow() throws Exception {
-        Path file = writeFile("ts,feeder,mw\n1,1.10,5");
-        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+    void acceptsSparseMetersWithDifferentPrecision() throws Exception {
+        Path file = writeFile(IntStream.range(0, 400)
+                .mapToObj(index -> "%d,M%d,%d.5%s\n".formatted(index / 2, index % 50, index / 2, "0".repeat(index % 2)))
+                .collect(joining("", "ts,meter,kwh\n", "")));
+        assertThat(loadIntoNewTable(file).rows()).hasSize(400);
     }
 
     @Test

@@ -18,6 +18,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Files generated from known instants are stored at those instants, or refused with advice that works. */
 class RepeatedHourPropertyTest {
@@ -98,6 +100,47 @@ class RepeatedHourPropertyTest {
             }
         }
         assertThat(failures).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, 3000, 0, 0, 0",
+        "2, 3, 0, 0, 0",
+        "2, 0, 9, 0, 0",
+        "2, 3000, 0, 0.3, 0",
+        "24, 3000, 0, 0.3, 0",
+        "24, 600, 9, 0.3, 0",
+        "24, 3180, 0, 0, 0.25",
+        "2, 3180, 0, 0, 0.1"
+    })
+    void loadsSortedHourlySeries(
+            int hoursBefore, int phaseSeconds, int maxDelaySeconds, double missingShare, double extraShare)
+            throws Exception {
+        for (int seed = 0; seed < 40; seed++) {
+            Random random = new Random(seed);
+            List<Instant> times = new ArrayList<>();
+            for (int hour = -hoursBefore; hour < 23; hour++) {
+                Instant time =
+                        TRANSITION.plusSeconds(3600L * hour + phaseSeconds + random.nextInt(maxDelaySeconds + 1));
+                if (random.nextDouble() < extraShare) {
+                    times.add(time.minusSeconds(60L * random.nextInt(5, 50)));
+                }
+                if (hour == -1 || hour == 0 || random.nextDouble() >= missingShare) {
+                    times.add(time);
+                }
+            }
+            List<String> lines = new ArrayList<>(List.of("time,humidity,kw"));
+            times.forEach(time ->
+                    lines.add("%tF %<tT,%d,%d".formatted(time.atZone(ZONE), random.nextInt(100), computeValue(time))));
+            LoadedFile loaded = LoadedFile.loadIntoNewTable(
+                    Files.write(directory.resolve("seed" + seed + ".csv"), lines), "--time-zone=" + ZONE);
+
+            assertThat(loaded.rows())
+                    .as("seed=%d", seed)
+                    .hasSameSizeAs(times)
+                    .allMatch(row ->
+                            row.endsWith("|" + computeValue(loaded.getTime(row).toInstant(ZoneOffset.UTC))));
+        }
     }
 
     private static Scenario generateScenario(Random random) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replacing load neither merges two series nor mixes two intervals. */
 class ReplacedSeriesTest {
@@ -42,12 +43,10 @@ class ReplacedSeriesTest {
     }
 
     @Test
+    @ExpectedToFail("journal/bug-dotted-identifiers.md")
     void keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns() throws Exception {
         Path file = writeFile(formatRows("1.10", 0, 1, 10));
-        assertThat(Arimadb.runCommand(cluster.getClientEnvironment(), "load --table dotted_append", file)
-                        .stderr())
-                .contains("line 2", "--column-type feeder=text");
-        Arimadb.runCommand(cluster.getClientEnvironment(), "load --table dotted_append --column-type feeder=text", file)
+        Arimadb.runCommand(cluster.getClientEnvironment(), "load --table dotted_append", file)
                 .checkSuccess();
         replaceRows("dotted_append", writeFile(formatRows("1.1", 0, 1, 10))).checkSuccess();
         assertThat(countRows("dotted_append")).isEqualTo(20);
@@ -76,7 +75,7 @@ class ReplacedSeriesTest {
     @CsvSource({"dotted_rows, ''", "dotted_times, ' --replace-times'", "dotted_range, ' --replace-range'"})
     void refusesToDeleteReadingsByFractionThatMayHaveLostItsFinalZero(String table, String option) throws Exception {
         Path stored = writeFile(formatRows("1.10", 0, 1, 10));
-        Arimadb.runCommand(cluster.getClientEnvironment(), "load --column-type feeder=float8 --table " + table, stored)
+        Arimadb.runCommand(cluster.getClientEnvironment(), "load --table " + table, stored)
                 .checkSuccess();
         Path other = writeFile(formatRows("1.1", 0, 1, 10).replace("0.5", "7.5"));
         assertThat(replaceRows(table + option, other).stderr()).contains("--column-type 'feeder=double precision'");
