@@ -10,6 +10,9 @@ execution chooses by the type that its function found. A text constant in a comp
 that only for a bare parameter, and everywhere; a model testing it (`forecast_time_text_fallback`) found both wrong. Tests:
 `comparesTheForecastTimeInItsTypeIfTheFitIsAParameter` and `forecastTimeOfANestedCallServesAsATimeAndAsText` in `ModelFunctionsTest`.
 
+The second version missed a parameter inside an operand, as in `time >= coalesce($2, time)`, and a scalar subquery (`forecast_time_compared_as_text`, found by another model).
+Both are now read as times, also in `greatest` and `least`. Test: `textThatIsComparedWithTheForecastTimeIsReadAsATime`.
+
 A query that is valid only for text, as with `left(time, 4)` or `time < '2020-02'`, keeps its meaning, so its comparisons are still those of text. So are those of a
 statement whose functions return several time types. Refusing all comparisons was rejected, since it breaks `ORDER BY time`.
 

@@ -10,10 +10,10 @@ Test: `ProtocolTest.portalReadsTheSnapshotOfItsBind`.
 A model testing that fix (`portal_function_snapshot`) saw one statement read a table at Bind and `arima_gaps` at Execute. A query that
 calls a function therefore takes its snapshot at Execute, as before. Test: `portalWithAFunctionReadsOneSnapshot`.
 
-It also found that a DELETE after a refused `BEGIN ISOLATION LEVEL SERIALIZABLE` autocommitted, so ROLLBACK could not undo it. That BEGIN now
-starts a failed block. Test: `statementsAfterARefusedSerializableBeginDoNotAutocommit`. psycopg2 sends no ROLLBACK after a failed BEGIN, and could
-not fall back to another level, so a BEGIN may directly follow the refused one. Test: `beginCanFollowARefusedBeginButNoFailedStatement`.
-Cost: a client that continues in autocommit mode must first send ROLLBACK.
+It also found that a DELETE after a refused `BEGIN ISOLATION LEVEL SERIALIZABLE` autocommitted, so ROLLBACK could not undo it. That is PostgreSQL's
+behaviour too: a standby of version 15 refuses that BEGIN with 0A000 and stays idle. Starting a failed block instead was tried and undone. psycopg2 sends no ROLLBACK after a
+failed BEGIN, so a pooled connection kept failing with 25P02 (`refused_begin_fails_pooled_connection`, found by a model testing that change).
+Test: `refusedSerializableBeginLeavesTheSessionUsable`.
 
 psycopg 3 reads `pg_cursors` when it closes a cursor that it has not declared, so a streaming `pandas.read_sql` aborted its transaction.
 That view now lists the session's cursors. Test: `ProtocolTest.pgCursorsListsTheOpenCursors`.

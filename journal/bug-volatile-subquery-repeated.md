@@ -19,4 +19,5 @@ of a query further out. `evaluatesAVolatileSubqueryOfANestedCommonTableOnce` and
 Failed attempts: a materialized common table inside a correlated query was still evaluated for each row. Moving the nested common table out too fixed only a direct
 reference to one that is not recursive. It was dropped, since it keeps all rows of that table in memory, also where the result was right.
 
-Cost: the subquery's rows are kept in memory. Inside another subquery, a GROUP BY must name such an expression by position or alias.
+Cost: the subquery's rows are kept in memory. Inside another subquery, a GROUP BY must name such an expression by position or alias, or it fails with 42803.
+That is an open regression; `matchesARepeatedVolatileSubqueryWithANestedGroupingKey` is expected to fail.

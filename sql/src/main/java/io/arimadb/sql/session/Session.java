@@ -63,8 +63,6 @@ public final class Session implements QueryContext, AutoCloseable {
     private @Nullable Savepoints savepoints;
     private @Nullable Instant transactionStartTime;
     private boolean isIsolationFixed;
-    /** Whether the failed block consists of a refused BEGIN alone. */
-    private boolean isBeginRefused;
     /** The savepoint that the current statement is to add, or that of the statement that failed the block. */
     private @Nullable String missingSavepointName;
     /** The last change since ReadyForQuery that no rollback undoes. */
@@ -233,10 +231,7 @@ public final class Session implements QueryContext, AutoCloseable {
         if (status != TransactionStatus.FAILED) {
             missingSavepointName = statement instanceof Statement.AddSavepoint(String name) ? name : null;
         }
-        // psycopg2 sends no ROLLBACK after a failed BEGIN, but another BEGIN.
-        isBeginRefused &= statement instanceof Statement.Begin || statement instanceof Statement.RefusedBegin;
         if (status == TransactionStatus.FAILED
-                && !isBeginRefused
                 && !(statement instanceof Statement.EndTransaction)
                 && !(statement instanceof Statement.RollBackToSavepoint)
                 && !statement.equals(Statement.NoOperation.EMPTY)) {
@@ -254,15 +249,6 @@ public final class Session implements QueryContext, AutoCloseable {
                     "there is already a transaction in progress");
         }
         status = TransactionStatus.IN_BLOCK;
-        isBeginRefused = false;
-    }
-
-    /** Starts a block and throws {@code error}, which fails it. */
-    void refuseBlock(ArimadbException error) {
-        boolean isNewBlock = status != TransactionStatus.IN_BLOCK;
-        beginBlock();
-        isBeginRefused = isNewBlock;
-        throw error;
     }
 
     /** Ends the transaction and returns whether it committed; a failed block can only roll back. */

@@ -22,7 +22,6 @@ record SessionCommands(Session session, Settings settings) {
         return switch (statement) {
             case Statement.NoOperation command -> Plan.ofCommand(command::commandTag);
             case Statement.Begin begin -> planAction("BEGIN", () -> beginBlock(begin));
-            case Statement.RefusedBegin refused -> planAction("BEGIN", () -> session.refuseBlock(refused.error()));
             case Statement.EndTransaction end ->
                 Plan.ofCommand(() -> session.endBlock(end.commit()) ? "COMMIT" : "ROLLBACK");
             case Statement.SetSetting set ->

@@ -2,8 +2,6 @@ package io.arimadb.sql.statement;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.statement.Statement.NoOperation;
 import io.arimadb.sql.statement.Statement.SetSetting;
 import io.arimadb.sql.token.SqlQuoting;
@@ -18,15 +16,7 @@ final class SessionParser {
 
     static Statement parseBegin(TokenCursor cursor) {
         cursor.acceptAnyWord("work", "transaction");
-        try {
-            return new Statement.Begin(readTransactionModes(cursor, ""));
-        } catch (ArimadbException e) {
-            if (e.getCode() != ErrorCode.FEATURE_NOT_SUPPORTED) {
-                throw e;
-            }
-            var _ = cursor.readUntil(_ -> false);
-            return new Statement.RefusedBegin(e);
-        }
+        return new Statement.Begin(readTransactionModes(cursor, ""));
     }
 
     static Statement parseEndTransaction(TokenCursor cursor, boolean commit) {

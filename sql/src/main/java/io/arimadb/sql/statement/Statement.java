@@ -63,9 +63,6 @@ public sealed interface Statement {
     /** BEGIN, with the settings that its modes stand for. */
     record Begin(List<SetSetting> modes) implements SessionStatement {}
 
-    /** A BEGIN that PostgreSQL accepts. It starts a failed block, so that the statements after it do not autocommit. */
-    record RefusedBegin(ArimadbException error) implements SessionStatement {}
-
     /** SET TRANSACTION or SET SESSION CHARACTERISTICS. */
     record SetModes(List<SetSetting> modes) implements SessionStatement {}
 

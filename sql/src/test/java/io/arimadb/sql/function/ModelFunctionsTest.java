@@ -100,6 +100,11 @@ class ModelFunctionsTest extends SqlTestBase {
             count(*) FILTER (WHERE time BETWEEN nullif(?, '') AND '1500') | 999 | 1
             count(*) FILTER (WHERE time = ANY (?::text[]))         | {01500} | 1
             count(*) FILTER (WHERE time IN (trim(?), '7'))         | 01501  | 1
+            count(*) FILTER (WHERE time > coalesce(?, time))       | 999    | 2
+            count(*) FILTER (WHERE (time, step) > (?, 0))          | 999    | 2
+            count(*) FILTER (WHERE time > (SELECT ?))              | 999    | 2
+            count(?) FILTER (WHERE time <> ''::text)               | none   | 2
+            min(greatest(time, ?))                                 | 999    | 1500
             min(coalesce(nullif(time, time), ?))                   | none   | none
             """)
     void textThatIsComparedWithTheForecastTimeIsReadAsATime(String expression, String parameter, String expected)

@@ -58,7 +58,7 @@ class StatementParserTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             UPDATE t SET a = 1                                 | UPDATE
             LISTEN a                                           | LISTEN
-            SET TRANSACTION ISOLATION LEVEL SERIALIZABLE       | isolation level
+            BEGIN ISOLATION LEVEL SERIALIZABLE                 | isolation level
             COPY t FROM 'input.csv'                            | server file
             COPY t TO PROGRAM 'cat'                            | program
             CREATE TABLE t (a int PRIMARY KEY)                 | PRIMARY KEY

@@ -67,26 +67,9 @@ class ProtocolTest extends SqlTestBase {
     }
 
     @Test
-    void statementsAfterARefusedSerializableBeginDoNotAutocommit() throws Exception {
-        execute("CREATE TABLE t (ts bigint); INSERT INTO t VALUES (1)");
-
-        assertThat(runQuery("BEGIN ISOLATION LEVEL SERIALIZABLE")).containsExactly("E:0A000", "Z:E");
-        assertThat(runQuery("DELETE FROM t")).containsExactly("E:25P02", "Z:E");
-        assertThat(runQuery("ROLLBACK")).containsExactly("C:ROLLBACK", "Z:I");
-        assertThat(queryRows("TABLE t")).containsExactly("1");
-    }
-
-    @Test
-    void beginCanFollowARefusedBeginButNoFailedStatement() throws IOException {
-        runQuery("BEGIN ISOLATION LEVEL SERIALIZABLE");
-
-        assertThat(runQuery("BEGIN ISOLATION LEVEL SERIALIZABLE")).containsExactly("E:0A000", "Z:E");
-        assertThat(runQuery("BEGIN ISOLATION LEVEL REPEATABLE READ")).containsExactly("C:BEGIN", "Z:T");
-        assertThat(runQuery("BEGIN ISOLATION LEVEL SERIALIZABLE")).endsWith("E:0A000", "Z:E");
-        assertThat(runQuery("BEGIN")).containsExactly("E:25P02", "Z:E");
-        runQuery("ROLLBACK; BEGIN ISOLATION LEVEL SERIALIZABLE");
-        runQuery("SELECT 1");
-        assertThat(runQuery("BEGIN")).containsExactly("E:25P02", "Z:E");
+    void refusedSerializableBeginLeavesTheSessionUsable() throws IOException {
+        assertThat(runQuery("BEGIN ISOLATION LEVEL SERIALIZABLE")).containsExactly("E:0A000", "Z:I");
+        assertThat(runQuery("SELECT 1")).endsWith("C:SELECT 1", "Z:I");
     }
 
     @Test

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs each query of {@code queries.sql} on arimadb and on PostgreSQL, and compares columns, rows and SQLSTATEs. */
 class DifferentialQueryTest {
@@ -56,6 +57,8 @@ class DifferentialQueryTest {
             strings = {
                 "WITH names AS (SELECT to_regclass('days') AS r, 'int'::regtype AS t, 'public'::regnamespace AS n) SELECT *, r::text, 'a' || t, concat(n), t::oid, pg_table_is_visible(r) FROM names",
                 "SELECT (SELECT to_regclass('days')), coalesce(to_regclass('absent'), to_regclass('days')), CASE WHEN true THEN 'int'::regtype END",
+                "SELECT count(*) FROM readings WHERE ts < to_regtype('int')",
+                "SELECT r, format_type(r, NULL), count(*) FROM (SELECT to_regtype('int') AS r) types GROUP BY 1",
                 "SELECT to_regtype('int') UNION SELECT 'int4'::regtype",
                 "SELECT r, relname, count(*) FROM to_regclass('days') r JOIN pg_class ON oid = r GROUP BY r, relname"
             })
@@ -63,6 +66,12 @@ class DifferentialQueryTest {
         ServerPair.Comparison comparison = servers.compareQuery(sql);
         assertThat(comparison.expected().isSuccess()).isTrue();
         assertThat(comparison.hasEqualRows()).withFailMessage("%s", comparison).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-object-name-casts.md", withExceptions = AssertionError.class)
+    void showsTheNameOfAnObjectFromAWindowFunction() {
+        showsTheNameOfAnObjectFromASubquery("SELECT first_value(to_regtype('int')) OVER () FROM days");
     }
 
     static List<String> readInvalidQueries() throws IOException {

@@ -111,6 +111,13 @@ class GuardedEvaluationTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-volatile-subquery-repeated.md", withExceptions = AssertionError.class)
+    void matchesARepeatedVolatileSubqueryWithANestedGroupingKey() {
+        guardsAClause(
+                "SELECT (SELECT count(*) FROM (SELECT k + (SELECT random()) FROM lookup GROUP BY k + (SELECT random())) keys)");
+    }
+
+    @Test
     void longConditionLeavesTheOtherGuardsInEffect() {
         guardsAClause("SELECT CASE WHEN n <> 0 THEN (SELECT 12 / n) END FROM operands WHERE %s ORDER BY ts"
                 .formatted(String.join(" OR ", Collections.nCopies(200, "label LIKE '2%'"))));

@@ -102,8 +102,13 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
                 && commonTables.stream().anyMatch(common -> common.containsMatch(BuiltInFunctions::isVolatile))) {
             return Optional.empty();
         }
+        // A constant of type regclass is its name, whereas the query compares its oid.
+        boolean mayBeOid = expectedType != PgType.TEXT
+                && expression.containsMatch(
+                        node -> node.isQuery() || node.getFunctionName().startsWith("to_reg"));
         // A correlated subquery fails to compile on its own.
-        return Compiler.tryCompile(() -> compiler.compileConstant(expression, expectedType, commonTables));
+        return Compiler.tryCompile(() -> compiler.compileConstant(expression, expectedType, commonTables))
+                .filter(constant -> !mayBeOid || constant.type() != PgType.TEXT);
     }
 
     private static Stream<Node> getConjuncts(Node condition) {

@@ -12,13 +12,18 @@ public final class ComparedConstants {
 
     private ComparedConstants() {}
 
-    /** If {@code node} is a comparison, marks its operands that read no column of its query. */
+    /** If {@code node} is a comparison, marks its parameters and its operands that read no column of its query. */
     public static void markOperands(Node node) {
         for (Node operand : getOperands(node)) {
-            if (!ExpressionTranslator.containsOutsideSubqueries(operand, part -> part.hasClass("COLUMN_REF"))
-                    && !operand.containsMatch(Node::isQuery)) {
+            // A literal with a written cast keeps that type.
+            boolean isTypedLiteral =
+                    operand.hasClass("CAST") && operand.getNode("child").hasClass("CONSTANT");
+            if (!isTypedLiteral
+                    && !ExpressionTranslator.containsOutsideSubqueries(operand, part -> part.hasClass("COLUMN_REF"))) {
                 operand.setField(IS_TEXT_UNTYPED, true);
             }
+            operand.findAll(part -> part.hasClass("PARAMETER"))
+                    .forEach(parameter -> parameter.setField(IS_TEXT_UNTYPED, true));
         }
     }
 
@@ -33,6 +38,8 @@ public final class ComparedConstants {
         boolean isComparison = node.hasClass("COMPARISON")
                 || node.hasClass("BETWEEN")
                 || node.hasType("COMPARE_IN")
+                || node.isCallOf("greatest")
+                || node.isCallOf("least")
                 || node.hasType(SqlParser.ARRAY_COMPARISON);
         return isComparison && node.containsMatch(part -> part.hasClass("COLUMN_REF")) ? node.getChildren() : List.of();
     }

@@ -31,8 +31,10 @@ final class SelectTranslator {
         Scope rowScope = (from == null ? outerScope : outerScope.withNames(from.names())).withFrameBounds(frameBounds);
         // A parameter takes its type from its first typed use, so the clauses are translated in PostgreSQL's order.
         Scope scope = restrictToGroups(select, rowScope);
-        List<Query.Column> columns = select.getNodes("select_list").stream()
+        List<Query.Column> items = select.getNodes("select_list").stream()
                 .flatMap(item -> translateItem(item, scope).stream())
+                .toList();
+        List<Query.Column> columns = items.stream()
                 .map(column -> scope.depth() == 1
                         ? new Query.Column(column.name(), CastTranslator.castForDisplay(column.value()))
                         : column)
@@ -42,7 +44,7 @@ final class SelectTranslator {
         String distinct = findModifier(select, "DISTINCT_MODIFIER")
                 .map(modifier -> translateDistinct(select, modifier, columns, scope))
                 .orElse("");
-        String laterClauses = translateGroups(select, columns, scope)
+        String laterClauses = translateGroups(select, items, scope)
                 + having
                 + translateOrderAndLimit(select, columns, scope, !distinct.equals("DISTINCT "));
         String input = frameBounds.extendInput(
