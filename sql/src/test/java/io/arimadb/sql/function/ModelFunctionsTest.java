@@ -104,6 +104,7 @@ class ModelFunctionsTest extends SqlTestBase {
             count(*) FILTER (WHERE (time, step) > (?, 0))          | 999    | 2
             count(*) FILTER (WHERE time > (SELECT ?))              | 999    | 2
             count(?) FILTER (WHERE time <> ''::text)               | none   | 2
+            count(*) FILTER (WHERE time > coalesce(nullif(?, ''), time)) | 999 | 2
             min(greatest(time, ?))                                 | 999    | 1500
             min(coalesce(nullif(time, time), ?))                   | none   | none
             """)

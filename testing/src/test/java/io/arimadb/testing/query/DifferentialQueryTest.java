@@ -57,7 +57,7 @@ class DifferentialQueryTest {
             strings = {
                 "WITH names AS (SELECT to_regclass('days') AS r, 'int'::regtype AS t, 'public'::regnamespace AS n) SELECT *, r::text, 'a' || t, concat(n), t::oid, pg_table_is_visible(r) FROM names",
                 "SELECT (SELECT to_regclass('days')), coalesce(to_regclass('absent'), to_regclass('days')), CASE WHEN true THEN 'int'::regtype END",
-                "SELECT count(*) FROM readings WHERE ts < to_regtype('int')",
+                "SELECT count(*) FROM extremes WHERE ts < to_regtype('int')",
                 "SELECT r, format_type(r, NULL), count(*) FROM (SELECT to_regtype('int') AS r) types GROUP BY 1",
                 "SELECT to_regtype('int') UNION SELECT 'int4'::regtype",
                 "SELECT r, relname, count(*) FROM to_regclass('days') r JOIN pg_class ON oid = r GROUP BY r, relname"

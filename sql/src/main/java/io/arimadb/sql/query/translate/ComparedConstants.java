@@ -12,19 +12,24 @@ public final class ComparedConstants {
 
     private ComparedConstants() {}
 
-    /** If {@code node} is a comparison, marks its parameters and its operands that read no column of its query. */
+    /** If {@code node} is a comparison, marks its constant operands, and their constant parts that have a parameter. */
     public static void markOperands(Node node) {
         for (Node operand : getOperands(node)) {
             // A literal with a written cast keeps that type.
             boolean isTypedLiteral =
                     operand.hasClass("CAST") && operand.getNode("child").hasClass("CONSTANT");
-            if (!isTypedLiteral
-                    && !ExpressionTranslator.containsOutsideSubqueries(operand, part -> part.hasClass("COLUMN_REF"))) {
+            if (!isTypedLiteral && isConstant(operand)) {
                 operand.setField(IS_TEXT_UNTYPED, true);
             }
-            operand.findAll(part -> part.hasClass("PARAMETER"))
-                    .forEach(parameter -> parameter.setField(IS_TEXT_UNTYPED, true));
+            operand.findAll(part -> part.hasValue("class")
+                            && isConstant(part)
+                            && part.containsMatch(leaf -> leaf.hasClass("PARAMETER")))
+                    .forEach(part -> part.setField(IS_TEXT_UNTYPED, true));
         }
+    }
+
+    private static boolean isConstant(Node expression) {
+        return !ExpressionTranslator.containsOutsideSubqueries(expression, part -> part.hasClass("COLUMN_REF"));
     }
 
     static Expr makeTextUntyped(Expr value) {
