@@ -1,6 +1,6 @@
 # Drawn runs moved coefficients by many standard errors
 
-Case `numerics_drawn_value_bias.py` (K10), found by a model that tested the numerics. **The bias of a plain order's MA root of up to 0.95 is fixed; that of most slower ones, that of a seasonal order, and the error on merged feeders are open.**
+Case `numerics_drawn_value_bias.py` (K10), found by a model that tested the numerics. **The bias of a plain order's MA root of up to 0.95 is fixed; that of most slower ones, that of a seasonal order's from 0.9, and the error on merged feeders are open.**
 
 A cell has the shifts from the complete series' fit, in reported standard errors, over four to six patterns with 10% of 4 million rows missing. For
 the feeders, order (3,1,0), it is the first coefficient. The last row's standard errors include the draws' noise, which adds 4%.
@@ -71,8 +71,29 @@ Those seeds chose the factor of a quarter. The case's own now give 0.8 and -0.7;
 
 - A root of 0.98 is still off by about 10 standard errors, from 29. `denseGapsDoNotBiasAVerySlowPositiveMaRoot` is expected to fail.
 - Single fits of 0.9 and 0.95 scatter by 4 and 5 standard errors around the complete series'. Drawing from the mean of the later iterations' weights did not lower that.
-- A seasonal order's draws have only five lags after each season, where a slow root's weights repeat. An MA coefficient of 0.9 was off by 51 standard errors at 30,000 rows, and by 14 with 1% missing. Enabling the
-  fix for such orders changed nothing, because the truncated weights do not spread. More lags after each season are left to try. `gapsDoNotBiasASlowMaRootOfASeasonalOrder` is expected to fail.
+
+## Seasonal orders
+
+Found by the model that fixed the previous section. The weights of an MA term repeat after each season, where the draws had only five lags. Enabling the spread's
+iterations for such orders changed little, because the truncated weights do not spread.
+
+**Fix.** Each season gets as many lags as the start, 16 or 33, as far as the window has 16 readings for each lag. A cell has the mean shift and the variance ratio of
+`(0,0,1)(0,1,0)[48]`, for 80 series of 10,000 rows with 10% missing singly.
+
+| Lags after each season | MA of 0.5 | 0.75 | 0.9 |
+|---|---|---|---|
+| 5 | -0.5, 1.002 | -7.6, 1.028 | -30.3, 1.099 |
+| **16 readings for each** | -0.2, 1.003 | -0.6, 1.004 | -5.2, 1.015 |
+| 32 readings for each | -0.2, 1.002 | -1.1, 1.005 | -9.6, 1.028 |
+
+Two of 160 series with -0.75 still had a variance ratio of 1.4 and 1.6. `LevelShift` took their seasonal shape, or the errors of straight lines across it, for a jump, and split off a few hundred rows. A seasonal order's jump
+must now also appear between readings of equal phase.
+
+**Tests.** `GapSamplerTest.gapsDoNotBiasTheMaTermOfASeasonalOrder` and `seasonalShapeIsNoLevelShift`.
+
+**Cost.** Those draws take three to four times as long.
+
+**Open.** The bias from a root of 0.9 on. The spread's iterations on the longer lags are left to try. `gapsDoNotBiasASlowMaRootOfASeasonalOrder` is expected to fail.
 
 ## Jumps between feeders
 

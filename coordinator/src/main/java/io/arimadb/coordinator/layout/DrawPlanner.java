@@ -153,15 +153,16 @@ final class DrawPlanner {
         return ends.stream().sorted().toList();
     }
 
-    private BreakShift.Break measureBreak(long endIndex) {
+    @SuppressWarnings("unchecked")
+    private List<BreakShift.Break> measureBreak(long endIndex) {
         int sideLength = BreakShift.Break.getSideLength(fill);
         Range range = createRange(endIndex - sideLength, endIndex + sideLength);
         int relativeIndex = toRelativeIndex(endIndex, range);
-        return (BreakShift.Break) memory.getSharedCache()
+        return (List<BreakShift.Break>) memory.getSharedCache()
                 .getValue(
                         createCacheKey(range, relativeIndex),
                         estimateKeyBytes(range) + BreakShift.Break.estimateBytes(fill),
-                        () -> new BreakShift.Break(readRange(range), relativeIndex, grid, fill));
+                        () -> BreakShift.Break.describeGaps(readRange(range), relativeIndex, grid, fill));
     }
 
     private boolean endsSection(GapSampler sampler, int part) {

@@ -1,12 +1,15 @@
 package io.arimadb.model.readings;
 
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * A line, with a level for each phase of the season, that is added to the readings before a <em>break</em>: a gap that gets
@@ -30,27 +33,64 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         /** These end at the next gap that would be a break without seasons, which can have a jump of its own. */
         private final Sides adjacentSides;
 
-        /** @param readings reaching {@link #getSideLength} readings past {@code endIndex} on each side, or to the end of the series */
-        public Break(Readings readings, int endIndex, TimeGrid grid, GapFill fill) {
+        /** @param outageEnds the end indexes of further gaps at which all sides end */
+        private Break(Readings readings, int endIndex, List<Integer> outageEnds, TimeGrid grid, GapFill fill) {
             lastKey = readings.keys()[endIndex - 1];
             nextKey = readings.keys()[endIndex];
             isShortened = fill.isBreak(grid.countMissing(lastKey, nextKey));
-            sides = Sides.describe(readings, endIndex, fill::isBreak, grid, fill);
+            IntPredicate endsSide = i -> outageEnds.contains(i) || fill.isBreak(countMissing(readings, i, grid));
+            IntPredicate endsAdjacentSide = endsSide.or(i -> fill.canShift(countMissing(readings, i, grid)));
+            sides = Sides.describe(readings, endIndex, endsSide, grid, fill);
             adjacentSides =
-                    fill.getPeriod() == 1 ? sides : Sides.describe(readings, endIndex, fill::canShift, grid, fill);
+                    fill.getPeriod() == 1 ? sides : Sides.describe(readings, endIndex, endsAdjacentSide, grid, fill);
+        }
+
+        /**
+         * Returns the long gap before {@code endIndex}, and on each side the shorter gap that extends its outage, if there is one.
+         *
+         * @param readings reaching {@link #getSideLength} readings past {@code endIndex} on each side, or to the end of the series
+         */
+        public static List<Break> describeGaps(Readings readings, int endIndex, TimeGrid grid, GapFill fill) {
+            List<Integer> ends = IntStream.of(
+                            findOuterEnd(readings, endIndex, -1, grid, fill),
+                            endIndex,
+                            findOuterEnd(readings, endIndex, 1, grid, fill))
+                    .distinct()
+                    .boxed()
+                    .toList();
+            return ends.stream()
+                    .map(end -> new Break(readings, end, ends, grid, fill))
+                    .toList();
+        }
+
+        /**
+         * Returns the end of the furthest gap in {@code direction} that has more rows than a plain order's break, and only an unusable
+         * side between it and {@code endIndex}. Returns {@code endIndex} if there is none.
+         */
+        private static int findOuterEnd(Readings readings, int endIndex, int direction, TimeGrid grid, GapFill fill) {
+            return IntStream.range(1, BreakSide.MIN_USABLE_COUNT)
+                    .map(distance -> endIndex + direction * distance)
+                    .takeWhile(i -> i > 0 && i < readings.count() && !fill.canShift(countMissing(readings, i, grid)))
+                    .filter(i -> countMissing(readings, i, grid) > fill.maxGapLength() / 4)
+                    .reduce(endIndex, (_, further) -> further);
+        }
+
+        private static long countMissing(Readings readings, int endIndex, TimeGrid grid) {
+            return grid.countMissing(readings.keys()[endIndex - 1], readings.keys()[endIndex]);
         }
 
         public static int getSideLength(GapFill fill) {
-            return BreakSide.getWideCount(fill);
+            return BreakSide.getWideCount(fill) + BreakSide.MIN_USABLE_COUNT;
         }
 
+        /** Returns the size of the largest result of {@link #describeGaps}. */
         public static long estimateBytes(GapFill fill) {
-            return 1024 + 8L * Double.BYTES * fill.getPeriod();
+            return 3 * (1024 + 8L * Double.BYTES * fill.getPeriod());
         }
     }
 
     private record Sides(BreakSide before, BreakSide after) {
-        static Sides describe(Readings readings, int endIndex, LongPredicate endsSide, TimeGrid grid, GapFill fill) {
+        static Sides describe(Readings readings, int endIndex, IntPredicate endsSide, TimeGrid grid, GapFill fill) {
             return new Sides(
                     BreakSide.describe(readings, endIndex - 1, -1, endsSide, grid, fill),
                     BreakSide.describe(readings, endIndex, 1, endsSide, grid, fill));
@@ -68,8 +108,13 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         return endIndexes;
     }
 
-    /** Returns the total shift before each of a series' {@code breaks}, ascending, up to the last that is not zero. */
-    public static List<BreakShift> accumulateShifts(List<Break> breaks, TimeGrid grid, GapFill fill) {
+    /** Returns the total shift before each of a series' {@code gaps}, ascending, up to the last that is not zero. */
+    public static List<BreakShift> accumulateShifts(List<List<Break>> gaps, TimeGrid grid, GapFill fill) {
+        // Two long gaps can both have the shorter one between them.
+        List<Break> breaks = gaps.stream()
+                .flatMap(List::stream)
+                .collect(ImmutableSortedSet.toImmutableSortedSet(Comparator.comparingLong((Break gap) -> gap.lastKey)))
+                .asList();
         List<BreakShift> shifts = new ArrayList<>();
         for (int end = breaks.size(), start; end > 0; end = start) {
             start = findOutageStart(breaks, end);
@@ -108,9 +153,7 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
             omittedCount += missingCount - fill.getLength(missingCount);
             stepCounts[i] = endIndex - grid.getIndex(outage.get(i).lastKey) - omittedCount;
         }
-        // One long side suffices for a level. A seasonal shape needs all phases on both.
-        boolean usesAdjacentSides =
-                omittedCount == 0 && (first.adjacentSides.before.isLong() || last.adjacentSides.after.isLong());
+        boolean usesAdjacentSides = first.adjacentSides.before.isLong() || last.adjacentSides.after.isLong();
         BreakSide before = (usesAdjacentSides ? first.adjacentSides : first.sides).before;
         BreakSide after = (usesAdjacentSides ? last.adjacentSides : last.sides).after;
         long gridStepCount = stepCounts[0] + omittedCount;
@@ -143,8 +186,8 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
     }
 
     static List<BreakShift> findAll(Readings series, TimeGrid grid, GapFill fill) {
-        List<Break> breaks = findBreakEnds(KeyRuns.of(series), grid, fill).stream()
-                .map(endIndex -> new Break(series, endIndex, grid, fill))
+        List<List<Break>> breaks = findBreakEnds(KeyRuns.of(series), grid, fill).stream()
+                .map(endIndex -> Break.describeGaps(series, endIndex, grid, fill))
                 .toList();
         return accumulateShifts(breaks, grid, fill);
     }

@@ -4,8 +4,8 @@ import com.google.common.math.PairedStatsAccumulator;
 import com.google.common.math.StatsAccumulator;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -30,7 +30,7 @@ record BreakSide(
         boolean isUsable,
         boolean isStray) {
     private static final int MIN_WIDE_COUNT = 256;
-    private static final int MIN_USABLE_COUNT = 16;
+    static final int MIN_USABLE_COUNT = 16;
 
     /** Over 256 readings, that of a random walk is about 40, and that of a daily cycle of half hours at most 60. */
     private static final double MIN_SMOOTH_VARIANCE_RATIO = 300;
@@ -93,9 +93,9 @@ record BreakSide(
         return Math.max(MIN_WIDE_COUNT, fill.getBreakLength());
     }
 
-    /** Reads from {@code nearestIndex} in {@code direction}, which is 1 or -1, up to a gap whose length matches {@code endsSide}. */
+    /** Reads from {@code nearestIndex} in {@code direction}, which is 1 or -1, up to a gap whose end index matches {@code endsSide}. */
     static BreakSide describe(
-            Readings readings, int nearestIndex, int direction, LongPredicate endsSide, TimeGrid grid, GapFill fill) {
+            Readings readings, int nearestIndex, int direction, IntPredicate endsSide, TimeGrid grid, GapFill fill) {
         long[] keys = readings.keys();
         List<PairedStatsAccumulator> near = createPhases(fill);
         List<PairedStatsAccumulator> wide = createPhases(fill);
@@ -103,8 +103,7 @@ record BreakSide(
         int[] previousReadings = new int[fill.getPeriod()];
         int count = 0;
         for (int i = nearestIndex; i >= 0 && i < readings.count() && count < getWideCount(fill); i += direction) {
-            int earlier = Math.min(i, i - direction);
-            if (i != nearestIndex && endsSide.test(grid.countMissing(keys[earlier], keys[earlier + 1]))) {
+            if (i != nearestIndex && endsSide.test(Math.max(i, i - direction))) {
                 break;
             }
             long index = grid.getIndex(keys[i]);

@@ -103,7 +103,7 @@ final class ConditionalDraw {
             return drawn;
         }
         int[] gapLengths = rows.listGapLengths();
-        LevelShift shift = LevelShift.find(rows, Ints.max(gapLengths)).orElse(null);
+        LevelShift shift = LevelShift.find(rows, Ints.max(gapLengths), period).orElse(null);
         if (shift != null) {
             int boundary = shift.isQuieterBefore() ? shift.nextRow() : shift.lastRow() + 1;
             return Doubles.concat(

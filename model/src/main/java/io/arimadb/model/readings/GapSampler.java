@@ -40,6 +40,10 @@ public final class GapSampler {
 
     private static final double MIN_DENSE_SHARE = 0.03;
     private static final int LAGS_PER_SEASON = 5;
+
+    /** A season gets more than {@link #LAGS_PER_SEASON} only while the window has this many readings for each lag. */
+    private static final int MIN_READINGS_PER_LAG = 16;
+
     private static final int MAX_SEASON_COUNT = 8;
     private static final int MAX_SEASON_COUNT_OF_SEVERAL_PERIODS = 2;
     private static final int MAX_SEASONS_LENGTH = 1024;
@@ -54,11 +58,32 @@ public final class GapSampler {
 
     private final TimeGrid grid;
     private final GapFill fill;
-    private final int[] lags;
-    private final int[] denseLags;
+    private final Lags lags;
+    private final Lags denseLags;
     private final int marginReadingCount;
     private final int windowLength;
     private final int sectionWidthLog2;
+
+    /**
+     * The weights of an MA term repeat after each season, so that gets as many lags as the start if the readings suffice.
+     *
+     * @param candidates with a descending number of lags for each season
+     */
+    private record Lags(List<int[]> candidates) {
+        static Lags create(List<Integer> periods, int shortLagCount) {
+            return new Lags(IntStream.iterate(shortLagCount + 1, count -> count >= LAGS_PER_SEASON, count -> count - 1)
+                    .limit(periods.isEmpty() ? 1 : shortLagCount)
+                    .mapToObj(count -> listLags(periods, shortLagCount, count))
+                    .toList());
+        }
+
+        int[] selectLags(int readingCount) {
+            return candidates.stream()
+                    .filter(lags -> MIN_READINGS_PER_LAG * lags.length <= readingCount)
+                    .findFirst()
+                    .orElse(candidates.getLast());
+        }
+    }
 
     /** The readings from {@code start} up to {@code end}, and those of their section. */
     private record Window(int start, int end, int sectionStart, int sectionEnd) {}
@@ -96,9 +121,10 @@ public final class GapSampler {
     public GapSampler(TimeGrid grid, GapFill fill) {
         this.grid = grid;
         this.fill = fill;
-        lags = listLags(fill.seasons().periods(), SHORT_LAG_COUNT);
-        denseLags = listLags(fill.seasons().periods(), DENSE_SHORT_LAG_COUNT);
-        marginReadingCount = Math.max(MIN_MARGIN_READING_COUNT, IntMath.ceilingPowerOfTwo(lags[lags.length - 1]));
+        lags = Lags.create(fill.seasons().periods(), SHORT_LAG_COUNT);
+        denseLags = Lags.create(fill.seasons().periods(), DENSE_SHORT_LAG_COUNT);
+        marginReadingCount =
+                Math.max(MIN_MARGIN_READING_COUNT, IntMath.ceilingPowerOfTwo(Ints.max(lags.candidates.getLast())));
         windowLength = MARGINS_PER_WINDOW * marginReadingCount;
         sectionWidthLog2 = Math.min(
                 Long.SIZE - 1,
@@ -266,13 +292,14 @@ public final class GapSampler {
         boolean isDense = last - first < (1 - MIN_DENSE_SHARE) * (rows.rowCount() - 1);
         int marginRowCount = firstRow - layout.getRow(first);
         boolean hasRuns = isDense && fill.getPeriod() == 1 && Ints.max(rows.listGapLengths()) >= MIN_RUN_LENGTH;
-        double[] drawn = draw.drawValues(rows, marginRowCount, hasRuns ? RUN_LAGS : isDense ? denseLags : lags);
+        double[] drawn = draw.drawValues(
+                rows, marginRowCount, hasRuns ? RUN_LAGS : (isDense ? denseLags : lags).selectLags(last - first + 1));
         int firstIndex = rows.countMissingBefore(marginRowCount);
         return Arrays.copyOfRange(drawn, firstIndex, firstIndex + lines.countMissing(window));
     }
 
     /** Returns the first lags, and those that follow each sum of whole seasons, where a seasonal model has its weights. */
-    private static int[] listLags(List<Integer> periods, int shortLagCount) {
+    private static int[] listLags(List<Integer> periods, int shortLagCount, int lagsPerSeason) {
         List<Integer> seasonLags = List.of(0);
         for (int period : periods) {
             int maxCount = periods.size() == 1 ? MAX_SEASON_COUNT : MAX_SEASON_COUNT_OF_SEVERAL_PERIODS;
@@ -282,7 +309,7 @@ public final class GapSampler {
                     .toList();
         }
         return seasonLags.stream()
-                .flatMapToInt(lag -> IntStream.range(lag, lag + (lag == 0 ? shortLagCount + 1 : LAGS_PER_SEASON)))
+                .flatMapToInt(lag -> IntStream.range(lag, lag + (lag == 0 ? shortLagCount + 1 : lagsPerSeason)))
                 .distinct()
                 .sorted()
                 .toArray();

@@ -1,6 +1,8 @@
 package io.arimadb.model.readings;
 
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A lasting jump between two successive readings, such as that from one feeder to the next. No autoregression describes it: a
@@ -27,7 +29,7 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
     private static final double MAX_DEVIATION_IN_STEPS = 30;
 
     /** Returns the largest level shift, if there is one. */
-    static Optional<LevelShift> find(GappedRows rows, int maxGapLength) {
+    static Optional<LevelShift> find(GappedRows rows, int maxGapLength, int period) {
         int distance = Math.ceilDiv(maxGapLength, BLOCK_LENGTH) + 2;
         double[] means = new double[rows.rowCount() / BLOCK_LENGTH];
         if (means.length < MIN_DIFFERENCE_COUNT * distance) {
@@ -45,10 +47,24 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
                 jump = means[block + distance] - means[block];
             }
         }
+        double largestJump = jump;
         double deviation = computeOtherDeviation(means, first, distance);
         return Math.abs(jump) > MIN_JUMP_IN_DEVIATIONS * deviation && isLasting(means, first, distance, jump)
                 ? locateStep(rows, first * BLOCK_LENGTH, (first + distance + 1) * BLOCK_LENGTH, jump, deviation)
+                        .filter(shift -> period == 1 || shift.appearsAtEqualPhases(rows, period, largestJump))
                 : Optional.empty();
+    }
+
+    /** Returns whether readings of equal phase on its two sides differ by over half of {@code jump}. A step of the seasonal shape does not. */
+    private boolean appearsAtEqualPhases(GappedRows rows, int period, double jump) {
+        int distance = Math.ceilDiv(nextRow - lastRow + BLOCK_LENGTH, period) * period;
+        return IntStream.range(Math.max(0, nextRow - distance), Math.min(lastRow + 1, rows.rowCount() - distance))
+                        .filter(row -> Arrays.binarySearch(rows.missingRows(), row) < 0
+                                && Arrays.binarySearch(rows.missingRows(), row + distance) < 0)
+                        .mapToDouble(row -> (rows.getValue(row + distance) - rows.getValue(row)) / jump)
+                        .average()
+                        .orElse(1)
+                > 0.5;
     }
 
     /** Returns the root mean square of the differences at {@code distance} that do not overlap the one from {@code first}. */

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A few missing or stray readings barely move a fit, its rank or its forecast. NaN marks a missing reading. */
 class GapRobustnessTest {
@@ -159,6 +160,10 @@ class GapRobustnessTest {
                 "6000:0 1500 10:10 3000 6000:10",
                 "6000:0 1200 300:10 1200 6000:0",
                 "6000:0 1200 300:0 1200 300:10 1200 6000:10",
+                "6000:0 1500 5:0 500 6000:10",
+                "6000:0 500 5:10 1500 6000:10",
+                "6000:0 1500 5:0 500 5:10 1500 6000:10",
+                "6000:0 3000 300:0 1500 6000:10",
                 "9000:0 1200 100:10",
                 "9000:0 1200 10:0 1200 100:10",
                 "9000:0 3000 10:0 1200 100:10",
@@ -179,6 +184,16 @@ class GapRobustnessTest {
                     .as("AR coefficients of %s", actual.get(i).model.order())
                     .containsExactly(expected.get(i).model.getArCoefficients(0), within(0.02));
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-jump-after-stray-readings.md", withExceptions = AssertionError.class)
+    void jumpInAShorterGapDoesNotDecideTheRanks() {
+        String layout = "6000:0 1000 2:0 1000 6000:10";
+        String orders = "(2,1,1); (1,0,0)(0,1,1)[336]";
+
+        assertThat(findBestIndex(fitOrders(generateLayout(layout, 30_000), orders)))
+                .isEqualTo(findBestIndex(fitOrders(generateLayout(layout, 0), orders)));
     }
 
     @ParameterizedTest

@@ -222,17 +222,13 @@ class GapSamplerTest {
     @Test
     @ExpectedToFail(value = "journal/bug-drawn-value-bias.md", withExceptions = AssertionError.class)
     void gapsDoNotBiasASlowMaRootOfASeasonalOrder() {
-        assertUnbiased(
-                Order.parse("(0,0,1)(0,1,0)[48]"),
-                false,
-                SEED_COUNT,
-                1,
-                seed -> {
-                    double[] values = TestSeries.simulateArma(ROW_COUNT, seed, List.of(), List.of(0.9));
-                    Arrays.setAll(values, row -> values[row] + (row < 48 ? 0 : values[row - 48]));
-                    return values;
-                },
-                seed -> createRunMask(ROW_COUNT, 1, seed));
+        assertSeasonalOrderUnbiased(0.95);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.75", "-0.75"})
+    void gapsDoNotBiasTheMaTermOfASeasonalOrder(double ma) {
+        assertSeasonalOrderUnbiased(ma);
     }
 
     @Test
@@ -300,7 +296,7 @@ class GapSamplerTest {
         double[] values = Process.WHITE_NOISE.generateValues(4096, 1);
         Arrays.fill(values, start, start + length, 1e4);
 
-        assertThat(LevelShift.find(new GappedRows(values, 0, values.length, new int[] {77}, new long[1]), 1)
+        assertThat(LevelShift.find(new GappedRows(values, 0, values.length, new int[] {77}, new long[1]), 1, 1)
                         .isPresent())
                 .isEqualTo(isShift);
     }
@@ -366,6 +362,21 @@ class GapSamplerTest {
                 .allMatch(row -> row / 4096 == 18_000 / 4096);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0", "500, 1000"})
+    void seasonalShapeIsNoLevelShift(double jump, int expectedCount) {
+        assertThat(IntStream.rangeClosed(1, 1000)
+                        .filter(seed -> {
+                            double[] values = generateSeasonalWalk(-0.75, seed);
+                            Arrays.setAll(values, row -> values[row] + (row < 5000 + seed ? 0 : jump));
+                            return LevelShift.find(
+                                            new GappedRows(values, 0, ROW_COUNT, new int[] {77}, new long[1]), 1, 48)
+                                    .isPresent();
+                        })
+                        .count())
+                .isEqualTo(expectedCount);
+    }
+
     @Test
     void interruptionCancelsADraw() {
         double[] values = Process.ARIMA.generateValues(ROW_COUNT, 1);
@@ -376,6 +387,22 @@ class GapSamplerTest {
         } finally {
             Thread.interrupted();
         }
+    }
+
+    private static void assertSeasonalOrderUnbiased(double ma) {
+        assertUnbiased(
+                Order.parse("(0,0,1)(0,1,0)[48]"),
+                false,
+                20,
+                1,
+                seed -> generateSeasonalWalk(ma, seed),
+                seed -> createRunMask(ROW_COUNT, 1, seed));
+    }
+
+    private static double[] generateSeasonalWalk(double ma, int seed) {
+        double[] values = TestSeries.simulateArma(ROW_COUNT, seed, List.of(), List.of(ma));
+        Arrays.setAll(values, row -> values[row] + (row < 48 ? 0 : values[row - 48]));
+        return values;
     }
 
     private static void assertUnbiased(Process process, int rowCount, int seedCount, IntFunction<IntPredicate> masks) {

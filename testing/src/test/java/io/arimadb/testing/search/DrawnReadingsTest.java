@@ -87,6 +87,19 @@ class DrawnReadingsTest {
         }
     }
 
+    /** On each side of a long gap, 15 readings lead to a shorter one. A chunk ends among the later 15. */
+    @Test
+    void fitsMatchTheSequentialFitAcrossStrayReadings() throws Exception {
+        KeyRangeSet gaps = KeyRangeSet.of(new KeyRange(6000, 6499), new KeyRange(6515, 8184), new KeyRange(8200, 8699));
+        Readings readings = selectReadings(16_000, row -> !gaps.contains(row));
+        Arrays.setAll(readings.values(), i -> readings.values()[i] + (readings.keys()[i] < 8500 ? 0 : 1e6));
+        try (var cluster = ProcessCluster.start(1, 2, 8192);
+                var session = new SearchSession(cluster.connect(), "readings")) {
+            session.loadShuffled(readings, 1);
+            assertSequentialFits(session, readings, "(1,1,1); (1,0,0)(0,1,0)[336]");
+        }
+    }
+
     /** Each window takes seconds. Virtual threads are not preempted, so such draws on them would block all other users' I/O. */
     @Test
     void edgeDrawsOccupyNoCarrierThread() throws Exception {
