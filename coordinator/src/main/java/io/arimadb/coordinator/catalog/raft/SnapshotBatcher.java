@@ -20,6 +20,7 @@ final class SnapshotBatcher {
     private final LongSupplier nanoClock;
     private ByteString pendingData = ByteString.EMPTY;
     private double batchBytes;
+    private long minElapsedNanos = Long.MAX_VALUE;
     private InstallSnapshotReplyProto lastReply = InstallSnapshotReplyProto.getDefaultInstance();
 
     SnapshotBatcher(LongSupplier nanoClock) {
@@ -44,7 +45,11 @@ final class SnapshotBatcher {
             pendingData = ByteString.EMPTY;
             long startNanos = nanoClock.getAsLong();
             lastReply = sender.apply(batch.build());
-            double factor = (double) RaftSettings.HEARTBEAT_INTERVAL.toNanos() / (nanoClock.getAsLong() - startNanos);
+            long elapsedNanos = nanoClock.getAsLong() - startNanos;
+            minElapsedNanos = Math.min(minElapsedNanos, elapsedNanos);
+            long heartbeatNanos = RaftSettings.HEARTBEAT_INTERVAL.toNanos();
+            // The round trip alone may take a heartbeat interval.
+            double factor = Math.max(heartbeatNanos, minElapsedNanos + heartbeatNanos / 3.0) / elapsedNanos;
             batchBytes = Math.clamp(
                     batchBytes * Math.min(factor, MAX_GROWTH_FACTOR),
                     RaftSettings.SNAPSHOT_PART_BYTES,

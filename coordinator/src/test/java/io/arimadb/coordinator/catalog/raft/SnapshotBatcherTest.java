@@ -8,8 +8,10 @@ import java.util.Random;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends a snapshot over a simulated link, whose first {@code burstBytes} are not throttled. */
 class SnapshotBatcherTest {
@@ -23,6 +25,9 @@ class SnapshotBatcherTest {
     @CsvSource({
         "0.08, 1e8, 0, 5",
         "0.2, 1e8, 0, 12",
+        "0.3, 1e8, 0, 18",
+        "0.5, 1e8, 0, 30",
+        "0.3, 65536, 0, 560",
         "0.001, 65536, 0, 280",
         "0.001, 65536, 262144, 280",
         "0.02, 1e6, 4000000, 20"
@@ -52,6 +57,12 @@ class SnapshotBatcherTest {
 
         assertThat(received.toByteArray()).isEqualTo(snapshot);
         assertThat(elapsedSeconds).isLessThan(maxSeconds);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-snapshot-part-size.md", withExceptions = AssertionError.class)
+    void noRequestOutlastsTheElectionTimeoutIfAFastLinkSlowsDown() throws IOException {
+        usesTheBandwidthAndNoRequestOutlastsTheElectionTimeout(0.001, 1e5, 5_000_000, 140);
     }
 
     private static InstallSnapshotRequestProto createPart(byte[] snapshot, int offset) {
