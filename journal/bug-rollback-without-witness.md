@@ -21,11 +21,13 @@ a directory that was merely moved to another file system needs the same.
 
 A model that tested this found two copies that escaped (`restored_copy_skips_survey.py`, `RestoredDirectoryTest`). One was taken directly after a recovery,
 which waived the survey for every copy. `recover` now renews the creation time, and only an original is exempt. The other was taken before the upgrade, and
-has no creation time. It now counts as a copy if its `lock` file was created after its last commit. Taking every such file for a copy was rejected on paper:
+has no creation time. It now counts as a copy if its `lock` file was created after its last commit, or if `disk-history` was created after its
+modification time, as by `rsync -a`, which keeps the `lock` (`backup_restored_in_place.py`). Taking every such file for a copy was rejected on paper:
 an upgraded coordinator would not become healthy before its workers start.
 
 **Open: a single coordinator on a volume's old snapshot, whose witnesses are all unreachable.** Such a disk is identical to one after a crash, as is a
-copy on a file system without creation times, or one whose `disk-history` is unreadable. Its old disk is the loss of all coordinators, so the commits are gone in any case.
+copy on a file system without creation times, one whose `disk-history` is unreadable,
+or an earlier release's backup that overwrites the files in place without their times. Its old disk is the loss of all coordinators, so the commits are gone in any case.
 The question is only whether that is reported before a witness returns. No fix keeps the other promises:
 
 - Reads show the old catalog. The coordinator cannot tell this from a crash with an intact disk, after which a complete fit must be readable and an

@@ -330,12 +330,15 @@ final class DiskHistoryStore {
             return stored.getFileCreationMicros() != readCreationMicros(file);
         }
         // Format 3 has no creation time. An original's lock file was created before its last commit, by the same clock.
+        // An incremental restore keeps that file, but backdates the files that it replaces.
         Path lockFile = file.resolveSibling(CatalogFiles.LOCK_FILE_NAME);
         return stored.getHistory().getBootCountsCount() == 1
                 && stored.getPositionTimeMicros() == 0
                 && stored.getPosition().getTimeMicros() != 0
-                && !Files.notExists(lockFile)
-                && readCreationMicros(lockFile) > stored.getPosition().getTimeMicros();
+                && (readCreationMicros(file) > Files.getLastModifiedTime(file).to(TimeUnit.MICROSECONDS)
+                        || (!Files.notExists(lockFile)
+                                && readCreationMicros(lockFile)
+                                        > stored.getPosition().getTimeMicros()));
     }
 
     private static void writeFile(Path file, StoredDiskHistory message) throws IOException {

@@ -11,6 +11,7 @@ import io.arimadb.rpc.proto.StoredDiskHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,9 +20,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A single coordinator's backup is recognized even if it was taken directly after a recovery or before an upgrade. */
 class RestoredDirectoryTest extends RaftCatalogTestBase {
     @ParameterizedTest
-    @CsvSource({"false, true", "true, false", "true, true"})
-    void originalServesWithoutItsWorkerButTheCopyDoesNot(boolean hasEarlierFormat, boolean isRecovered)
-            throws IOException {
+    @CsvSource({"false, true, false", "true, false, false", "true, true, false", "true, false, true"})
+    void originalServesWithoutItsWorkerButTheCopyDoesNot(
+            boolean hasEarlierFormat, boolean isRecovered, boolean isIncremental) throws IOException {
         Files.setLastModifiedTime(directory, FileTime.fromMillis(0));
         assumeTrue(
                 !Files.getAttribute(directory, "creationTime").equals(FileTime.fromMillis(0)),
@@ -40,13 +41,22 @@ class RestoredDirectoryTest extends RaftCatalogTestBase {
             }
         }
         Map<Path, byte[]> backup = cluster.copyDisk(0);
+        Path historyFile =
+                CatalogFiles.inDataDirectory(cluster.getDataDirectory(0)).getHistoryFile();
+        FileTime modificationTime = Files.getLastModifiedTime(historyFile);
         worker.isDown = true;
         cluster.startNodes(0);
         assertUserExists("kept", 0);
         worker.isDown = false;
         createUser(0, "acknowledged");
         cluster.stopNodes(0);
+        Path lockFile = historyFile.resolveSibling(CatalogFiles.LOCK_FILE_NAME);
+        Path originalLockFile = Files.move(lockFile, directory.resolve("original-lock"));
         cluster.restoreDisk(0, backup);
+        if (isIncremental) {
+            Files.move(originalLockFile, lockFile, StandardCopyOption.REPLACE_EXISTING);
+            Files.setLastModifiedTime(historyFile, modificationTime);
+        }
         worker.isDown = true;
         cluster.startNodes(0);
 
