@@ -1,37 +1,79 @@
 package io.arimadb.rpc;
 
+import com.google.common.collect.Comparators;
 import io.arimadb.common.Blocking;
 import io.arimadb.rpc.proto.BlockData;
 import io.arimadb.rpc.proto.BlockServiceGrpc.BlockServiceBlockingStub;
+import io.grpc.Deadline;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /** Limits the blocks that this process has in flight to one worker, which cannot make a received block wait for memory. Thread-safe. */
 public final class WriteWindow {
-    /** A permit is a fraction of the window, so that the window can change while writes hold permits. */
-    private static final int PERMIT_COUNT = 1 << 16;
-
     /** Smaller blocks never queue, so that a short INSERT does not wait for loads. */
     private static final int MIN_QUEUED_BYTES = 32 << 10;
 
-    private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
+    /** Held by the first block of the queue, so that smaller ones cannot starve it. */
+    private final Semaphore headPermit = new Semaphore(1, true);
 
     /** From the worker's latest response. A larger block is sent alone. */
-    private volatile long windowBytes;
+    private long windowBytes;
+
+    private long inFlightBytes;
+
+    /** One timeout after the latest success of a block that could queue. */
+    private volatile Deadline progressDeadline = createDeadline(Duration.ZERO);
 
     WriteWindow() {}
 
-    /** The wait counts against the deadline of {@code stub}, and is bounded by the deadlines of the earlier writes. */
-    public void writeBlock(BlockServiceBlockingStub stub, BlockData block) {
-        long byteCount = block.getData().size();
-        int permitCount = 0;
-        if (byteCount >= MIN_QUEUED_BYTES) {
-            permitCount = (int) Math.ceilDiv(byteCount * PERMIT_COUNT, Math.max(byteCount, windowBytes));
-            Blocking.acquire(permits, permitCount);
+    /** {@code timeout} includes the wait since the latest success of an earlier block, whose own timeouts bound that wait. */
+    public void writeBlock(BlockServiceBlockingStub stub, BlockData block, Duration timeout) {
+        Deadline initialDeadline = createDeadline(timeout);
+        int byteCount = block.getData().size();
+        if (byteCount < MIN_QUEUED_BYTES) {
+            sendBlock(stub.withDeadline(initialDeadline), block);
+            return;
+        }
+        Blocking.acquire(headPermit, 1);
+        try {
+            acquireBytes(byteCount);
+        } finally {
+            headPermit.release();
         }
         try {
-            windowBytes = stub.writeBlock(block).getWindowBytes();
+            sendBlock(stub.withDeadline(Comparators.max(initialDeadline, progressDeadline)), block);
+            progressDeadline = createDeadline(timeout);
         } finally {
-            permits.release(permitCount);
+            releaseBytes(byteCount);
         }
+    }
+
+    private void sendBlock(BlockServiceBlockingStub stub, BlockData block) {
+        long reportedBytes = stub.writeBlock(block).getWindowBytes();
+        synchronized (this) {
+            windowBytes = reportedBytes;
+            notifyAll();
+        }
+    }
+
+    private synchronized void acquireBytes(int byteCount) {
+        try {
+            while (inFlightBytes > 0 && inFlightBytes + byteCount > windowBytes) {
+                wait();
+            }
+        } catch (InterruptedException e) {
+            throw Blocking.toCanceled(e);
+        }
+        inFlightBytes += byteCount;
+    }
+
+    private synchronized void releaseBytes(int byteCount) {
+        inFlightBytes -= byteCount;
+        notifyAll();
+    }
+
+    private static Deadline createDeadline(Duration timeout) {
+        return Deadline.after(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 }

@@ -56,7 +56,7 @@ public final class BlockWriter {
         List<Integer> replicaIds = writeReplicas(
                 target,
                 List.of(),
-                (workerId, stub) -> workers.getWriteWindow(workerId).writeBlock(stub, data));
+                (workerId, stub) -> workers.getWriteWindow(workerId).writeBlock(stub, data, WRITE_TIMEOUT));
         return BlockMessages.toWrittenBlock(block, replicaIds);
     }
 
