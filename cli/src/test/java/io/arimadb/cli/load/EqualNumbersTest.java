@@ -172,6 +172,7 @@ class EqualNumbersTest {
             strings = {
                 "ts,zone,mw\n1,N,0.10\n2,N,0.10\n3,N,0.10\n4,N,0.10",
                 "ts,price,mw\n1,0.10,5\n2,0.10,6\n3,0.10,7\n4,0.10,8",
+                "ts,price,mw\n1,0.10,5\n2,0.10,6\n3,0.10,7\n4,0.10,8\n5,1.00,9",
                 "ts,zone,latitude,mw\n1,N,53.40,5\n1,S,51.50,6\n2,N,53.40,7\n2,S,51.50,9",
                 "ts,zone,price,mw\n1,N,0.10,5\n1,S,0.10,6\n2,N,0.10,7\n2,S,0.10,9"
             })

@@ -107,19 +107,21 @@ class FitMemoryTest {
     /** The worker has nearly the smallest heap that accepts such chunks. */
     @Test
     void fullChunksOfShuffledIrregularTimesAreBuilt() throws Exception {
-        Fit fit = fitShuffledIrregularTimes("-Xmx104m", 4096);
+        Fit fit = fitShuffledIrregularTimes("-Xmx104m", 6 << 20, 4096);
 
         assertThat(fit.error()).isNull();
-        assertThat(fit.rowCount()).isEqualTo(2 << 20);
+        assertThat(fit.rowCount()).isEqualTo(6 << 20);
     }
 
     @Test
     void chunkThatLeavesTooLittleOfASmallHeapIsRefused() throws Exception {
-        assertThat(fitShuffledIrregularTimes("-Xmx64m", 6200).error()).contains("needs 48 MiB", "limit of 40 MiB");
+        assertThat(fitShuffledIrregularTimes("-Xmx64m", 2 << 20, 6200).error())
+                .contains("needs 48 MiB", "limit of 40 MiB");
     }
 
     /** A chunk spans 2^32 keys. */
-    private static Fit fitShuffledIrregularTimes(String workerHeapOption, long meanKeyStep) throws Exception {
+    private static Fit fitShuffledIrregularTimes(String workerHeapOption, int rowCount, long meanKeyStep)
+            throws Exception {
         TestLaunchSettings settings = new TestLaunchSettings() {
             @Override
             public List<String> getJavaOptions(NodeSpec node) {
@@ -128,7 +130,7 @@ class FitMemoryTest {
                         : List.of();
             }
         };
-        Readings readings = SearchSession.generateReadings(2 << 20);
+        Readings readings = SearchSession.generateReadings(rowCount);
         Random random = new Random(1);
         Arrays.setAll(readings.keys(), row -> meanKeyStep * row + random.nextInt(4000));
         try (ProcessCluster cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null, 1 << 20), settings);
