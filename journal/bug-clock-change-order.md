@@ -47,3 +47,5 @@ Failed attempts: the first version treated all identical rows as resent, which s
 A model testing that fix found that it refused ascending hourly files: those of one day with two numeric columns, and those with gaps or special reports
 (`loader_sorted_hourly_file_refused`). Four neighbors that strictly ascend, mostly by a quarter of an hour or more, now show one sorted series
 (`RepeatedHourPropertyTest.loadsSortedHourlySeries`).
+Hourly stations at :51, :53 and :56 were refused too (`loader_stations_at_own_minute`). Pairs that each have their own labels now follow the order of the file
+(`resolvesHourlyStationsAtAdjacentMinutes`).

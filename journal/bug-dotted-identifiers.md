@@ -30,6 +30,8 @@ The file of the feeder 1.10 alone is byte for byte that of a constant price of 1
 showed that tariffs, coordinates and a steady battery voltage then failed a nightly load on some days (`loader_constant_reading_refused`), so that part was undone. It also
 ignored the names of sparse meters beside their readings (`acceptsSparseMetersWithDifferentPrecision`). Inferring `text` instead was rejected: it would silently change the type of the price.
 
+A model testing that found a price refused beside two labels that together separate the series (`loader_price_beside_two_labels`). Such a file loads again.
+
 ## Open
 
 1.10 is still stored as 1.1 if nothing in its load sets it apart from a reading, and 1.1 is absent at its times:

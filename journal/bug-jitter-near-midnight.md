@@ -37,7 +37,8 @@ was the roundest time within reach, although no row was near it. If all rows are
 (`ZonedGridTest.wideJitterAroundMidnightInLondonKeepsItsHour`).
 
 797caee8 also moved to half hours, and preferred zones in which the rows are shortly after midnight. A model testing it found that 08:30 in Berlin got `SystemV/MST7MDT`
-(`grid_prefers_rare_zone`), and a job that is 10 to 110 minutes late got 01:00 (`grid_delayed_midnight_job`). Both additions are undone, and the rows must start 20 minutes late.
+(`grid_prefers_rare_zone`), and a job that is 10 to 110 minutes late got 01:00 (`grid_delayed_midnight_job`). That preference is undone, and a move by an hour needs rows that start 20 minutes late.
+Undoing the half hours too moved midnights in India to the previous date (`grid_half_hour_center`), so they stay; a job that is always 10 to 50 minutes late gets 00:30.
 1aa1bb47 chose such zones for whole hours too. The SystemV zones are now excluded, and a zone that later changes its standard offset ranks last
 (`TimeGridTest.rareZoneDoesNotReplaceBerlin`, `longDelaysKeepMidnight`).
 

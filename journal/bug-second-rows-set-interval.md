@@ -16,11 +16,11 @@ if 50 forecast times are within its jitter. The last row includes the change to 
 
 | Version | Right | Of those, no longer right |
 |---|---|---|
-| 1aa1bb47 | 13,541 | 116 |
+| 1aa1bb47 | 13,541 | 86 |
 | 255ea72c | 13,880 | 0 |
-| This fix | 16,605 | |
+| This fix | 16,660 | |
 
-Of the 116, 88 jitter by half an hour or more, as when a half hour in India is rounded to the hour before it, and 13 now continue their second rows as a schedule under `'consecutive'`.
+Of the 86, 58 jitter by half an hour or more, and 13 now continue their second rows as a schedule under `'consecutive'`.
 
 **Attempts that failed.**
 

@@ -33,9 +33,28 @@ final class FinalZeroCheck {
                             .filter(row -> encoder.findFraction(row, column).isPresent())
                             .map(row -> row.getCell(source))
                             .findFirst()
+                            .filter(_ -> !hasOtherIdentifiers(encoder, sample, source))
                             .ifPresent(text -> {
                                 throw file.createValueError(source, text, encoder.describeIdentifierLoss(column));
                             });
                 });
+    }
+
+    /** Returns whether the recurring columns other than {@code source} together separate the rows of each sampled time. */
+    private static boolean hasOtherIdentifiers(RowEncoder encoder, KeySample sample, int source) {
+        List<Integer> labelSources = IntStream.range(0, encoder.getFieldCount())
+                .map(encoder::getSourceColumn)
+                .filter(other -> other != source
+                        && other != ColumnMapping.ABSENT
+                        && KeySample.hasRecurringValues(sample.getGroups(), other))
+                .boxed()
+                .toList();
+        return sample.getGroups().stream()
+                .allMatch(rows -> rows.size()
+                        == rows.stream()
+                                .map(row ->
+                                        labelSources.stream().map(row::getCell).toList())
+                                .distinct()
+                                .count());
     }
 }

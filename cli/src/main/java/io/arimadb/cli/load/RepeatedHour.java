@@ -95,11 +95,12 @@ final class RepeatedHour {
                 rows.stream().filter(row -> !isSingleBound(row)).toList();
         Set<Long> times = pairedRows.stream().map(TimedRow::time).collect(toSet());
         Set<Long> bounds = Set.of(startTime, endTime);
+        boolean isOrderedHour = getDirection() == fileDirection
+                && (bounds.containsAll(times) || findLongestGap() <= clockShift - maxJitter);
         if (fileDirection == 0
-                || getDirection() != fileDirection
                 || pairedRows.stream().anyMatch(row -> countRowsAtTime(row) != 2)
                 || times.containsAll(bounds)
-                || !(bounds.containsAll(times) || findLongestGap() <= clockShift - maxJitter)) {
+                || !(isOrderedHour || hasOneSeriesPerTime(pairedRows))) {
             return Optional.empty();
         }
         return Optional.of(rows.stream()
@@ -107,6 +108,23 @@ final class RepeatedHour {
                         ? isSingleStart(row)
                         : row.equals(getRowsAtTime(row).get(fileDirection > 0 ? 0 : 1)))
                 .collect(toSet()));
+    }
+
+    /** Returns whether each of several pairs has its own text labels, as hourly stations at different minutes have, and not all are resent rows. */
+    private boolean hasOneSeriesPerTime(List<TimedRow> pairedRows) {
+        int pairCount = pairedRows.size() / 2;
+        return pairCount > 1
+                && pairedRows.stream()
+                        .allMatch(row -> listLabels(row)
+                                .equals(listLabels(getRowsAtTime(row).getFirst())))
+                && pairedRows.stream().map(RepeatedHour::listLabels).distinct().count() == pairCount
+                && pairedRows.stream().map(TimedRow::cells).distinct().count() > pairCount;
+    }
+
+    private static List<String> listLabels(TimedRow row) {
+        return row.cells.stream()
+                .filter(cell -> !DecimalSeparator.isNumber(cell) && !cell.contains(":"))
+                .toList();
     }
 
     /**

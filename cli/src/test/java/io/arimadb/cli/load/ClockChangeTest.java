@@ -416,6 +416,24 @@ class ClockChangeTest {
     }
 
     @Test
+    void resolvesHourlyStationsAtAdjacentMinutes() throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (int minute : List.of(51, 56, 53)) {
+            for (int hour = 0; hour < 25; hour++) {
+                Instant time = Instant.parse("2024-11-03T04:00:00Z").plusSeconds(3600L * hour + 60L * minute);
+                lines.add("%s,S%d,%d"
+                        .formatted(
+                                LocalDateTime.ofInstant(time, ZoneId.of("America/New_York")), minute, (hour + 4) % 24));
+            }
+        }
+        LoadedFile loaded = loadIntoNewTable(writeFile("time,station,v", lines), NEW_YORK);
+
+        assertThat(loaded.rows())
+                .hasSameSizeAs(lines)
+                .allMatch(row -> row.endsWith("|" + loaded.getTime(row).getHour()));
+    }
+
+    @Test
     void refusesJitteredHourWithLateRow() throws Exception {
         Path file = writeTimes("2024-11-03 ", "00:21 00:42 01:01 01:22 01:43 01:24 01:05 01:46 02:07 02:28");
 

@@ -126,13 +126,14 @@ record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
     }
 
     /**
-     * Returns the mean of the sorted times if all are well after {@code roundTime}, and the mean is about as round: whole hours later, as
+     * Returns the mean of the sorted times if all are well after {@code roundTime}, and the mean is about as round: whole half hours later, as
      * midnight is in another zone, or whole minutes later than a time that is no quarter-hour.
      */
     private static OptionalLong findRoundCenter(long[] cluster, long roundTime) {
-        long unit = roundTime % (15 * MICROS_PER_MINUTE) == 0 ? MICROS_PER_HOUR : MICROS_PER_MINUTE;
+        long unit = roundTime % (15 * MICROS_PER_MINUTE) == 0 ? MICROS_PER_HOUR / 2 : MICROS_PER_MINUTE;
         long center = roundTime + Math.round((Stats.meanOf(cluster) - (double) roundTime) / unit) * unit;
-        return cluster[0] - roundTime > Math.max(unit, center - roundTime) / 3 && canBeMean(center, cluster)
+        return cluster[0] - roundTime > (center - roundTime > unit ? (center - roundTime) / 3 : unit / 4)
+                        && canBeMean(center, cluster)
                 ? OptionalLong.of(center)
                 : OptionalLong.empty();
     }

@@ -88,8 +88,12 @@ final class ZoneInference {
         // Jitter is rounded on one clock. Otherwise it would reach midnight in a zone that is 45 minutes off.
         long[] commonKeys = toLocalKeys(
                 groupEquivalentZones(bestZones).findFirst().orElseThrow().getFirst());
-        long phase = GridPhase.find(commonKeys, period, TimeGrid.MICROS_PER_DAY).phase();
-        Predicate<String> isMidnight = zoneId -> (phase + toLocalKeys(zoneId)[0] - commonKeys[0]) % period == 0;
+        GridPhase phase = GridPhase.find(commonKeys, period, TimeGrid.MICROS_PER_DAY);
+        // Times that jitter widely around a half hour may be delays from the hour before it.
+        long roundPhase = phase.phase() - phase.earlierPhase() == GridPhase.MICROS_PER_HOUR / 2
+                ? phase.earlierPhase()
+                : phase.phase();
+        Predicate<String> isMidnight = zoneId -> (roundPhase + toLocalKeys(zoneId)[0] - commonKeys[0]) % period == 0;
         return selectRepresentatives(List.of(
                 bestZones.stream().filter(isMidnight).toList(),
                 bestZones.stream().filter(isMidnight.negate()).toList()));

@@ -80,6 +80,11 @@ class ZonedGridTest {
     }
 
     @Test
+    void wideJitterKeepsMidnightAtHalfHourOffsets() {
+        continuesTheLocalCalendar(500, 1200, MONDAY::plusDays);
+    }
+
+    @Test
     void continuesWeekdaysThatJitterAcrossMidnight() {
         continuesTheLocalCalendar(
                 300, 300, i -> getWeekdayTime(i, 1).withHour(23).withMinute(59));
