@@ -41,3 +41,9 @@ A model testing that found a price refused beside two labels that together separ
 
 Rows of 1.1 then join that series. A replacing load deletes its rows only if the files have identical ones, or with an option that says so. Refusing
 these files would refuse a reading such as 12.50 in every ordinary file of two numeric columns.
+
+A model testing these checks found two more:
+
+- Beside a record name, 1.1 and 1.10 still merge if the feeders differ between the times, since the column then counts as readings
+  (`FinalZeroCheckTest.refusesEqualIdentifiersAmongChangingFeedersBesideRecordNames`). Ignoring such names refused sparse meters. Left to try: ignore only a text that is unique in the whole file.
+- A latitude of 52.50 that alone separates the series needs `--column-type`, unlike in 1aa1bb47 (`acceptsLatitudeThatAloneSeparatesSeries`).
