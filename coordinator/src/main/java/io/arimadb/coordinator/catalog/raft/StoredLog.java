@@ -1,11 +1,13 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import com.google.common.collect.Iterables;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
+import io.arimadb.rpc.proto.FitOutcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +91,7 @@ final class StoredLog {
         return commitIndex;
     }
 
-    /** Returns the state at {@code commitIndex}, or the latest that a transaction proves, and then the state after each later entry. */
+    /** Returns the state at {@code commitIndex}, or the latest that a command proves, and then the state after each later entry. */
     List<CatalogState> replayEntries(long commitIndex) throws IOException {
         CatalogState state = snapshotFile == null
                 ? CatalogState.EMPTY
@@ -123,13 +126,22 @@ final class StoredLog {
         }
     }
 
-    /** A transaction's id is known only once its start is committed. Up to release 0.5.0, a log has no other proof. */
+    /** The id of a transaction or fit is known only once its start is committed. Up to release 0.5.0, a log has no other proof. */
     private static void removeEarlierStates(List<CatalogState> states, CatalogCommand command) {
         long transactionId = Math.max(
                 command.getCommitTransaction().getTransactionId(),
                 command.getReplaceBlocks().getTransactionId());
-        if (states.getLast().isTransactionOpen(transactionId)) {
-            states.removeIf(state -> !state.isTransactionOpen(transactionId));
+        removeStatesBefore(states, state -> state.isTransactionOpen(transactionId));
+        for (FitOutcome outcome : command.getFinishFits().getOutcomesList()) {
+            removeStatesBefore(
+                    states, state -> state.findSearchOfFit(outcome.getFitId()).isPresent());
+        }
+    }
+
+    /** Removes the states before the first that satisfies {@code hasStarted}, provided that the last one does. */
+    private static void removeStatesBefore(List<CatalogState> states, Predicate<CatalogState> hasStarted) {
+        if (hasStarted.test(states.getLast())) {
+            states.subList(0, Iterables.indexOf(states, hasStarted::test)).clear();
         }
     }
 

@@ -6,14 +6,26 @@ import static org.awaitility.Awaitility.await;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.Lineage;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.recovery.UncommittedTail;
+import io.arimadb.coordinator.recovery.WorkerSurvey;
+import io.arimadb.rpc.MessageFile;
+import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.storage.KeyRange;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CoordinatorProgressTest extends RaftCatalogTestBase {
     @Test
@@ -143,6 +155,73 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
         assertThat(states)
                 .extracting(state -> state.getTable("readings").getBlocks().size())
                 .containsExactly(1, 2);
+    }
+
+    @Test
+    void fitOutcomeProvesOnlyTheSubmissionOfItsSearch() throws IOException {
+        startCluster(1);
+        CatalogFixture fixture = new CatalogFixture(cluster.getCatalog(0));
+        fixture.createTable(UserIdentity.FIRST_ADMINISTRATOR, "readings");
+        fixture.appendRows("readings", 0, 9);
+        long searchId = fixture.submitSearch(UserIdentity.FIRST_ADMINISTRATOR, "readings");
+        long fitId = cluster.getCatalog(0).read().getSearch(searchId).firstFitId();
+        var _ = fixture.submitSearch(UserIdentity.FIRST_ADMINISTRATOR, "readings");
+        cluster.getCatalog(0)
+                .execute(CatalogCommands.finishFits(List.of(
+                        FitOutcome.newBuilder().setFitId(Long.MAX_VALUE).build(),
+                        FitOutcome.newBuilder().setFitId(fitId).build())));
+        cluster.stopNodes(0);
+
+        List<CatalogState> states =
+                new StoredLog(CatalogFiles.inDataDirectory(cluster.getDataDirectory(0))).replayEntries(0);
+
+        assertThat(states).extracting(state -> state.getSearches().size()).containsExactly(1, 2, 2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-recover-drops-committed-fits.md", withExceptions = AssertionError.class)
+    void recoveryWithoutCommitIndexOrLineageKeepsACommittedDeletionAndALaterUser() throws IOException {
+        startCluster(1);
+        CatalogFixture fixture = new CatalogFixture(cluster.getCatalog(0));
+        fixture.createTable(UserIdentity.FIRST_ADMINISTRATOR, "readings");
+        fixture.appendRows("readings", 0, 9);
+        TableSnapshot table = cluster.getCatalog(0).read().getTable("readings");
+        cluster.getCatalog(0)
+                .execute(CatalogCommands.commitTransaction(
+                        beginTransaction(),
+                        UserIdentity.FIRST_ADMINISTRATOR,
+                        List.of(TableStatements.deleteRange(table, new KeyRange(5, 5)))));
+        createUser(0, "later");
+        cluster.stopNodes(0);
+        WorkerSurvey survey = new WorkerSurvey(
+                CatalogPosition.newBuilder().setTerm(1_000_000).build(),
+                Lineage.EMPTY,
+                Set.of(1, 2, 3),
+                table.blocksById().keySet(),
+                List.of());
+
+        List<CatalogState> states =
+                new StoredLog(CatalogFiles.inDataDirectory(cluster.getDataDirectory(0))).replayEntries(0);
+
+        assertThat(UncommittedTail.chooseState(states, survey).findUser("later"))
+                .isPresent();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bug-full-leader-blocks-emptied-peer.md",
+            withExceptions = FileSystemException.class)
+    void boundIsRemovedDurablyWithoutWritingANewFile() throws IOException {
+        Path historyFile = directory.resolve("disk-history");
+        DiskHistoryStore history = new DiskHistoryStore(historyFile, 0, 3);
+        history.putLogBound(1, 7);
+        history.saveChanges();
+        // Writing the temporary file now fails, as on a full disk.
+        Files.createDirectory(MessageFile.getTemporaryFile(historyFile));
+
+        new PeerLogBounds(history, 3).removeBound(1);
+
+        assertThat(new DiskHistoryStore(historyFile, 0, 3).getLogBounds()).isEmpty();
     }
 
     private long beginTransaction() {
