@@ -19,4 +19,8 @@ statement whose functions return several time types. Refusing all comparisons wa
 A comparison with a typed value, as in `time > (SELECT max(ts) FROM t)`, failed with 42883 (`forecast_time` in `sql_valid_queries_fail`). It now fails with 0A000 and asks
 for a cast. Accepting it was rejected, since the types of other parameters would depend on the unknown time type. CREATE TABLE AS stores the column as text.
 
+**Open.** If any comparison of the query subscripts a text array that comes from a parameter, the time is compared as text: 24 rows matched instead of 42
+(`sql_array_parameter_compares_time_as_text`, found by a model that tested the third version). By reading, `ComparedConstants` removes that array's type, so no typed
+variant translates. No fix was tried. `comparesTheForecastTimeInItsTypeBesideAnArrayOfAParameter` is expected to fail.
+
 Cost: four more translations when such a query is prepared.

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGStatement;
 
 /** Checks the functions on an AR(1) model against its closed forms, which the queries compute. */
@@ -118,6 +119,13 @@ class ModelFunctionsTest extends SqlTestBase {
             assertThat(result.next()).isTrue();
             assertThat(result.getString(1)).isEqualTo(expected);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-forecast-time-as-text.md", withExceptions = AssertionError.class)
+    void comparesTheForecastTimeInItsTypeBesideAnArrayOfAParameter() throws SQLException {
+        textThatIsComparedWithTheForecastTimeIsReadAsATime(
+                "count(*) FILTER (WHERE time > '999' AND step > (string_to_array(?, ','))[1]::int)", "0,1", "2");
     }
 
     @Test
