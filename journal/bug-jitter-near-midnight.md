@@ -46,3 +46,6 @@ Undoing the half hours too moved midnights in India to the previous date (`grid_
 one back give the same phase, so the zone can be wrong if the sample lacks the rows at the change.
 
 **Cost.** An irregular `timestamptz` on weekdays scores a few more zones. Stored models keep their grids. A search that spans the upgrade fails its remaining fits if its grid changes.
+
+**Ambiguous zones.** A daily US series at 02:00 or 02:15 that spans only a spring change gets a more western zone, so one forecast in autumn is an hour off, as with 1aa1bb47.
+A model testing the grid noticed it. No fix was tried, and it has no test.
