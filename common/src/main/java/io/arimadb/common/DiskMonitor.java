@@ -19,17 +19,20 @@ import java.util.function.BooleanSupplier;
 public final class DiskMonitor implements AutoCloseable {
     public static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Well below {@link #STALL_TIMEOUT}, so that coordinators on one stalled disk do not count each other as healthy. */
+    public static final Duration MAX_HEALTHY_DELAY = Duration.ofSeconds(2);
+
     private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
 
     private final Path directory;
     private final List<AtomicInteger> ticksSinceProgress = new CopyOnWriteArrayList<>();
     private final List<BackgroundLoop> loops = new CopyOnWriteArrayList<>();
+    private boolean isStalled;
 
     public DiskMonitor(Path directory) {
         this.directory = directory;
-        loops.add(BackgroundLoop.start(
-                "disk-timer", TICK_INTERVAL, () -> ticksSinceProgress.forEach(AtomicInteger::incrementAndGet)));
+        loops.add(BackgroundLoop.start("disk-timer", TICK_INTERVAL, this::recordTick));
         startCheck("disk-probe", PROBE_INTERVAL, this::writeProbe);
     }
 
@@ -44,18 +47,29 @@ public final class DiskMonitor implements AutoCloseable {
                 ticksSinceProgress.stream().mapToInt(AtomicInteger::get).max().orElse(0));
     }
 
-    /** Returns a description of the current stall, if there is one. */
-    public Optional<String> findStall() {
-        return Optional.of(getDelay())
-                .filter(delay -> delay.compareTo(STALL_TIMEOUT) >= 0)
-                .map(delay -> "disk stalled: a write in %s has not completed for %d s"
-                        .formatted(directory, delay.toSeconds()));
+    /** Returns a description of the current stall, which lasts until every check has seen progress within {@link #MAX_HEALTHY_DELAY}. */
+    public synchronized Optional<String> findStall() {
+        Duration delay = getDelay();
+        updateStall(delay);
+        return isStalled
+                ? Optional.of("disk stalled: a write in %s has not completed for %d s"
+                        .formatted(directory, delay.toSeconds()))
+                : Optional.empty();
     }
 
     /** Waits for a running probe, so that the directory can be removed afterwards. */
     @Override
     public void close() {
         loops.forEach(BackgroundLoop::close);
+    }
+
+    private synchronized void recordTick() {
+        updateStall(getDelay());
+        ticksSinceProgress.forEach(AtomicInteger::incrementAndGet);
+    }
+
+    private void updateStall(Duration delay) {
+        isStalled = delay.compareTo(isStalled ? MAX_HEALTHY_DELAY : STALL_TIMEOUT) >= 0;
     }
 
     private void startCheck(String name, Duration interval, BooleanSupplier hasProgressed) {

@@ -16,9 +16,6 @@ import org.apache.ratis.server.raftlog.RaftLog;
  * keeps sending heartbeats, so the followers would never elect another. Thread-safe.
  */
 final class StallGuard implements AutoCloseable {
-    /** Well below the stall timeout, so that coordinators on one stalled disk do not count each other as healthy. */
-    private static final Duration MAX_HEALTHY_DELAY = Duration.ofSeconds(2);
-
     private static final Duration MAX_STATUS_AGE = Duration.ofMillis(1500);
 
     private final DiskMonitor disk;
@@ -42,7 +39,7 @@ final class StallGuard implements AutoCloseable {
     }
 
     static boolean isHealthyVoter(CoordinatorStatus status) {
-        return status.getVoter() && status.getDiskDelayMillis() < MAX_HEALTHY_DELAY.toMillis();
+        return status.getVoter() && status.getDiskDelayMillis() < DiskMonitor.MAX_HEALTHY_DELAY.toMillis();
     }
 
     void recordPeerStatus(CoordinatorStatus peer) {
