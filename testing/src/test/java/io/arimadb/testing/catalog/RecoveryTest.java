@@ -250,7 +250,8 @@ class RecoveryTest {
         Path historyFile = survivor.getDataDirectory().resolve("catalog/disk-history");
         byte[] staleHistory = Files.readAllBytes(historyFile);
         cluster.startStoppedNodes();
-        insertRows(0, 0, 499, 0);
+        // The SELECT registers the block. A registration in the background could follow the commit record and prove it.
+        runSql(0, "BEGIN; %s; SELECT count(*) FROM load; COMMIT".formatted(createInsert(0, 499, 0)));
         cluster.getCoordinators().forEach(ProcessNode::kill);
         worker.kill();
         Files.write(historyFile, staleHistory);
