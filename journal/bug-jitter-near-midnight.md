@@ -47,5 +47,4 @@ one back give the same phase, so the zone can be wrong if the sample lacks the r
 
 **Cost.** An irregular `timestamptz` on weekdays scores a few more zones. Stored models keep their grids. A search that spans the upgrade fails its remaining fits if its grid changes.
 
-**Ambiguous zones.** A daily US series at 02:00 or 02:15 that spans only a spring change gets a more western zone, so one forecast in autumn is an hour off, as with 1aa1bb47.
-A model testing the grid noticed it. No fix was tried, and it has no test.
+[A later fix](bug-half-hour-wide-jitter.md) replaced the thresholds for half hours, and [another](bug-skipped-time-changes-zone.md) the zone of a series at 02:15.

@@ -140,7 +140,7 @@ final class GridInference {
                 .map(spacing -> Math.round((double) spacing / keysPerDay / TimeGrid.DAYS_PER_MONTH))
                 .distinct()
                 .forEach(monthCount -> {
-                    GridPhase timeOfDay = GridPhase.find(localKeys, keysPerDay, keysPerDay);
+                    GridPhase timeOfDay = GridPhase.find(localKeys, keysPerDay, clock);
                     long[] snappedKeys = timeOfDay.snapKeys(localKeys);
                     findTypicalDays(clock, snappedKeys)
                             .mapToObj(day -> createMonthGrid(clock, snappedKeys, monthCount, day, timeOfDay.phase()))
@@ -155,7 +155,7 @@ final class GridInference {
             int rounderStepCount = (int) Arrays.stream(steps)
                     .filter(other -> Math.abs(other - step) <= step / 4 && findUnit(other) > findUnit(step))
                     .count();
-            GridPhase phase = GridPhase.find(localKeys, step, keysPerDay);
+            GridPhase phase = GridPhase.find(localKeys, step, clock);
             BiFunction<Kind, GridPhase, GridScore> scorer = (kind, candidate) -> GridScore.compute(
                     new TimeGrid(kind, step, candidate.phase(), keysPerDay, 0, zoneId),
                     sample,
@@ -169,6 +169,10 @@ final class GridInference {
             }
             scores.add(scorer.apply(Kind.FIXED, phase));
         }
+    }
+
+    private GridPhase findUtcPhase(long step) {
+        return GridPhase.find(keys, step, TimeGrid.createClock(keysPerDay, ""));
     }
 
     /** Returns the largest unit that divides {@code step}. */
@@ -196,7 +200,7 @@ final class GridInference {
     private Stream<String> listFixedOffsets(long median) {
         LongStream offsets;
         if (canBeMonths(median, keyType)) {
-            long timeOfDay = GridPhase.find(keys, keysPerDay, keysPerDay).phase();
+            long timeOfDay = findUtcPhase(keysPerDay).phase();
             offsets = LongStream.of(keysPerDay - timeOfDay, -timeOfDay - MICROS_PER_HOUR);
         } else {
             offsets = findDayFraction(median).stream().flatMap(step -> findWeekOffset(step).stream());
@@ -244,7 +248,7 @@ final class GridInference {
     private OptionalLong findWeekOffset(long step) {
         long week = 7 * keysPerDay;
         long monday = LocalDate.EPOCH.with(DayOfWeek.MONDAY).toEpochDay() * keysPerDay;
-        long[] times = Arrays.stream(GridPhase.find(keys, step, keysPerDay).snapKeys(keys))
+        long[] times = Arrays.stream(findUtcPhase(step).snapKeys(keys))
                 .map(key -> Math.floorMod(key - monday, week))
                 .sorted()
                 .toArray();
@@ -266,7 +270,7 @@ final class GridInference {
 
     /** Returns the scheduled times of the first and the last key of each run of keys without a gap of over a day. */
     private long[] listBoundaryKeys(long step) {
-        long[] times = GridPhase.find(keys, step, keysPerDay).snapKeys(keys);
+        long[] times = findUtcPhase(step).snapKeys(keys);
         return IntStream.range(0, times.length)
                 .filter(i -> i == 0
                         || i == times.length - 1

@@ -5,6 +5,7 @@ import static io.arimadb.model.readings.KeySample.findMode;
 
 import com.google.common.math.Stats;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,12 +20,14 @@ import java.util.stream.LongStream;
 record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
     private static final long MICROS_PER_MINUTE = 60_000_000;
     static final long MICROS_PER_HOUR = 60 * MICROS_PER_MINUTE;
+    private static final long HALF_HOUR = MICROS_PER_HOUR / 2;
+    private static final long QUARTER_HOUR = MICROS_PER_HOUR / 4;
 
     /** The units to which jittering intervals and times are rounded, in microseconds and in plain keys. */
     private static final long[] MICROSECOND_UNITS = {
         TimeGrid.MICROS_PER_DAY,
         MICROS_PER_HOUR,
-        15 * MICROS_PER_MINUTE,
+        QUARTER_HOUR,
         5 * MICROS_PER_MINUTE,
         MICROS_PER_MINUTE,
         10_000_000,
@@ -37,13 +40,26 @@ record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
 
     private static final double SIGNIFICANT_STANDARD_ERRORS = 3.5;
 
+    private static final double HALF_HOUR_COST = 3;
+    private static final double QUARTER_HOUR_COST = 5;
+
+    /** The cost of a time that is neither the mean nor the start of the rows, as when a few are early and most are late. */
+    private static final double MAX_COST = 8;
+
+    /** More rows add no evidence, since a schedule's least delay and mean jitter are only about 0. */
+    private static final int MAX_ROW_COUNT = 80;
+
+    /** Midnight on the keys' own clock does not depend on an inferred zone, so its least delay may be a tenth of the delays' range. */
+    private static final int MAX_MIDNIGHT_ROW_COUNT = 26;
+
     /** Returns the units for rounding, the largest first. */
     static LongStream listUnits(long keysPerDay) {
         return Arrays.stream(keysPerDay > 1 ? MICROSECOND_UNITS : INTEGER_UNITS);
     }
 
-    /** Finds the most frequent remainder of the ascending {@code localKeys} or, if they jitter, the roundest. */
-    static GridPhase find(long[] localKeys, long step, long keysPerDay) {
+    /** Finds the most frequent remainder of the ascending {@code localKeys} on {@code clock} or, if they jitter, the roundest. */
+    static GridPhase find(long[] localKeys, long step, TimeGrid clock) {
+        long keysPerDay = clock.keysPerDay();
         long[] allRemainders = Jitter.unwrapRemainders(localKeys, step);
         Jitter jitter = Jitter.estimate(allRemainders, step, Jitter.getResolution(step));
         long[] remainders = removeExtraRows(localKeys, allRemainders, jitter.center());
@@ -57,7 +73,10 @@ record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
                 .toArray();
         long phase = findRoundTime(cluster, Long.MAX_VALUE, step, keysPerDay).orElse(cluster[cluster.length / 2]);
         if (keysPerDay > 1) {
-            phase = findRoundCenter(cluster, phase).orElse(phase);
+            boolean isMidnight = clock.zoneId().isEmpty() && phase % keysPerDay == 0;
+            phase = phase % QUARTER_HOUR == 0
+                    ? chooseQuarterHour(cluster, phase, isMidnight ? MAX_MIDNIGHT_ROW_COUNT : MAX_ROW_COUNT)
+                    : chooseMinute(cluster, phase);
         }
         if (closesDay(cluster, phase, step, keysPerDay)) {
             phase -= MICROS_PER_MINUTE;
@@ -126,25 +145,79 @@ record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
     }
 
     /**
-     * Returns the mean of the sorted times if all are well after {@code roundTime}, and the mean is about as round: whole half hours later, as
-     * midnight is in another zone, or whole minutes later than a time that is no quarter-hour.
+     * Returns the likeliest scheduled time of the sorted {@code cluster}: {@code roundTime}, or a half hour or quarter-hour from it that is the
+     * cluster's mean or start, as midnight is in another zone.
      */
-    private static OptionalLong findRoundCenter(long[] cluster, long roundTime) {
-        long unit = roundTime % (15 * MICROS_PER_MINUTE) == 0 ? MICROS_PER_HOUR / 2 : MICROS_PER_MINUTE;
-        long center = roundTime + Math.round((Stats.meanOf(cluster) - (double) roundTime) / unit) * unit;
-        return cluster[0] - roundTime > (center - roundTime > unit ? (center - roundTime) / 3 : unit / 4)
-                        && canBeMean(center, cluster)
-                ? OptionalLong.of(center)
-                : OptionalLong.empty();
+    private static long chooseQuarterHour(long[] cluster, long roundTime, int maxRowCount) {
+        if (canBeMean(roundTime, cluster)) {
+            return roundTime;
+        }
+        long[] offsets = Arrays.stream(cluster).map(time -> time - roundTime).toArray();
+        int rowCount = Math.min(cluster.length, maxRowCount);
+        // Some quarter-hour is near the mean of any wide jitter, so it replaces only a time that precedes all rows.
+        LongStream units = offsets[0] > 0 ? LongStream.of(HALF_HOUR, QUARTER_HOUR) : LongStream.of(HALF_HOUR);
+        LongStream shifts = units.flatMap(unit -> {
+            long mean = roundMean(offsets, 0, unit);
+            long start = Math.floorDiv(offsets[0], unit) * unit;
+            return LongStream.of(
+                    0, canBeMean(mean, offsets) ? mean : 0, start > 0 || startsAt(start, offsets) ? start : 0);
+        });
+        return roundTime
+                + shifts.boxed()
+                        .min(Comparator.comparingDouble(
+                                shift -> computeCost(offsets, shift, rowCount) + getPriorCost(shift)))
+                        .orElseThrow();
+    }
+
+    /** Returns the log-likelihood that a time {@code shift} from the roundest must gain to replace it. */
+    private static double getPriorCost(long shift) {
+        if (shift == 0) {
+            return 0;
+        }
+        return shift % HALF_HOUR == 0 ? HALF_HOUR_COST : QUARTER_HOUR_COST;
+    }
+
+    /**
+     * Returns the log-likelihood that {@code rowCount} rows of the sorted {@code cluster} lose if they are scheduled at {@code time}. They either
+     * jitter around it, so that their mean is normal, or follow it, so that their least delay is exponential.
+     */
+    private static double computeCost(long[] cluster, long time, int rowCount) {
+        Stats stats = Stats.of(cluster);
+        double meanOffset = stats.mean() - (double) time;
+        double jitterCost = meanOffset * meanOffset / (2 * stats.populationVariance() + 1);
+        double delayCost = time > cluster[0]
+                ? Double.POSITIVE_INFINITY
+                : (cluster[0] - time) / (2 * (stats.mean() - stats.min()) + 1);
+        return Math.min(MAX_COST, rowCount * Math.min(jitterCost, delayCost));
+    }
+
+    /** Returns the mean of the sorted {@code cluster} if it is whole minutes after {@code roundTime} and no time is near that; otherwise {@code roundTime}. */
+    private static long chooseMinute(long[] cluster, long roundTime) {
+        long delay = roundMean(cluster, roundTime, MICROS_PER_MINUTE) - roundTime;
+        return cluster[0] - roundTime > (delay > MICROS_PER_MINUTE ? delay / 3 : MICROS_PER_MINUTE / 4)
+                        && canBeMean(roundTime + delay, cluster)
+                ? roundTime + delay
+                : roundTime;
+    }
+
+    private static long roundMean(long[] cluster, long origin, long unit) {
+        return origin + Math.round((Stats.meanOf(cluster) - (double) origin) / unit) * unit;
     }
 
     /** Returns whether the times are centered a minute before {@code roundTime}, as those at 23:59 in an unknown zone are. */
     private static boolean closesDay(long[] cluster, long roundTime, long step, long keysPerDay) {
         return keysPerDay > 1
                 && step >= keysPerDay
-                && roundTime % (15 * MICROS_PER_MINUTE) == 0
+                && roundTime % QUARTER_HOUR == 0
                 && !canBeMean(roundTime, cluster)
                 && canBeMean(roundTime - MICROS_PER_MINUTE, cluster);
+    }
+
+    /** Returns whether the sorted {@code cluster} has an edge at {@code time}, rather than a tail that ends near it by chance. */
+    private static boolean startsAt(long time, long[] cluster) {
+        double range = 2 * (Stats.meanOf(cluster) - (double) time);
+        return cluster[0] - time <= HALF_HOUR_COST * range / Math.min(cluster.length, MAX_ROW_COUNT)
+                && cluster[cluster.length / 10] - time <= range / 5;
     }
 
     private static boolean canBeMean(long time, long[] remainders) {

@@ -83,20 +83,34 @@ final class ZoneInference {
         if (bestCost + MIN_LIKELIHOOD_GAIN >= computeCost("")) {
             return List.of();
         }
-        List<String> bestZones =
-                zonesByCost.getOrDefault(bestCost, List.of()).stream().sorted().toList();
+        // Schedules avoid the hour that a clock change skips.
+        Map<Boolean, List<String>> zonesBySkippedTime = zonesByCost.getOrDefault(bestCost, List.of()).stream()
+                .sorted()
+                .collect(Collectors.partitioningBy(
+                        zoneId -> !Arrays.equals(toLocalKeys(zoneId), toScheduledKeys(zoneId))));
+        return selectRepresentatives(Stream.of(false, true)
+                .map(hasSkippedTime -> zonesBySkippedTime.getOrDefault(hasSkippedTime, List.of()))
+                .filter(zoneIds -> !zoneIds.isEmpty())
+                .flatMap(this::partitionByMidnight)
+                .toList());
+    }
+
+    /** Returns those of {@code bestZones} in which the keys' phase is midnight, and then the others. */
+    private Stream<List<String>> partitionByMidnight(List<String> bestZones) {
         // Jitter is rounded on one clock. Otherwise it would reach midnight in a zone that is 45 minutes off.
-        long[] commonKeys = toLocalKeys(
-                groupEquivalentZones(bestZones).findFirst().orElseThrow().getFirst());
-        GridPhase phase = GridPhase.find(commonKeys, period, TimeGrid.MICROS_PER_DAY);
+        String commonZoneId =
+                groupEquivalentZones(bestZones).findFirst().orElseThrow().getFirst();
+        long[] commonKeys = toLocalKeys(commonZoneId);
+        GridPhase phase =
+                GridPhase.find(commonKeys, period, TimeGrid.createClock(TimeGrid.MICROS_PER_DAY, commonZoneId));
         // Times that jitter widely around a half hour may be delays from the hour before it.
         long roundPhase = phase.phase() - phase.earlierPhase() == GridPhase.MICROS_PER_HOUR / 2
                 ? phase.earlierPhase()
                 : phase.phase();
         Predicate<String> isMidnight = zoneId -> (roundPhase + toLocalKeys(zoneId)[0] - commonKeys[0]) % period == 0;
-        return selectRepresentatives(List.of(
+        return Stream.of(
                 bestZones.stream().filter(isMidnight).toList(),
-                bestZones.stream().filter(isMidnight.negate()).toList()));
+                bestZones.stream().filter(isMidnight.negate()).toList());
     }
 
     /** Returns one of each set of equivalent zones within each of {@code zoneLists}. */
@@ -119,14 +133,14 @@ final class ZoneInference {
 
     /** Returns how far the zone's clock has moved at each key since the first. */
     private ImmutableLongArray listClockShifts(String zoneId) {
-        long[] localKeys = toLocalKeys(zoneId);
+        long[] localKeys = toScheduledKeys(zoneId);
         return ImmutableLongArray.copyOf(
                 IntStream.range(0, keys.length).mapToLong(i -> localKeys[i] - keys[i] - (localKeys[0] - keys[0])));
     }
 
     private double computeCost(String zoneId) {
         return Jitter.estimate(
-                        Jitter.unwrapRemainders(toLocalKeys(zoneId), period), period, Jitter.getResolution(period))
+                        Jitter.unwrapRemainders(toScheduledKeys(zoneId), period), period, Jitter.getResolution(period))
                 .cost();
     }
 
@@ -134,6 +148,25 @@ final class ZoneInference {
         return Arrays.stream(keys)
                 .map(TimeGrid.createClock(TimeGrid.MICROS_PER_DAY, zoneId)::toLocalKey)
                 .toArray();
+    }
+
+    /**
+     * Returns the local keys, with each key that replaces a skipped time moved back to that time. A reading at 02:15 shows 03:15 on the day on
+     * which the clock skips that hour.
+     */
+    private long[] toScheduledKeys(String zoneId) {
+        TimeGrid clock = TimeGrid.createClock(TimeGrid.MICROS_PER_DAY, zoneId);
+        long[] localKeys = toLocalKeys(zoneId);
+        for (int i = 1; i < keys.length; i++) {
+            long skippedKey = localKeys[i - 1] + keys[i] - keys[i - 1];
+            long shift = localKeys[i] - skippedKey;
+            if (shift > 0
+                    && clock.toLocalKey(keys[i] - shift) == skippedKey - shift
+                    && Math.abs(Jitter.getOffset(keys[i] - keys[i - 1], 0, period)) < shift / 2) {
+                localKeys[i] = skippedKey;
+            }
+        }
+        return localKeys;
     }
 
     /** Returns the largest set first. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arimadb.model.readings.SeriesColumns.KeyType;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,17 +105,59 @@ class ZonedGridTest {
                     .mapToLong(i -> schedule.applyAsLong(i) + random.nextLong(-2160, 2161) * 1_000_000)
                     .toArray();
 
-            TimeGrid grid = LocalTimedSeries.of(
-                            new Readings(keys, new double[rowCount], rowCount),
-                            new SeriesColumns(KeyType.TIMESTAMPTZ, Long::toString, List.of()),
-                            1)
-                    .getPlan()
-                    .grid();
+            TimeGrid grid = inferGrid(keys);
 
             assertThat(grid.getKeyAfter(keys[rowCount - 1], 1))
                     .as("seed %d", seed)
                     .isEqualTo(schedule.applyAsLong(rowCount));
         }
+    }
+
+    /** These rows also follow a rounder time in UTC, or midnight in another zone, on the previous date. */
+    @ParameterizedTest
+    @CsvSource({
+        "Asia/Kolkata, -25, 25",
+        "Asia/Kolkata, -36, 36",
+        "Australia/Adelaide, -25, 25",
+        "Australia/Adelaide, 0, 45",
+        "America/St_Johns, -25, 25",
+        "Asia/Kathmandu, -10, 10",
+        "Europe/London, -50, 50"
+    })
+    void wideJitterKeepsLocalMidnight(ZoneId zone, int minDelayMinutes, int maxDelayMinutes) {
+        IntToLongFunction schedule = i -> getWeekdayTime(i, 1).atZone(zone).toEpochSecond() * 1_000_000;
+        for (int seed = 0; seed < 10; seed++) {
+            Random random = new Random(seed);
+            long[] keys = IntStream.range(0, 290)
+                    .mapToLong(i -> schedule.applyAsLong(i)
+                            + random.nextLong(60L * minDelayMinutes, 60L * maxDelayMinutes + 1) * 1_000_000)
+                    .toArray();
+
+            assertThat(inferGrid(keys).getKeyAfter(keys[keys.length - 1], 1))
+                    .as("seed %d", seed)
+                    .isEqualTo(schedule.applyAsLong(keys.length));
+        }
+    }
+
+    /** The rows span two changes in spring, at which they also fit 01:15 in the next zone to the west, and one in autumn, at which they do not. */
+    @ParameterizedTest
+    @CsvSource({
+        "America/New_York, 02:15",
+        "America/New_York, 02:00",
+        "America/Chicago, 02:15",
+        "America/Los_Angeles, 02:30"
+    })
+    void skippedTimeDoesNotChangeTheZone(ZoneId zone, LocalTime time) {
+        long[] times = IntStream.range(0, 900)
+                .mapToLong(i -> MONDAY.plusDays(i).with(time).atZone(zone).toEpochSecond() * 1_000_000)
+                .toArray();
+
+        TimeGrid grid = inferGrid(Arrays.copyOf(times, 500));
+
+        assertThat(IntStream.rangeClosed(1, 400)
+                        .filter(step -> grid.getKeyAfter(times[499], step) != times[499 + step]))
+                .as("steps that leave the schedule in %s", grid.zoneId())
+                .isEmpty();
     }
 
     /** The clock jumps from 02:00 to 03:00, so a reading that is 10 seconds before 03:00 shows 01:59:50. */
@@ -133,6 +178,15 @@ class ZonedGridTest {
         long key = Instant.parse("2020-03-29T01:00:00Z").getEpochSecond() * 1_000_000;
 
         assertThat(grid.getKeyAfter(key + 5_000_000, 1)).isEqualTo(key + hour);
+    }
+
+    private static TimeGrid inferGrid(long[] keys) {
+        return LocalTimedSeries.of(
+                        new Readings(keys, new double[keys.length], keys.length),
+                        new SeriesColumns(KeyType.TIMESTAMPTZ, Long::toString, List.of()),
+                        1)
+                .getPlan()
+                .grid();
     }
 
     private static LocalDateTime getWeekdayTime(int index, int timesPerDay) {
