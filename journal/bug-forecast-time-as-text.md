@@ -1,26 +1,40 @@
 # A forecast's time was compared as text
 
-No script. Found by a model testing the clients.
+Cases: `forecast_time_compared_as_text` and `sql_array_parameter_compares_time_as_text`. Found by a model testing the clients, and again by the models that tested each failed attempt.
+
+## Symptom
 
 With a bind parameter or another function call as `fit_id`, `time > '2024-04-09 9:00'` matched 6 rows instead of 35, and `ORDER BY time` put
-1000 before 999. The same held for the times of `arima_gaps`. A driver needs the result's types before the fit is known, so the column is text.
+1000 before 999. CREATE TABLE AS stored text. The same held for the times of `arima_gaps`.
 
-`QueryVariants` now also translates such a query for each time type, with the column parsed and the result formatted again, and an
-execution chooses by the type that its function found. A text constant in a comparison is then read as a string literal is. A first version did
-that only for a bare parameter, and everywhere; a model testing it (`forecast_time_text_fallback`) found both wrong. Tests:
-`comparesTheForecastTimeInItsTypeIfTheFitIsAParameter` and `forecastTimeOfANestedCallServesAsATimeAndAsText` in `ModelFunctionsTest`.
+## Cause
 
-The second version missed a parameter inside an operand, as in `time >= coalesce($2, time)`, and a scalar subquery (`forecast_time_compared_as_text`, found by another model).
-Both are now read as times, also in `greatest` and `least`. Test: `textThatIsComparedWithTheForecastTimeIsReadAsATime`.
+A driver needs the result's types before the fit is known, so the column is text for the client. The translator treated it as plain text too.
 
-A query that is valid only for text, as with `left(time, 4)` or `time < '2020-02'`, keeps its meaning, so its comparisons are still those of text. So are those of a
-statement whose functions return several time types. Refusing all comparisons was rejected, since it breaks `ORDER BY time`.
+## Fix
 
-A comparison with a typed value, as in `time > (SELECT max(ts) FROM t)`, failed with 42883 (`forecast_time` in `sql_valid_queries_fail`). It now fails with 0A000 and asks
-for a cast. Accepting it was rejected, since the types of other parameters would depend on the unknown time type. CREATE TABLE AS stores the column as text.
+The column has a type of its own, `SqlType.TIME_TEXT`. It resolves overloads and parameters as text does, so a query has one translation, and nothing to fall back to.
+In DuckDB, a value is a sort key followed by the text, so every sort, aggregate and window orders it as a time. A cast, a function of text and the statement's result remove the key.
+A comparison derives keys from both operands (`TimeKeys`). The real type is a parameter of the execution.
 
-**Open.** If any comparison of the query subscripts a text array that comes from a parameter, the time is compared as text: 24 rows matched instead of 42
-(`sql_array_parameter_compares_time_as_text`, found by a model that tested the third version). By reading, `ComparedConstants` removes that array's type, so no typed
-variant translates. No fix was tried. `comparesTheForecastTimeInItsTypeBesideAnArrayOfAParameter` is expected to fail.
+Text that is no time is unequal to every time, sorts last, and is an error under `<` and `>`. A prefix such as `'2020-02'` precedes the times that start with it, as it did as text.
+CREATE TABLE AS defines its table again once the functions have run.
 
-Cost: four more translations when such a query is prepared.
+A comparison with a typed value, as in `time > (SELECT max(ts) FROM t)`, fails with 0A000 and asks for a cast. Accepting it was rejected, since the types of other
+parameters would depend on the unknown time type.
+
+## Tests
+
+In `ModelFunctionsTest`: `forecastTimeKeepsItsOrderBesideAnyOtherUse`, `textThatIsComparedWithTheForecastTimeIsReadAsATime`,
+`comparesTheForecastTimeInItsTypeBesideAnArrayOfAParameter` and `createTableAsStoresTheForecastTimeInItsTypeIfTheFitIsAParameter`.
+
+## Cost
+
+Each time and each compared value takes a call to Java. Three forms now need a cast: CREATE TABLE AS with `WITH NO DATA`, or with such times of several types, and
+`<` or `>` on four or eight digits in a statement that has both integer and calendar times.
+
+## Failed attempts
+
+Release 0.5.1 translated such a query once more for each time type, and ran the text translation if the one for the real type had failed. Any use as text then made all comparisons
+textual, without an error. Three versions guessed which text constants to read as times: every bare parameter, then constant operands of comparisons, then also their parts
+that have a parameter. Each broke the typed translation of another query, the last that of a subscript of `string_to_array($3, ',')`.

@@ -17,8 +17,9 @@ The name was still chosen by the syntax of the outermost select list, so a CTE, 
 values of `SqlType`, which travel with the oid. Test: `DifferentialQueryTest.showsTheNameOfAnObjectFromASubquery`. Cost: such a result column is text, so it sorts
 by name, and needs `::oid` to be inserted as a number. An array of them in a result is refused with 0A000.
 
-A model testing that (`regclass_displayed_too_early`) found the name where the oid is needed. A pushed-down condition and `GROUP BY 1` now use the oid. Open, and regressions
-since 0.5.0: INSERT into an integer column and a DELETE's bound need `::oid`, and so does a window function's result. All three give an error, so the fix of the wrong
-results was kept. `AssignmentTest.assignsTheOidOfAnObjectToAnIntegerColumn` and `showsTheNameOfAnObjectFromAWindowFunction` are expected to fail.
+A model testing that (`regclass_displayed_too_early`) found the name where the oid is needed. A pushed-down condition and `GROUP BY 1` now use the oid. INSERT into an integer column,
+a DELETE's bound and a window function's result still failed in release 0.5.1, but not in 0.5.0. A result column now says that it shows an object's name, and `ObjectAssignments` selects
+the oid instead unless the target column is text. The name of a window function's result is looked up in an outer query. Tests: `assignsTheOidOfAnObjectToAnIntegerColumn` and
+`columnTypeChoosesBetweenTheOidAndTheNameOfAnObject` in `AssignmentTest`, and `DifferentialQueryTest.showsTheNameOfAnObjectFromAWindowFunction`. Cost: such an INSERT or DELETE is planned twice.
 
 `regproc` still checks no name, and `format_type` prints no modifier, since no column has one.

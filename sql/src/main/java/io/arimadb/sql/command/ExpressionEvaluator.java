@@ -14,6 +14,8 @@ import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ final class ExpressionEvaluator {
     private final QueryContext context;
     private final List<PgType> declaredTypes;
     private final List<PgType> parameterTypes;
+    private final SortedMap<Integer, PgType> contextTypesByColumn = new TreeMap<>();
     private @Nullable PreparedQuery computedQuery;
 
     /** An expression, and the type of the column that it is assigned to or compared with. */
@@ -34,7 +37,12 @@ final class ExpressionEvaluator {
         this.context = context;
         this.declaredTypes = declaredTypes;
         this.parameterTypes = SharedParameters.inferTypes(operands, declaredTypes, engine, context);
-        operands.forEach(operand -> inferParameterType(operand.expression(), operand.contextType()));
+        for (Operand operand : operands) {
+            inferParameterType(operand.expression(), operand.contextType());
+            if (operand.expression() instanceof Expression.Computed computed) {
+                contextTypesByColumn.put(computed.columnIndex(), operand.contextType());
+            }
+        }
     }
 
     /** Gives an undeclared parameter in {@code expression} the type of its cast, or else {@code contextType}. */
@@ -55,7 +63,12 @@ final class ExpressionEvaluator {
     Plan createPlan(Statement.ExpressionStatement statement, Function<Values, String> command) {
         String sql = statement.computedQuery();
         if (sql != null) {
-            computedQuery = engine.prepare(sql, List.copyOf(parameterTypes), context);
+            computedQuery = ObjectAssignments.selectOids(
+                    engine.prepare(sql, List.copyOf(parameterTypes), context),
+                    sql,
+                    List.copyOf(contextTypesByColumn.values()),
+                    engine,
+                    context);
             List<PgType> engineTypes = computedQuery.getParameterTypes();
             for (int index = 0; index < engineTypes.size(); index++) {
                 inferParameterType(new Expression.Parameter(index), engineTypes.get(index));

@@ -1,5 +1,6 @@
 package io.arimadb.sql.command;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Privilege;
@@ -17,7 +18,6 @@ import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.Column;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Plans and runs INSERT. */
 public record InsertCommands(QueryEngine engine, QueryContext context) {
@@ -60,27 +60,32 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
         PreparedQuery query = engine.prepare(insert.query().sql(), declaredTypes, context);
         return new Plan(query.getParameterTypes(), null, parameters -> {
             query.refreshPlan(context);
-            return Result.ofTag(
-                    formatTag(insertQueryRows(insert.tableName(), insert.columnNames(), query, parameters)));
+            ColumnSelection selection = selectColumns(
+                    insert.tableName(), insert.columnNames(), query.getColumns().size());
+            PreparedQuery source = ObjectAssignments.selectOids(
+                    query,
+                    insert.query().sql(),
+                    Lists.transform(selection.getColumns(), ColumnTypes::getDeclaredType),
+                    engine,
+                    context);
+            try (RowCursor cursor = source.execute(parameters, context)) {
+                return Result.ofTag(
+                        formatTag(insertQueryRows(insert.tableName(), selection, source.getColumns(), cursor)));
+            }
         });
     }
 
-    /** Appends the result of {@code query} and returns its row count. */
-    long insertQueryRows(
-            String tableName, List<String> columnNames, PreparedQuery query, List<@Nullable Object> parameters) {
-        List<ResultColumn> columns = query.getColumns();
-        RowAssembler assembler =
-                new RowAssembler(selectColumns(tableName, columnNames, columns.size()), context.getTimeZone());
+    /** Appends the rows of {@code cursor}, which have {@code columns}, and returns their count. */
+    long insertQueryRows(String tableName, ColumnSelection selection, List<ResultColumn> columns, RowCursor cursor) {
+        RowAssembler assembler = new RowAssembler(selection, context.getTimeZone());
         long rowCount = 0;
-        try (RowCursor cursor = query.execute(parameters, context)) {
-            while (cursor.next()) {
-                for (int index = 0; index < columns.size(); index++) {
-                    assembler.appendValue(
-                            index, cursor.getValue(index), columns.get(index).getValueType());
-                }
-                endRow(assembler, tableName);
-                rowCount++;
+        while (cursor.next()) {
+            for (int index = 0; index < columns.size(); index++) {
+                assembler.appendValue(
+                        index, cursor.getValue(index), columns.get(index).getValueType());
             }
+            endRow(assembler, tableName);
+            rowCount++;
         }
         context.getTransaction().append(tableName, assembler.buildBatch());
         return rowCount;
@@ -94,7 +99,7 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
     }
 
     /** Without {@code columnNames}, the fields fill the leading columns. */
-    private ColumnSelection selectColumns(String tableName, List<String> columnNames, int fieldCount) {
+    ColumnSelection selectColumns(String tableName, List<String> columnNames, int fieldCount) {
         ColumnSelection selection = ColumnSelection.of(
                 context.getTransaction().getWritableSchema(tableName, Privilege.INSERT), columnNames);
         int columnCount = selection.columnIndexes().size();

@@ -1,5 +1,6 @@
 package io.arimadb.sql.command;
 
+import com.google.common.collect.Iterables;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Privilege;
@@ -10,6 +11,7 @@ import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.statement.Statement;
 import io.arimadb.sql.token.SqlQuoting;
@@ -39,16 +41,42 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
 
     private String createTableAs(
             Statement.CreateTableAs create, PreparedQuery query, List<@Nullable Object> parameters) {
-        if (!shouldSkipCreation(create.tableName(), create.ifNotExists())) {
-            query.refreshPlan(context);
-            defineTable(create.tableName(), deriveSchema(create, query.getColumns()));
-            if (create.withData()) {
-                return "SELECT "
-                        + new InsertCommands(engine, context)
-                                .insertQueryRows(create.tableName(), List.of(), query, parameters);
-            }
+        String tableName = create.tableName();
+        if (shouldSkipCreation(tableName, create.ifNotExists())) {
+            return "CREATE TABLE AS";
         }
-        return "CREATE TABLE AS";
+        query.refreshPlan(context);
+        List<ResultColumn> columns = query.getColumns();
+        boolean needsTimeType = columns.stream().anyMatch(column -> column.kind() == ResultColumn.Kind.TIME_TEXT);
+        // Only the execution finds the time type, but the definition must be checked before a function has a side
+        // effect.
+        defineTable(tableName, deriveSchema(create, columns, PgType.TIMESTAMP));
+        if (!create.withData()) {
+            if (needsTimeType) {
+                throw createTimeTypeError("WITH NO DATA");
+            }
+            return "CREATE TABLE AS";
+        }
+        try (RowCursor cursor = query.execute(parameters, context)) {
+            if (needsTimeType) {
+                if (cursor.getTimeTypes().size() != 1) {
+                    throw createTimeTypeError("with times of several types");
+                }
+                context.getTransaction().dropTable(tableName);
+                defineTable(tableName, deriveSchema(create, columns, Iterables.getOnlyElement(cursor.getTimeTypes())));
+            }
+            InsertCommands inserts = new InsertCommands(engine, context);
+            return "SELECT "
+                    + inserts.insertQueryRows(
+                            tableName, inserts.selectColumns(tableName, List.of(), columns.size()), columns, cursor);
+        }
+    }
+
+    private static ArimadbException createTimeTypeError(String form) {
+        return new ArimadbException(
+                ErrorCode.FEATURE_NOT_SUPPORTED,
+                "CREATE TABLE AS %s is not supported for the time column of a function whose first argument is a parameter or depends on another call; cast the column, as in time::timestamp"
+                        .formatted(form));
     }
 
     private void defineTable(String tableName, TableSchema schema) {
@@ -62,7 +90,8 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
         context.getTransaction().createTable(tableName, schema);
     }
 
-    private static TableSchema deriveSchema(Statement.CreateTableAs create, List<ResultColumn> queryColumns) {
+    private static TableSchema deriveSchema(
+            Statement.CreateTableAs create, List<ResultColumn> queryColumns, PgType timeType) {
         List<String> names = create.columnNames();
         if (names.size() > queryColumns.size()) {
             throw new ArimadbException(
@@ -72,7 +101,8 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
         List<Column> columns = new ArrayList<>();
         for (ResultColumn column : queryColumns) {
             String name = columns.size() < names.size() ? names.get(columns.size()) : column.name();
-            columns.add(ColumnTypes.createColumn(name, column.getValueType(), false));
+            PgType type = column.kind() == ResultColumn.Kind.TIME_TEXT ? timeType : column.getValueType();
+            columns.add(ColumnTypes.createColumn(name, type, false));
         }
         return TableSchema.of(columns, create.timeColumnName());
     }

@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -205,6 +206,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
         @Override
         public @Nullable Object getValue(int columnIndex) {
             return rows.getValue(columnIndex);
+        }
+
+        @Override
+        public Set<PgType> getTimeTypes() {
+            return scope.getTimeTypes();
         }
 
         @Override

@@ -1,5 +1,7 @@
 package io.arimadb.sql.query;
 
+import io.arimadb.sql.type.PgType;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A stream of result rows, used by one thread at a time. */
@@ -10,6 +12,11 @@ public interface RowCursor extends AutoCloseable {
     /** Returns a value of the current row, of the Java class that its column's type names. Indexes start at 0. */
     @Nullable
     Object getValue(int columnIndex);
+
+    /** Returns the real types of the query's time columns that were prepared as text. */
+    default Set<PgType> getTimeTypes() {
+        return Set.of();
+    }
 
     @Override
     void close();

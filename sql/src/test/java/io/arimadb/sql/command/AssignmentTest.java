@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** INSERT and CREATE TABLE AS store what the explicit cast gives. */
 class AssignmentTest extends SqlTestBase {
@@ -98,10 +97,23 @@ class AssignmentTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-object-name-casts.md", withExceptions = SQLException.class)
     void assignsTheOidOfAnObjectToAnIntegerColumn() throws SQLException {
         execute("CREATE TABLE types (type_id bigint); INSERT INTO types VALUES (to_regtype('int'))");
 
         assertThat(queryRows("TABLE types")).containsExactly("23");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "VALUES (to_regtype('int'), to_regtype('int')), ('text'::regtype, 'text'::regtype)",
+                "SELECT r, r FROM (VALUES (to_regtype('int')), ('text'::regtype)) names(r) -- comment",
+                "SELECT 'int'::regtype, 'int'::regtype UNION SELECT 'text'::regtype, 'text'::regtype"
+            })
+    void columnTypeChoosesBetweenTheOidAndTheNameOfAnObject(String rows) throws SQLException {
+        execute("CREATE TABLE t (name text, type_id integer); INSERT INTO t (type_id, name) " + rows);
+
+        assertThat(execute("DELETE FROM t WHERE type_id = to_regtype('text')")).isEqualTo(1);
+        assertThat(queryRows("TABLE t")).containsExactly("integer|23");
     }
 }

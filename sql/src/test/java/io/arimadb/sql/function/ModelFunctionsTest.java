@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGStatement;
 
 /** Checks the functions on an AR(1) model against its closed forms, which the queries compute. */
@@ -122,10 +121,79 @@ class ModelFunctionsTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-forecast-time-as-text.md", withExceptions = AssertionError.class)
     void comparesTheForecastTimeInItsTypeBesideAnArrayOfAParameter() throws SQLException {
         textThatIsComparedWithTheForecastTimeIsReadAsATime(
                 "count(*) FILTER (WHERE time > '999' AND step > (string_to_array(?, ','))[1]::int)", "0,1", "2");
+    }
+
+    /** The times of f are 998 to 1001, and those of g are the 9th to the 12th of April. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT count(left(time, 2)) FROM f WHERE time > '999'                               | 2
+            SELECT string_agg(time, ' ' ORDER BY time DESC) FROM f                              | 1001 1000 999 998
+            SELECT max(coalesce(time, concat(step))) FROM f                                     | 1001
+            SELECT count(*) FROM f JOIN (VALUES ('999')) bounds(bound) ON time > bound          | 2
+            SELECT count(*) FROM f WHERE time <> 'none' AND time > ALL (VALUES ('99'), ('998')) | 3
+            SELECT time FROM f UNION SELECT 'total' ORDER BY 1 LIMIT 1                          | 998
+            SELECT (array_agg(time ORDER BY time))[1:2] FROM f WHERE time LIKE '%'              | {998,999}
+            SELECT min(time::text) FROM f                                                       | 1000
+            SELECT concat(max(f.time), ' ', min(g.time)) FROM f, g WHERE g.time > '2020-4-9'    | 1001 2020-04-10
+            SELECT count(*) FROM g WHERE time > '2020-04' AND time < '2020-05' AND time > ''    | 4
+            """)
+    void forecastTimeKeepsItsOrderBesideAnyOtherUse(String query, String expected) throws SQLException {
+        execute("CREATE TABLE u AS SELECT date '2020-01-01' + ts::int AS day, value FROM t WHERE ts < 99");
+
+        assertThat(queryRows("""
+                WITH f AS (SELECT * FROM arima_forecast((SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)', time_to => 997)), 4)),
+                g AS (SELECT * FROM arima_forecast((SELECT fit_id FROM arima_fit('u', 'value', '(1,0,0)')), 4))
+                """ + query)).containsExactly(expected);
+    }
+
+    @Test
+    void refusesABoundOfTheForecastTimeThatIsNoTime() {
+        assertSqlError(
+                "22P02",
+                () -> textThatIsComparedWithTheForecastTimeIsReadAsATime(
+                        "count(?) FILTER (WHERE time > '1,500')", "", "1"));
+    }
+
+    @Test
+    void refusesABoundThatFitsBothTimeTypesOfAStatement() {
+        assertSqlError(
+                "0A000",
+                () -> forecastTimeKeepsItsOrderBesideAnyOtherUse("SELECT count(*) FROM g WHERE time < '2021'", "4"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            ts::integer
+            date '2020-01-01' + ts::int
+            timestamp '2020-01-01' + ts * interval '1 hour'
+            timestamptz '2020-01-01' + ts * interval '1 hour'
+            """)
+    void createTableAsStoresTheForecastTimeInItsTypeIfTheFitIsAParameter(String time) throws SQLException {
+        execute("CREATE TABLE u AS SELECT %s AS ts, value FROM t WHERE ts < 98".formatted(time));
+        fitId = queryRows("SELECT fit_id FROM arima_fit('u', 'value', '(1,0,0)')")
+                .getFirst();
+        for (String query : List.of(
+                "SELECT * FROM arima_forecast(%s, 4)",
+                "SELECT time, time::text AS label FROM arima_forecast(%s, 4) WHERE step > 1")) {
+            execute("DROP TABLE IF EXISTS expected, actual; CREATE TABLE expected AS " + query.formatted(fitId));
+            try (var statement = connection.prepareStatement("CREATE TABLE actual AS " + query.formatted("?"))) {
+                statement.setLong(1, Long.parseLong(fitId));
+                statement.execute();
+            }
+
+            String sql = "SELECT pg_typeof(time), * FROM %s ORDER BY time";
+            assertThat(queryRows(sql.formatted("actual"))).isEqualTo(queryRows(sql.formatted("expected")));
+        }
+    }
+
+    @Test
+    void refusesToCreateATableWithoutDataIfItsTimeTypeIsUnknown() {
+        assertSqlError("0A000", () -> execute("""
+                CREATE TABLE u AS SELECT * FROM arima_forecast((SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)')))
+                WITH NO DATA"""));
     }
 
     @Test

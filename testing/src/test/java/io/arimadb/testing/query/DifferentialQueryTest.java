@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs each query of {@code queries.sql} on arimadb and on PostgreSQL, and compares columns, rows and SQLSTATEs. */
 class DifferentialQueryTest {
@@ -69,7 +68,6 @@ class DifferentialQueryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-object-name-casts.md", withExceptions = AssertionError.class)
     void showsTheNameOfAnObjectFromAWindowFunction() {
         showsTheNameOfAnObjectFromASubquery("SELECT first_value(to_regtype('int')) OVER () FROM days");
     }

@@ -48,7 +48,8 @@ public final class JavaFunctions {
             NumericFunctions.class,
             PercentileFunctions.class,
             RegexFunctions.class,
-            TextFunctions.class);
+            TextFunctions.class,
+            TimeKeys.class);
 
     private static final ImmutableMap<Class<?>, PgType> TYPES_BY_CLASS = ImmutableMap.of(
             Boolean.class,

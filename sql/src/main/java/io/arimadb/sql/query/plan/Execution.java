@@ -1,7 +1,9 @@
 package io.arimadb.sql.query.plan;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Sets;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.pgcatalog.base.BaseViews;
@@ -11,14 +13,16 @@ import io.arimadb.sql.query.duckdb.DuckDbValues;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.translate.Literals;
+import io.arimadb.sql.query.translate.TimeTexts;
+import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.PgType;
 import java.time.ZoneId;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one execution of a statement. It opens each source at most once, so side effects happen once. */
@@ -28,7 +32,6 @@ final class Execution {
     private final Map<String, Source> sources;
     private final List<Value> parameters;
     private final Map<String, ScanSource> openSources = new HashMap<>();
-    private final Set<PgType> timeTypes = EnumSet.noneOf(PgType.class);
 
     Execution(Database database, StatementScope scope, Map<String, Source> sources, List<Value> parameters) {
         this.database = database;
@@ -57,16 +60,6 @@ final class Execution {
         sources.forEach((name, source) -> openSources.put(name, source.open(this)));
     }
 
-    /** Records the type of a function's time columns that were prepared as text. */
-    void addTimeType(PgType type) {
-        timeTypes.add(type == PgType.INT2 || type == PgType.INT4 ? PgType.INT8 : type);
-    }
-
-    /** Returns the type of all such columns of the open sources, or TEXT if they have none in common. */
-    PgType getTimeType() {
-        return timeTypes.size() == 1 ? timeTypes.iterator().next() : PgType.TEXT;
-    }
-
     RowCursor executeSql(String sql, Optional<String> guardedSql) {
         return database.executeQuery(sql, guardedSql, this::formatParameter, this::getScanSource, getTimeZone());
     }
@@ -77,11 +70,23 @@ final class Execution {
                 : BaseViews.getBaseView(name).toScanSource(scope, Map.of(), Map.of());
     }
 
+    /** Returns the names of the common type of the integer times, and of that of the other times. */
+    private String formatTimeTypes() {
+        Set<PgType> types = scope.getTimeTypes();
+        Set<PgType> integerTypes = Sets.filter(types, type -> Casts.isImplicit(type, PgType.INT8));
+        return Stream.concat(
+                        integerTypes.stream().limit(1).map(_ -> PgType.INT8),
+                        Casts.findCommonType(Sets.difference(types, integerTypes)).stream())
+                .map(PgType::name)
+                .collect(joining(","));
+    }
+
     private @Nullable String formatParameter(String name) {
         Value value = switch (name) {
             case Literals.STATEMENT_TIME_PARAMETER -> new Value(PgType.TIMESTAMPTZ, scope.getStartTime());
             case Literals.TRANSACTION_TIME_PARAMETER ->
                 new Value(PgType.TIMESTAMPTZ, scope.getContext().getTransactionStartTime());
+            case TimeTexts.TYPE_NAMES_PARAMETER -> new Value(PgType.TEXT, formatTimeTypes());
             default -> getParameter(Integer.parseInt(name.substring(Literals.PARAMETER_PREFIX.length())));
         };
         Object object = value.object();

@@ -12,6 +12,7 @@ import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.translate.SqlType;
 import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.PgType;
 import java.time.ZoneId;
@@ -97,22 +98,19 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
                 "%s in the call of %s(%s)".formatted(problem, function.name(), function.formatParameters()));
     }
 
+    /** A time column is text if the first argument was unknown when the statement was prepared. */
     @Override
     public List<ResultColumn> getColumns() {
-        return rowType.getColumns();
-    }
-
-    /** Returns the time columns that are text, since the first argument was unknown when the statement was prepared. */
-    List<String> getTextTimeColumnNames() {
         SqlFunction.TimeColumns<T> timeColumns = function.timeColumns();
         if (timeColumns == null) {
-            return List.of();
+            return rowType.getColumns();
         }
         List<ResultColumn> typedColumns =
                 timeColumns.rowTypeFactory().apply(PgType.DATE).getColumns();
-        return getColumns().stream()
-                .filter(column -> column.type() == PgType.TEXT && !typedColumns.contains(column))
-                .map(ResultColumn::name)
+        return rowType.getColumns().stream()
+                .map(column -> column.type() == PgType.TEXT && !typedColumns.contains(column)
+                        ? new ResultColumn(column.name(), PgType.TEXT, ResultColumn.Kind.TIME_TEXT)
+                        : column)
                 .toList();
     }
 
@@ -132,8 +130,8 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
         FunctionCall call = new FunctionCall(execution.getScope(), values);
         function.access().checkCall(function.name(), call);
         List<T> rows = function.body().apply(call);
-        if (function.timeColumns() != null && !getTextTimeColumnNames().isEmpty()) {
-            execution.addTimeType(function.timeColumns().typeResolver().apply(call));
+        if (function.timeColumns() != null && getTypes().contains(SqlType.TIME_TEXT)) {
+            call.scope().addTimeType(function.timeColumns().typeResolver().apply(call));
         }
         call.scope().checkUserExists();
         return rowType.toScanSource(rows.size(), rows::stream);

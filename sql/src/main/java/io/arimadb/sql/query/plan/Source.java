@@ -12,7 +12,9 @@ interface Source {
     /** Returns the type with which expressions compute on each column. */
     default List<SqlType> getTypes() {
         return getColumns().stream()
-                .map(column -> SqlType.ofScanned(column.type()))
+                .map(column -> column.kind() == ResultColumn.Kind.TIME_TEXT
+                        ? SqlType.TIME_TEXT
+                        : SqlType.ofScanned(column.type()))
                 .toList();
     }
 

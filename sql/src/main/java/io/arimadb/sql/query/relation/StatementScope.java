@@ -7,9 +7,12 @@ import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.sql.SqlLimits;
 import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.type.PgType;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ public final class StatementScope implements AutoCloseable {
     private final QueryContext context;
     private final Instant startTime = Instant.now();
     private final List<MemoryBudget.Reservation> reservations = new ArrayList<>();
+    private final Set<PgType> timeTypes = EnumSet.noneOf(PgType.class);
     private @Nullable ReadView tables;
 
     public StatementScope(Coordinator coordinator, QueryContext context) {
@@ -61,6 +65,15 @@ public final class StatementScope implements AutoCloseable {
      */
     public void checkUserExists() {
         coordinator.getCatalog().getLocalState().checkUserExists(context.getUserIdentity());
+    }
+
+    /** Records the type of a function's time columns that were prepared as text. */
+    public void addTimeType(PgType type) {
+        timeTypes.add(type);
+    }
+
+    public Set<PgType> getTimeTypes() {
+        return Set.copyOf(timeTypes);
     }
 
     public Transaction getTransaction() {

@@ -30,8 +30,10 @@ public final class TableColumns {
 
     public static List<ResultColumn> getResultColumns(TableSchema schema) {
         return getVisibleColumns(schema).stream()
-                .map(column ->
-                        new ResultColumn(column.name(), ColumnTypes.toPgType(column.type()), column.declaredNumeric()))
+                .map(column -> new ResultColumn(
+                        column.name(),
+                        ColumnTypes.toPgType(column.type()),
+                        column.declaredNumeric() ? ResultColumn.Kind.STORED_NUMERIC : ResultColumn.Kind.PLAIN))
                 .toList();
     }
 }

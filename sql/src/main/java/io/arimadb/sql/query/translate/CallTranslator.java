@@ -116,7 +116,7 @@ final class CallTranslator {
                         ? "NULL"
                         : argument.isUntyped() && argument.literal() != null
                                 ? SqlQuoting.quoteString(argument.literal())
-                                : formatter.apply(argument))
+                                : formatter.apply(TimeTexts.removeSortKey(argument)))
                 .collect(joining(", ", PgCatalog.PREFIX + name + "(", ")"));
     }
 
@@ -188,6 +188,11 @@ final class CallTranslator {
                                     Expr.joinSql(Coercions.unifyValues(arguments, name), ", "),
                                     name.equals("least") ? "<" : ">"),
                     SqlType.of(PgType.INTERVAL));
+        }
+        if ((name.equals("greatest") || name.equals("least"))
+                && arguments.stream().anyMatch(argument -> argument.type().isTimeText())) {
+            Expr extreme = Call.resolveCall(name, arguments).toExpr(Call.Clauses.NONE);
+            return TimeTexts.normalizeValue(extreme, extreme.type());
         }
         if (ARRAY_SET_OPERATORS.contains(name)
                 && arguments.stream()
@@ -290,7 +295,7 @@ final class CallTranslator {
             Expr value = ExpressionTranslator.translateExpression(key.getNode("expression"), scope);
             // With DISTINCT, DuckDB requires the key to be an argument as it is passed.
             int index = Lists.transform(arguments, Expr::sql).indexOf(value.sql());
-            String sql = (index < 0
+            String sql = (index < 0 || (value.type().isTimeText() && !isDistinct)
                             ? guardValue(value, key.getNode("expression"), guardSql)
                             : resolved.arguments().get(index))
                     .sql();

@@ -30,7 +30,8 @@ final class CastTranslator {
         }
         List<Integer> modifiers =
                 TypeNames.getModifiers(typeExpression.getNodes("children").getFirst());
-        Expr array = operand.getPgType() == type ? operand : castValue(operand, SqlType.of(type));
+        Expr array =
+                operand.getPgType() == type ? TimeTexts.removeSortKey(operand) : castValue(operand, SqlType.of(type));
         return modifiers.isEmpty()
                 ? array
                 : mapElements(array, element -> castWithModifiers(element, element.getPgType(), modifiers));
@@ -98,6 +99,12 @@ final class CastTranslator {
         if (source.isArray() && target.isArray()) {
             return mapElements(value, element -> castValue(element, target.getElementType()));
         }
+        if (target.isTimeText()) {
+            return source.isTimeText() ? Expr.of(value.sql(), target) : TimeTexts.prependSortKey(value, target);
+        }
+        if (source.hasTimeText()) {
+            return castValue(TimeTexts.removeSortKey(value), target);
+        }
         if (target.isString()) {
             boolean isTrimmed = source.pgType() == PgType.BPCHAR;
             return Expr.of(
@@ -127,6 +134,9 @@ final class CastTranslator {
     /** Returns the text that a client would see. Unlike a cast, this gives {@code t} for true. */
     static Expr formatValue(Expr value) {
         SqlType type = value.type();
+        if (type.isTimeText()) {
+            return TimeTexts.removeSortKey(value);
+        }
         if (value.isUntyped() || type.isString()) {
             return Expr.of(value.isUntyped() ? castValue(value, TEXT).sql() : value.sql(), TEXT);
         }

@@ -30,6 +30,13 @@ final class Coercions {
         boolean hasUnknownScale = values.stream().anyMatch(value -> value.isUntyped() && !value.equals(Expr.NULL));
         return Casts.findCommonType(types.stream().map(SqlType::pgType).collect(Collectors.toSet()))
                 .map(common -> {
+                    Optional<SqlType> timeText =
+                            types.stream().filter(SqlType::hasTimeText).findFirst();
+                    if (timeText.isPresent()) {
+                        return types.size() > 1 || hasUnknownScale
+                                ? timeText.get().getWidestType()
+                                : timeText.get();
+                    }
                     List<SqlType> candidates = types.stream()
                             .filter(type -> type.pgType() == common)
                             .toList();
@@ -81,6 +88,10 @@ final class Coercions {
     static SqlType getComparisonType(Expr left, String operator, Expr right) {
         List<Expr> operands = List.of(left, right);
         SqlType common = findCommonType(operands).orElseThrow(() -> Errors.createOperatorError(operator, operands));
+        if (common.isTimeText()) {
+            // Text that is no time is unequal to every time, but has no order among them.
+            return operator.matches("[<>]=?") ? SqlType.TIME_TEXT : SqlType.MIXED_TIME_TEXT;
+        }
         boolean isMixed = !left.isUntyped() && !right.isUntyped() && left.getPgType() != right.getPgType();
         return switch (common.pgType()) {
             case FLOAT4 -> isMixed ? SqlType.of(PgType.FLOAT8) : common;
@@ -91,6 +102,9 @@ final class Coercions {
 
     /** Converts a value to be compared as {@code type}. Trailing spaces of a {@code character} do not count. */
     static Expr castForComparison(Expr value, SqlType type) {
+        if (type.isTimeText()) {
+            return TimeTexts.getComparisonKey(value, type);
+        }
         Expr converted = CastTranslator.castValue(value, type);
         return type.pgType() == PgType.BPCHAR
                 ? CastTranslator.castValue(converted, SqlType.of(PgType.TEXT))

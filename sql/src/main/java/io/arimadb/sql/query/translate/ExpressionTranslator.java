@@ -23,12 +23,6 @@ final class ExpressionTranslator {
 
     static Expr translateExpression(Node node, Scope scope) {
         Expr value = translateNode(node, scope);
-        if (node.isTrue(ComparedConstants.IS_TEXT_UNTYPED)) {
-            Expr untyped = ComparedConstants.makeTextUntyped(value);
-            if (untyped.isUntyped()) {
-                return untyped;
-            }
-        }
         // A cast has no interval constant of its own, and must give the same text as an untyped literal.
         return value.type().hasIntervals() && !node.hasClass("COLUMN_REF") && !node.hasClass("CAST")
                 ? tagIntervals(value)

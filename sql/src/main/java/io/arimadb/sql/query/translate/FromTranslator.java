@@ -25,10 +25,7 @@ import java.util.stream.IntStream;
  * names, so DuckDB's own rules for resolving names never apply.
  */
 public final class FromTranslator {
-    /** A field of a source's table reference: the names of the columns that are cast to its {@link #CAST_TYPE}. */
-    public static final String CAST_COLUMNS = "cast_columns";
-
-    /** A field of a source's table reference: the name of a {@link PgType} constant. */
+    /** A field of a source's table reference: the name of the {@link PgType} to which its time texts are cast. */
     public static final String CAST_TYPE = "cast_type";
 
     private static final String IS_JOIN_INPUT = "is_join_input";
@@ -156,16 +153,18 @@ public final class FromTranslator {
                     .toList();
             String scan = ScanSource.FUNCTION_NAME + "(" + SqlQuoting.quoteString(sourceName) + ")";
             Query query = new Query("FROM " + scan, columns);
-            List<String> castNames = table.getTexts(CAST_COLUMNS);
-            return castNames.isEmpty()
-                    ? bindRelation(table, scan, query)
-                    : bindSubquery(
-                            table,
-                            query.convertColumns((column, index) ->
-                                    castNames.contains(columns.get(index).name())
-                                            ? CastTranslator.castValue(
-                                                    column, SqlType.of(PgType.valueOf(table.getText(CAST_TYPE))))
-                                            : column));
+            if (!query.getTypes().contains(SqlType.TIME_TEXT)) {
+                return bindRelation(table, scan, query);
+            }
+            SqlType timeType = table.hasValue(CAST_TYPE)
+                    ? SqlType.of(PgType.valueOf(table.getText(CAST_TYPE)))
+                    : SqlType.TIME_TEXT;
+            // A scan returns a time text without its sort key.
+            return bindSubquery(
+                    table,
+                    query.convertColumns((column, _) -> column.type().isTimeText()
+                            ? CastTranslator.castValue(Expr.of(column.sql(), SqlType.of(PgType.TEXT)), timeType)
+                            : column));
         }
         Node call = table.getNode("function");
         String name = call.getFunctionName();

@@ -104,6 +104,9 @@ public final class Literals {
         if (type.pgType() == PgType.RECORD) {
             throw Errors.createUnsupportedError("a record literal");
         }
+        if (type.isTimeText()) {
+            return TimeTexts.normalizeValue(createString(text), type);
+        }
         if (type.isArray()) {
             List<Expr> elements = ((List<?>) PgType.TEXT_ARRAY.parseText(text, ZoneOffset.UTC))
                     .stream()

@@ -28,31 +28,25 @@ public final class QueryTranslator {
 
     /** Translates {@code statement}, whose table references must be resolved and whose columns must have aliases. */
     public static Translation translateStatement(Node statement, Environment environment) {
-        return describeResult(translateQuery(statement, Scope.createRoot(environment)));
+        Query query = translateQuery(statement, Scope.createRoot(environment));
+        boolean needsConversion =
+                query.getTypes().stream().anyMatch(type -> type.hasTimeText() || !type.equals(type.getDisplayType()));
+        Query displayed = needsConversion
+                ? query.convertColumns((column, _) -> CastTranslator.castForDisplay(TimeTexts.removeSortKey(column)))
+                : query;
+        return new Translation(displayed.sql(), describeResult(query));
     }
 
-    /** As {@link #translateStatement}, and casts each column that is text in {@code expectedColumns} to that type. */
-    public static Translation translateWithTextColumns(
-            Node statement, Environment environment, List<ResultColumn> expectedColumns) {
-        return describeResult(translateQuery(statement, Scope.createRoot(environment))
-                .convertColumns((column, index) -> {
-                    PgType type = expectedColumns.get(index).type();
-                    return SqlType.of(type).isString() || type == PgType.TEXT_ARRAY
-                            ? CastTranslator.castValue(column, SqlType.of(type))
-                            : column;
-                }));
-    }
-
-    private static Translation describeResult(Query query) {
+    private static List<ResultColumn> describeResult(Query query) {
         List<ResultColumn> columns = new ArrayList<>();
         for (Query.Column column : query.columns()) {
             if (column.value().getPgType() == PgType.RECORD) {
                 throw Errors.createUnsupportedError("a record in result column \"%s\"".formatted(column.name()));
             }
-            SqlType type = column.value().type();
-            columns.add(new ResultColumn(column.name(), type.getResultType(), type.equals(SqlType.STORED_NUMERIC)));
+            SqlType type = column.value().type().getDisplayType();
+            columns.add(new ResultColumn(column.name(), type.getResultType(), type.getResultKind()));
         }
-        return new Translation(query.sql(), List.copyOf(columns));
+        return List.copyOf(columns);
     }
 
     static Query translateQuery(Node node, Scope outerScope) {
@@ -147,7 +141,7 @@ public final class QueryTranslator {
     /** The first term fixes the column types. A numeric becomes a double, since its scale can grow in each iteration. */
     private static Query translateRecursion(Node node, Scope scope) {
         Query first = translateQuery(node.getNode("left"), scope);
-        List<SqlType> types = Lists.transform(first.getTypes(), type -> SqlType.of(type.pgType()));
+        List<SqlType> types = Lists.transform(first.getTypes(), SqlType::getWidestType);
         Query anchor = renameColumns(first.castColumns(types), node.getTexts("aliases"));
         Query step = translateQuery(
                 node.getNode("right"),
@@ -164,7 +158,7 @@ public final class QueryTranslator {
                                         clause, BuiltInFunctions::isAggregate)),
                 "aggregate functions are not allowed in a recursive query's recursive term");
         List<SqlType> commonTypes = findCommonTypes(List.of(anchor, step), "UNION");
-        if (!commonTypes.equals(types)) {
+        if (!Lists.transform(commonTypes, SqlType::pgType).equals(Lists.transform(types, SqlType::pgType))) {
             throw new ArimadbException(
                     ErrorCode.DATATYPE_MISMATCH,
                     "a recursive query has the types %s in its first term but %s overall; cast the first term"

@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.syntax.Node;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -31,14 +32,20 @@ final class SelectTranslator {
         Scope rowScope = (from == null ? outerScope : outerScope.withNames(from.names())).withFrameBounds(frameBounds);
         // A parameter takes its type from its first typed use, so the clauses are translated in PostgreSQL's order.
         Scope scope = restrictToGroups(select, rowScope);
-        List<Query.Column> items = select.getNodes("select_list").stream()
-                .flatMap(item -> translateItem(item, scope).stream())
-                .toList();
-        List<Query.Column> columns = items.stream()
-                .map(column -> scope.depth() == 1
-                        ? new Query.Column(column.name(), CastTranslator.castForDisplay(column.value()))
-                        : column)
-                .toList();
+        List<Query.Column> items = new ArrayList<>();
+        List<Query.Column> columns = new ArrayList<>();
+        for (Node item : select.getNodes("select_list")) {
+            // An object's name is looked up in a subquery, into which a window function cannot move.
+            boolean isDisplayed = scope.depth() == 1
+                    && !ExpressionTranslator.containsOutsideSubqueries(item, node -> node.hasClass("WINDOW"));
+            for (Query.Column column : translateItem(item, scope)) {
+                items.add(column);
+                columns.add(
+                        isDisplayed
+                                ? new Query.Column(column.name(), CastTranslator.castForDisplay(column.value()))
+                                : column);
+            }
+        }
         String where = translateClause(select, "where_clause", "WHERE", rowScope);
         String having = translateClause(select, "having", "HAVING", scope);
         String distinct = findModifier(select, "DISTINCT_MODIFIER")

@@ -16,6 +16,7 @@ record Signature(String name, List<String> parameters, String result, String tem
 
     /** How well an argument suits its parameter, best first. An overload is compared by its count of each. */
     enum Match {
+        TIME_ORDERED,
         EXACT,
         PREFERRED,
         UNTYPED_TO_TEXT,
@@ -71,7 +72,9 @@ record Signature(String name, List<String> parameters, String result, String tem
 
     private static Match matchArgument(Expr argument, String parameter) {
         return switch (parameter) {
-            case "any", "output", "E" -> Match.OTHER;
+            case "any", "output" -> Match.OTHER;
+            // An overload for text would order a time text as text.
+            case "E" -> argument.type().isTimeText() ? Match.TIME_ORDERED : Match.OTHER;
             case "E[]" -> argument.isUntyped() || argument.type().isArray() ? Match.OTHER : Match.NONE;
             case "output[]" -> argument.type().isArray() ? Match.OTHER : Match.NONE;
             default -> matchType(argument.getPgType(), getType(parameter));

@@ -3,6 +3,8 @@ package io.arimadb.sql.query.translate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableBiMap;
+import com.google.common.collect.ImmutableMap;
+import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.DuckDbValues;
 import io.arimadb.sql.type.PgType;
 
@@ -23,11 +25,25 @@ public record SqlType(PgType pgType, int scale) {
     /** The name of a function in a system catalog. */
     static final SqlType REGPROC = new SqlType(PgType.TEXT, -2);
 
+    /** A function's time column whose type was unknown when the statement was prepared. It is text that orders as a time. */
+    public static final SqlType TIME_TEXT = new SqlType(PgType.TEXT, -3);
+
+    /** The common type of {@link #TIME_TEXT} and other text, whose values need not be times. */
+    static final SqlType MIXED_TIME_TEXT = new SqlType(PgType.TEXT, -4);
+
+    /** The name that a statement's result shows for one of {@link #OID_ALIASES}. */
+    static final SqlType OBJECT_NAME = new SqlType(PgType.TEXT, -5);
+
     /** The types of an oid whose text is the name of its object. */
     static final ImmutableBiMap<String, SqlType> OID_ALIASES = ImmutableBiMap.of(
             "regclass", new SqlType(PgType.OID, -2),
             "regtype", new SqlType(PgType.OID, -3),
             "regnamespace", new SqlType(PgType.OID, -4));
+
+    private static final ImmutableMap<SqlType, ResultColumn.Kind> RESULT_KINDS = ImmutableMap.of(
+            STORED_NUMERIC, ResultColumn.Kind.STORED_NUMERIC,
+            TIME_TEXT, ResultColumn.Kind.TIME_TEXT,
+            OBJECT_NAME, ResultColumn.Kind.OBJECT_NAME);
 
     /** Returns the type of a column of a catalog view. DuckDB has one string type, but drivers rely on these others. */
     static SqlType ofCatalogColumn(String name, PgType pgType) {
@@ -60,7 +76,24 @@ public record SqlType(PgType pgType, int scale) {
     SqlType getDisplayType() {
         return isArray()
                 ? getElementType().getDisplayType().getArrayType()
-                : OID_ALIASES.containsValue(this) ? of(PgType.TEXT) : this;
+                : OID_ALIASES.containsValue(this) ? OBJECT_NAME : this;
+    }
+
+    ResultColumn.Kind getResultKind() {
+        return RESULT_KINDS.getOrDefault(this, ResultColumn.Kind.PLAIN);
+    }
+
+    boolean isTimeText() {
+        return equals(TIME_TEXT) || equals(MIXED_TIME_TEXT);
+    }
+
+    boolean hasTimeText() {
+        return (isArray() ? getElementType() : this).isTimeText();
+    }
+
+    /** Returns the type that holds every value of {@link #pgType}, and orders them as this type does. */
+    SqlType getWidestType() {
+        return hasTimeText() ? new SqlType(pgType, MIXED_TIME_TEXT.scale) : of(pgType);
     }
 
     boolean isDecimal() {
