@@ -63,6 +63,7 @@ public final class Session implements QueryContext, AutoCloseable {
     private @Nullable Savepoints savepoints;
     private @Nullable Instant transactionStartTime;
     private boolean isIsolationFixed;
+    private boolean isInImplicitBlock;
     /** The savepoint that the current statement is to add, or that of the statement that failed the block. */
     private @Nullable String missingSavepointName;
     /** The last change since ReadyForQuery that no rollback undoes. */
@@ -113,6 +114,7 @@ public final class Session implements QueryContext, AutoCloseable {
     /** Also drops the syntax tree of the last statement, which an open transaction would otherwise keep. */
     public void releaseStatementResources() {
         committedChange = null;
+        isInImplicitBlock = false;
         if (status != TransactionStatus.FAILED) {
             missingSavepointName = null;
         }
@@ -239,6 +241,16 @@ public final class Session implements QueryContext, AutoCloseable {
                     ErrorCode.IN_FAILED_TRANSACTION,
                     "current transaction is aborted, commands ignored until end of transaction block");
         }
+    }
+
+    /** Records that the current query string has several statements, which form one transaction. */
+    public void beginImplicitBlock() {
+        isInImplicitBlock = true;
+    }
+
+    /** Returns whether a cursor can outlive the statement that declares it. */
+    boolean canDeclareCursor() {
+        return status == TransactionStatus.IN_BLOCK || isInImplicitBlock;
     }
 
     void beginBlock() {

@@ -96,7 +96,7 @@ record SessionCommands(Session session, Settings settings) {
         Statement.Query query = declare.query();
         PreparedStatement prepared = session.prepareStatement(query.sql(), query, declaredTypes);
         return new Plan(prepared.plan().parameterTypes(), null, parameters -> {
-            if (session.getStatus() != TransactionStatus.IN_BLOCK) {
+            if (!session.canDeclareCursor()) {
                 throw new ArimadbException(
                         ErrorCode.NO_ACTIVE_SQL_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
             }

@@ -165,6 +165,9 @@ final class MessageLoop {
     private void runStatements(String sql, List<Statement> parsed) {
         String displayText = PreparedStatement.formatDisplayText(sql, parsed);
         handle.recordQuery(displayText);
+        if (parsed.size() > 1) {
+            session.beginImplicitBlock();
+        }
         for (Iterator<Statement> statements = parsed.iterator(); statements.hasNext(); ) {
             Statement statement = statements.next();
             startStatement();

@@ -164,6 +164,14 @@ class ProtocolTest extends SqlTestBase {
         assertThat(queryRows("SELECT to_regclass('u')")).containsExactly("null");
     }
 
+    @Test
+    void cursorLastsUntilTheEndOfItsQueryString() throws Exception {
+        assertThat(runQuery("DECLARE c CURSOR FOR VALUES (1), (2), (3); FETCH 2 FROM c"))
+                .endsWith("C:FETCH 2", "Z:I");
+        assertThat(runQuery("FETCH 1 FROM c")).containsExactly("E:34000", "Z:I");
+        assertThat(runQuery("DECLARE c CURSOR FOR SELECT 1")).containsExactly("E:25P01", "Z:I");
+    }
+
     /** psycopg 3 sends this query before it closes a cursor that it may not have declared. */
     @Test
     void pgCursorsListsTheOpenCursors() throws Exception {
