@@ -1,6 +1,6 @@
 # A subquery with `random()` was evaluated for each outer row
 
-Case: `sql_random_subquery_repeated`. Found by a model testing SQL against PostgreSQL 15. One form is open.
+Case: `sql_random_subquery_repeated`. Found by a model testing SQL against PostgreSQL 15. One error is open.
 
 A query for one random day returned rows of many days. DuckDB evaluates everything volatile inside a correlated subquery for each outer row, where
 PostgreSQL evaluates an uncorrelated subquery once. Release 0.5.0 did so inside EXISTS, LATERAL and a recursion. The [guarded form](bug-guarded-errors.md) wraps a subquery
@@ -13,11 +13,19 @@ Test: "An uncorrelated volatile subquery" in `queries.sql` of `DifferentialQuery
 A first version named the common table by the position of the call, which a function in FROM lacks, so two subqueries shared one result. A model found that by reading the fix.
 The name is now a hash of the syntax tree and the SQL. Test: "Each volatile subquery" in `queries.sql`.
 
-Open: a volatile subquery inside a correlated one is still repeated for each of its rows if it reads a common table of that correlated query, or only columns
-of a query further out. `evaluatesAVolatileSubqueryOfANestedCommonTableOnce` and `evaluatesAVolatileSubqueryOnceForEachRowThatItReads` in `GuardedEvaluationTest` are expected to fail.
+A volatile subquery cannot move out of a correlated or recursive query if it reads a nested common table, or only columns of a query further out, and release 0.5.1 still repeated it.
+`VolatileSubqueries` now tracks the innermost query whose rows each subquery reads, also through common tables. If a query around a volatile one depends on a deeper
+query than that one does, the statement fails with 0A000. Tests: `refusesAVolatileSubqueryThatWouldBeRepeated` and `drawsAVolatileSubqueryAsOftenAsPostgres` in `GuardedEvaluationTest`.
+
+Two copies of a hoisted subquery have different names, so a nested GROUP BY that repeated a select item failed with 42803. `RepeatedKeys` replaces such a key with the item's position,
+which is also how PostgreSQL reads it. That fixed the same error for any key whose subquery reads a table. Tests: `matchesARepeatedVolatileSubqueryWithANestedGroupingKey` and
+`matchesAKeyWhoseSubqueryReadsATable`.
 
 Failed attempts: a materialized common table inside a correlated query was still evaluated for each row. Moving the nested common table out too fixed only a direct
 reference to one that is not recursive. It was dropped, since it keeps all rows of that table in memory, also where the result was right.
 
-Cost: the subquery's rows are kept in memory. Inside another subquery, a GROUP BY must name such an expression by position or alias, or it fails with 42803.
-That is an open regression; `matchesARepeatedVolatileSubqueryWithANestedGroupingKey` is expected to fail.
+Cost: the subquery's rows are kept in memory.
+
+Open: any further copy of such a key, as in HAVING or inside a larger expression, still fails in a nested query, which is a regression from 0.5.0.
+`matchesANestedVolatileGroupingKeyInsideAnExpression` is expected to fail. Giving the copy the key's value was rejected, since PostgreSQL draws it separately.
+Outside subqueries in expressions, DuckDB does give it the key's value.

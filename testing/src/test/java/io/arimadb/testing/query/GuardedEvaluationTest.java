@@ -96,22 +96,54 @@ class GuardedEvaluationTest {
         assertThat(comparison.hasEqualRows()).withFailMessage("%s", comparison).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bug-volatile-subquery-repeated.md", withExceptions = AssertionError.class)
-    void evaluatesAVolatileSubqueryOfANestedCommonTableOnce() {
-        guardsAClause(
-                "SELECT count(DISTINCT (WITH c AS (TABLE lookup) SELECT (SELECT max(k * random()) FROM c) WHERE ts > 0)) FROM operands");
+    /** DuckDB would draw these more often than PostgreSQL does. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(DISTINCT (WITH c AS (TABLE lookup) SELECT (SELECT max(k * random()) FROM c) WHERE ts > 0)) FROM operands",
+                "SELECT (SELECT count(DISTINCT (SELECT (SELECT random() + n) WHERE k > 0)) FROM lookup) FROM operands",
+                "SELECT (WITH c AS (SELECT n + random() AS x) SELECT count(DISTINCT (SELECT x FROM c WHERE k > 0)) FROM lookup) FROM operands",
+                "SELECT (SELECT count(DISTINCT x) FROM lookup, unnest(ARRAY[k * 0 + (SELECT random() + n)]) x) FROM operands",
+                "SELECT (WITH RECURSIVE w(i, x) AS (SELECT 1, random() UNION ALL SELECT i + 1, (SELECT random() + n) FROM w WHERE i < 5) SELECT count(DISTINCT x) FROM w) FROM operands"
+            })
+    void refusesAVolatileSubqueryThatWouldBeRepeated(String sql) {
+        ServerPair.Comparison comparison = servers.compareQuery(sql);
+
+        assertThat(comparison.expected().isSuccess()).as("%s", comparison).isTrue();
+        assertThat(comparison.actual().sqlState()).isEqualTo("0A000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH c AS (TABLE lookup) SELECT (SELECT max(k * random()) FROM c)",
+                "WITH b AS (SELECT k + n AS k FROM lookup), c AS (TABLE b) SELECT (SELECT max(k * random()) FROM c)",
+                "SELECT (SELECT random() + n) WHERE ts > 0",
+                "SELECT (WITH c AS (TABLE lookup) SELECT (SELECT max(k * random()) FROM c)) WHERE ts > 0",
+                "SELECT (SELECT 'relation_1_' || random()) WHERE ts > 0"
+            })
+    void drawsAVolatileSubqueryAsOftenAsPostgres(String subquery) {
+        guardsAClause("SELECT count(DISTINCT (%s)) FROM operands".formatted(subquery));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT :key, count(*) FROM operands GROUP BY :key ORDER BY :key",
+                "SELECT DISTINCT ON (:key) :key, ts FROM operands ORDER BY :key, ts"
+            })
+    void matchesAKeyWhoseSubqueryReadsATable(String sql) {
+        guardsAClause(sql.replace(":key", "n > (SELECT avg(k) FROM lookup)"));
     }
 
     @Test
     @ExpectedToFail(value = "journal/bug-volatile-subquery-repeated.md", withExceptions = AssertionError.class)
-    void evaluatesAVolatileSubqueryOnceForEachRowThatItReads() {
+    void matchesANestedVolatileGroupingKeyInsideAnExpression() {
         guardsAClause(
-                "SELECT (SELECT count(DISTINCT (SELECT (SELECT random() + n) WHERE k > 0)) FROM lookup) FROM operands");
+                "SELECT (SELECT count(*) FROM (SELECT 2 * (k + (SELECT random())) FROM lookup GROUP BY k + (SELECT random())) keys)");
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-volatile-subquery-repeated.md", withExceptions = AssertionError.class)
     void matchesARepeatedVolatileSubqueryWithANestedGroupingKey() {
         guardsAClause(
                 "SELECT (SELECT count(*) FROM (SELECT k + (SELECT random()) FROM lookup GROUP BY k + (SELECT random())) keys)");

@@ -10,6 +10,7 @@ import io.arimadb.sql.query.relation.View;
 import io.arimadb.sql.query.syntax.ColumnNames;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.Nodes;
+import io.arimadb.sql.query.syntax.RepeatedKeys;
 import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.view.Views;
 import io.arimadb.storage.TableSchema;
@@ -104,6 +105,7 @@ final class Analyzer {
 
     private void analyzeSelect(Node select) {
         moveFunctionToFromClause(select);
+        RepeatedKeys.replaceWithPositions(select);
         ColumnNames.assignAliases(select);
         select.getChildren("cte_map", "from_table").forEach(this::analyzeTree);
         Node from = select.getNode("from_table");

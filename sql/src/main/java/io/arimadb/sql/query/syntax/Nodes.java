@@ -22,12 +22,16 @@ public final class Nodes {
         return createLiteral("BOOLEAN", Boolean.toString(value));
     }
 
+    static Node createInteger(int value) {
+        return createLiteral("INTEGER", Integer.toString(value));
+    }
+
     /** Returns the modifier {@code OFFSET 0}. */
     public static Node createZeroOffset() {
         return Node.create()
                 .setField("type", "LIMIT_MODIFIER")
                 .setField("limit_type", "ROW_COUNT")
-                .setField("offset", createLiteral("INTEGER", "0"));
+                .setField("offset", createInteger(0));
     }
 
     public static Node createComparison(String type, Node left, Node right) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -60,15 +61,20 @@ public final class FromTranslator {
             case "JOIN" -> translateJoin(table, lateralNames);
             case "SUBQUERY" -> {
                 Node body = SubqueryTranslator.getBody(table);
-                Query query = QueryTranslator.translateQuery(body, scope);
+                Supplier<Query> translator = () -> QueryTranslator.translateQuery(body, scope);
                 yield bindSubquery(
                         table,
-                        table.isTrue(IS_JOIN_INPUT) ? VolatileSubqueries.evaluateOnce(body, query, scope) : query);
+                        table.isTrue(IS_JOIN_INPUT)
+                                ? scope.volatileSubqueries().translateReused(body, scope, translator)
+                                : translator.get());
             }
             case "EXPRESSION_LIST" -> bindSubquery(table, translateValues(table));
             case "BASE_TABLE" -> {
                 String name = SqlQuoting.quoteIdentifier(table.getText("table_name"));
                 Query common = scope.commonTables().get(table.getText("table_name"));
+                if (common != null) {
+                    scope.volatileSubqueries().addReference(common);
+                }
                 yield bindRelation(table, name, common != null ? common : describeCatalogQuery("FROM " + name));
             }
             default -> translateFunction(table, lateral);
@@ -166,18 +172,21 @@ public final class FromTranslator {
                             ? CastTranslator.castValue(Expr.of(column.sql(), SqlType.of(PgType.TEXT)), timeType)
                             : column));
         }
+        return bindSubquery(
+                table, scope.volatileSubqueries().translateRepeated(scope, () -> translateLateralItem(table, lateral)));
+    }
+
+    private Query translateLateralItem(Node table, Scope lateral) {
         Node call = table.getNode("function");
         String name = call.getFunctionName();
         if (name.equals("lateral")
                 && call.getArguments().size() == 1
                 && call.getArguments().getFirst().hasClass("SUBQUERY")) {
-            return bindSubquery(
-                    table,
-                    QueryTranslator.translateQuery(
-                            SubqueryTranslator.getBody(call.getArguments().getFirst()), lateral));
+            return QueryTranslator.translateQuery(
+                    SubqueryTranslator.getBody(call.getArguments().getFirst()), lateral);
         }
         if (PgCatalog.hasFunction(name + "_rows")) {
-            return bindSubquery(table, describeCatalogQuery("FROM " + PgCatalog.PREFIX + name + "_rows()"));
+            return describeCatalogQuery("FROM " + PgCatalog.PREFIX + name + "_rows()");
         }
         boolean hasOrdinality = table.getText("with_ordinality").equals("WITH_ORDINALITY");
         List<Expr> values = new ArrayList<>();
@@ -221,7 +230,7 @@ public final class FromTranslator {
         if (hasOrdinality) {
             columns.add(new Query.Column("ordinality", Expr.of(ordinality, SqlType.of(PgType.INT8))));
         }
-        return bindSubquery(table, new Query("SELECT " + QueryTranslator.formatSelectList(columns) + source, columns));
+        return new Query("SELECT " + QueryTranslator.formatSelectList(columns) + source, columns);
     }
 
     private Item translateJoin(Node join, Namespace lateralNames) {

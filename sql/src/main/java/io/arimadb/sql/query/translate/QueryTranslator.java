@@ -57,18 +57,14 @@ public final class QueryTranslator {
         for (Node commonTable : node.getNode("cte_map").getNodes("map")) {
             Node definition = commonTable.getNode("value");
             Node body = definition.getNode("query_node");
-            Query query = renameColumns(translateQuery(body, scope), definition.getTexts("aliases"));
+            Query query = translateCommonTable(body, definition.getTexts("aliases"), scope);
             isRecursive |= body.hasType("RECURSIVE_CTE_NODE");
             // An inlined definition would call a volatile function once for each use.
             boolean isMaterialized = definition.getText("materialized").endsWith("ALWAYS")
                     || body.containsMatch(BuiltInFunctions::isVolatile);
             definitions.put(
                     SqlQuoting.quoteIdentifier(commonTable.getText("key")),
-                    "%s(%s)"
-                            .formatted(
-                                    isMaterialized ? "MATERIALIZED " : "",
-                                    VolatileSubqueries.evaluateOnce(body, query, scope)
-                                            .sql()));
+                    "%s(%s)".formatted(isMaterialized ? "MATERIALIZED " : "", query.sql()));
             scope = scope.withCommonTable(commonTable.getText("key"), query);
         }
         Query body = switch (node.getText("type")) {
@@ -82,6 +78,11 @@ public final class QueryTranslator {
                         (isRecursive ? "WITH RECURSIVE " : "WITH ")
                                 + Joiner.on(", ").withKeyValueSeparator(" AS ").join(definitions) + " " + body.sql(),
                         body.columns());
+    }
+
+    private static Query translateCommonTable(Node body, List<String> columnNames, Scope scope) {
+        return scope.volatileSubqueries()
+                .translateReused(body, scope, () -> renameColumns(translateQuery(body, scope), columnNames));
     }
 
     /** Gives {@code names} to the leading columns. */
@@ -143,9 +144,14 @@ public final class QueryTranslator {
         Query first = translateQuery(node.getNode("left"), scope);
         List<SqlType> types = Lists.transform(first.getTypes(), SqlType::getWidestType);
         Query anchor = renameColumns(first.castColumns(types), node.getTexts("aliases"));
-        Query step = translateQuery(
-                node.getNode("right"),
-                scope.withCommonTable(node.getText("cte_name"), anchor).withRepetition());
+        scope.volatileSubqueries().addRecursion(anchor, scope.depth());
+        Query step = scope.volatileSubqueries()
+                .translateRepeated(
+                        scope,
+                        () -> translateQuery(
+                                node.getNode("right"),
+                                scope.withCommonTable(node.getText("cte_name"), anchor)
+                                        .withRepetition()));
         Node stepNode = node.getNode("right");
         boolean isRecursive = stepNode.findNode("from_table")
                 .filter(from -> ExpressionTranslator.containsOutsideSubqueries(

@@ -28,6 +28,7 @@ record Scope(
         Namespace names,
         @Nullable FrameBounds frameBounds,
         WithClause withClause,
+        VolatileSubqueries volatileSubqueries,
         boolean isRepeated) {
     /** @param definitionsByName the SQL after each name's AS, which grows while the query at {@code depth} is translated */
     record WithClause(int depth, Map<String, String> definitionsByName) {
@@ -37,7 +38,16 @@ record Scope(
     }
 
     static Scope createRoot(Environment environment) {
-        return new Scope(environment, null, 0, Map.of(), Namespace.EMPTY, null, new WithClause(0), false);
+        return new Scope(
+                environment,
+                null,
+                0,
+                Map.of(),
+                Namespace.EMPTY,
+                null,
+                new WithClause(0),
+                new VolatileSubqueries(),
+                false);
     }
 
     Scope createChild() {
@@ -49,26 +59,39 @@ record Scope(
                 Namespace.EMPTY,
                 null,
                 isRepeated ? withClause : new WithClause(depth + 1),
+                volatileSubqueries,
                 isRepeated);
     }
 
     /** Returns this scope as the parent of a repeated query. */
     Scope withRepetition() {
-        return new Scope(environment, parent, depth, commonTables, names, frameBounds, withClause, true);
+        return new Scope(
+                environment, parent, depth, commonTables, names, frameBounds, withClause, volatileSubqueries, true);
     }
 
     Scope withNames(Namespace newNames) {
-        return new Scope(environment, parent, depth, commonTables, newNames, frameBounds, withClause, isRepeated);
+        return new Scope(
+                environment,
+                parent,
+                depth,
+                commonTables,
+                newNames,
+                frameBounds,
+                withClause,
+                volatileSubqueries,
+                isRepeated);
     }
 
     Scope withFrameBounds(FrameBounds newBounds) {
-        return new Scope(environment, parent, depth, commonTables, names, newBounds, withClause, isRepeated);
+        return new Scope(
+                environment, parent, depth, commonTables, names, newBounds, withClause, volatileSubqueries, isRepeated);
     }
 
     Scope withCommonTable(String name, Query query) {
         Map<String, Query> extended = new HashMap<>(commonTables);
         extended.put(name, query);
-        return new Scope(environment, parent, depth, extended, names, frameBounds, withClause, isRepeated);
+        return new Scope(
+                environment, parent, depth, extended, names, frameBounds, withClause, volatileSubqueries, isRepeated);
     }
 
     /** Returns whether {@code name} is a common table that {@link #withClause} cannot read. */

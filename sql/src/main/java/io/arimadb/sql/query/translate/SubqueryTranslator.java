@@ -5,10 +5,12 @@ import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.syntax.Node;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Translates subqueries in expressions, and comparisons with the elements of an array. */
 final class SubqueryTranslator {
-    private static final Pattern RELATION_DEPTH = Pattern.compile("relation_(\\d{1,9})_");
+    /** It also matches quoted text, so that no alias is found inside that. */
+    private static final Pattern RELATION_DEPTH = Pattern.compile("'[^']*+'|\"[^\"]*+\"|relation_(\\d{1,9})_");
 
     /** Catalog functions and views can expand to a scalar subquery. */
     private static final Pattern VOLATILE_SQL = Pattern.compile(
@@ -35,13 +37,14 @@ final class SubqueryTranslator {
     /** Translates {@code ARRAY(query)}. */
     static Expr translateArray(Node subquery, Scope scope) {
         Node body = getBody(subquery);
-        Query query = QueryTranslator.translateQuery(body, scope.withRepetition());
-        String sql = "ARRAY(" + query.sql() + ")";
-        return Expr.createTyped(
-                VolatileSubqueries.hoistQuery(body, "SELECT " + sql, scope)
-                        .map("(%s)"::formatted)
-                        .orElse(sql),
-                getSingleType(query).getArrayType());
+        Query array = scope.volatileSubqueries().translateReused(body, scope, () -> {
+            Query rows = QueryTranslator.translateQuery(body, scope.withRepetition());
+            Expr value = Expr.createTyped(
+                    "ARRAY(" + rows.sql() + ")", getSingleType(rows).getArrayType());
+            return new Query("SELECT " + value.sql(), List.of(new Query.Column("", value)));
+        });
+        Expr value = array.columns().getFirst().value();
+        return array.sql().equals("SELECT " + value.sql()) ? value : Expr.of("(" + array.sql() + ")", value.type());
     }
 
     static Node getBody(Node subquery) {
@@ -50,16 +53,22 @@ final class SubqueryTranslator {
 
     private static Query translateBody(Node subquery, Scope scope) {
         Node body = getBody(subquery);
-        return VolatileSubqueries.evaluateOnce(
-                body, QueryTranslator.translateQuery(body, scope.withRepetition()), scope);
+        return scope.volatileSubqueries()
+                .translateReused(body, scope, () -> QueryTranslator.translateQuery(body, scope.withRepetition()));
     }
 
     /** Returns false only if {@code sql} reads no column that is visible in {@code scope}. */
     static boolean isCorrelated(String sql, Scope scope) {
+        return streamRelationDepths(sql).anyMatch(depth -> depth <= scope.depth());
+    }
+
+    /** Returns the depth of the query of each FROM item that {@code sql} defines or reads. */
+    static IntStream streamRelationDepths(String sql) {
         return RELATION_DEPTH
                 .matcher(sql)
                 .results()
-                .anyMatch(match -> Integer.parseInt(match.group(1)) <= scope.depth());
+                .filter(match -> match.group(1) != null)
+                .mapToInt(match -> Integer.parseInt(match.group(1)));
     }
 
     private static SqlType getSingleType(Query query) {

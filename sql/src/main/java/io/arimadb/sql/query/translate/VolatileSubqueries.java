@@ -2,33 +2,103 @@ package io.arimadb.sql.query.translate;
 
 import com.google.common.hash.Hashing;
 import io.arimadb.sql.query.syntax.Node;
-import java.util.Optional;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /**
- * PostgreSQL evaluates an uncorrelated subquery once. DuckDB repeats a volatile one for each evaluation of a correlated or
- * recursive query around it, unless it is a common table outside that query.
+ * PostgreSQL evaluates a subquery again only for a new row of a query whose columns it reads. DuckDB repeats a volatile one
+ * for each evaluation of any correlated or recursive query around it. So it is hoisted to a common table outside those
+ * queries, or refused if it would be repeated. One instance tracks the nested queries of one translation.
  */
 final class VolatileSubqueries {
-    private VolatileSubqueries() {}
+    private final IdentityHashMap<Query, Dependencies> dependenciesByQuery = new IdentityHashMap<>();
 
-    /** Returns {@code query}, which is the translation of {@code body}, in a form that is evaluated once. */
-    static Query evaluateOnce(Node body, Query query, Scope scope) {
-        return new Query(hoistQuery(body, query.sql(), scope).orElse(query.sql()), query.columns());
+    /** Those of the innermost query that is being translated. */
+    private Dependencies current = new Dependencies();
+
+    private static final class Dependencies {
+        /** The depths of the enclosing queries whose rows a query reads. The statement itself has depth 0. */
+        final NavigableSet<Integer> outerDepths = new TreeSet<>(List.of(0));
+
+        /** The least depth for each of whose rows a volatile part of the query must be evaluated only once. */
+        int volatileDepth = Integer.MAX_VALUE;
+
+        void addAll(Dependencies other) {
+            outerDepths.addAll(other.outerDepths);
+            volatileDepth = Math.min(volatileDepth, other.volatileDepth);
+        }
     }
 
-    /** Makes {@code sql} such a common table and returns a query of it, if that is necessary and possible. */
-    static Optional<String> hoistQuery(Node body, String sql, Scope scope) {
-        if (scope.depth() <= scope.withClause().depth()
-                || !body.containsMatch(BuiltInFunctions::isVolatile)
+    /** Translates a query in {@code scope} that PostgreSQL evaluates as often as the query around it, as a FROM item. */
+    Query translateRepeated(Scope scope, Supplier<Query> translator) {
+        Dependencies parent = enterQuery();
+        Query query = translator.get();
+        checkRepetition(query, scope);
+        return leaveQuery(query, parent);
+    }
+
+    /** Translates {@code body}, a subquery or common table in {@code scope}, whose result PostgreSQL reuses. */
+    Query translateReused(Node body, Scope scope, Supplier<Query> translator) {
+        Dependencies parent = enterQuery();
+        Query query = translator.get();
+        checkRepetition(query, scope);
+        if (scope.depth() <= scope.withClause().depth() || !body.containsMatch(BuiltInFunctions::isVolatile)) {
+            return leaveQuery(query, parent);
+        }
+        int outerDepth = current.outerDepths.last();
+        if (outerDepth > 0
                 || body.hasType("RECURSIVE_CTE_NODE")
-                || SubqueryTranslator.isCorrelated(sql, scope)
                 || body.containsMatch(node -> scope.isNestedCommonTable(node.getText("table_name")))) {
-            return Optional.empty();
+            current.volatileDepth = outerDepth;
+            return leaveQuery(query, parent);
         }
         // The tree has positions in the text, so only the copies of one subquery, as in a simple CASE, share a
         // definition.
-        String name = "volatile_" + Hashing.sha256().hashUnencodedChars(body + sql);
-        scope.withClause().definitionsByName().putIfAbsent(name, "MATERIALIZED (" + sql + ")");
-        return Optional.of("SELECT * FROM " + name);
+        String name = "volatile_" + Hashing.sha256().hashUnencodedChars(body + query.sql());
+        scope.withClause().definitionsByName().putIfAbsent(name, "MATERIALIZED (" + query.sql() + ")");
+        current = new Dependencies();
+        return leaveQuery(new Query("SELECT * FROM " + name, query.columns()), parent);
+    }
+
+    /** Records that the current query reads {@code commonTable}. */
+    void addReference(Query commonTable) {
+        Dependencies dependencies = dependenciesByQuery.get(commonTable);
+        // DuckDB evaluates a correlated common table anew in each correlated query that reads it.
+        if (dependencies != null && dependencies.outerDepths.last() > 0) {
+            current.addAll(dependencies);
+        }
+    }
+
+    /** Records that the rows of {@code commonTable} change in each iteration of the recursion at {@code depth}. */
+    void addRecursion(Query commonTable, int depth) {
+        Dependencies dependencies = new Dependencies();
+        dependencies.outerDepths.add(depth);
+        dependenciesByQuery.put(commonTable, dependencies);
+    }
+
+    private Dependencies enterQuery() {
+        Dependencies parent = current;
+        current = new Dependencies();
+        return parent;
+    }
+
+    private void checkRepetition(Query query, Scope scope) {
+        SubqueryTranslator.streamRelationDepths(query.sql()).forEach(current.outerDepths::add);
+        current.outerDepths.removeIf(depth -> depth > scope.depth());
+        if (current.volatileDepth < current.outerDepths.last()) {
+            throw Errors.createUnsupportedError(
+                    "a subquery or WITH query with a volatile function such as random(), inside a correlated or recursive query"
+                            + " on whose outer row it does not depend, unless it is moved out of that query,");
+        }
+    }
+
+    private Query leaveQuery(Query query, Dependencies parent) {
+        dependenciesByQuery.put(query, current);
+        parent.addAll(current);
+        current = parent;
+        return query;
     }
 }
