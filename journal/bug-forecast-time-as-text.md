@@ -31,7 +31,7 @@ In `ModelFunctionsTest`: `forecastTimeKeepsItsOrderBesideAnyOtherUse`, `textThat
 ## Cost
 
 Each time and each compared value takes a call to Java. Three forms now need a cast: CREATE TABLE AS with `WITH NO DATA`, or with such times of several types, and
-`<` or `>` on four or eight digits in a statement that has both integer and calendar times.
+a bound of four or eight digits in a statement that has both integer and calendar times.
 
 ## Failed attempts
 

@@ -1,6 +1,5 @@
 package io.arimadb.sql.command;
 
-import com.google.common.collect.Iterables;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Privilege;
@@ -63,7 +62,12 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
                     throw createTimeTypeError("with times of several types");
                 }
                 context.getTransaction().dropTable(tableName);
-                defineTable(tableName, deriveSchema(create, columns, Iterables.getOnlyElement(cursor.getTimeTypes())));
+                defineTable(
+                        tableName,
+                        deriveSchema(
+                                create,
+                                columns,
+                                cursor.getTimeTypes().iterator().next()));
             }
             InsertCommands inserts = new InsertCommands(engine, context);
             return "SELECT "

@@ -35,6 +35,9 @@ public final class TimeTexts {
 
     /** With {@link SqlType#TIME_TEXT} as {@code comparisonType}, text that is no time raises an error. */
     static Expr getComparisonKey(Expr value, SqlType comparisonType) {
+        if (value.type().equals(SqlType.TIME_TEXT)) {
+            return Expr.of("left(%s, %d)".formatted(value.sql(), TimeKeys.KEY_LENGTH), TEXT);
+        }
         return callFunction(
                 comparisonType.equals(SqlType.TIME_TEXT) ? "java_get_order_key" : "java_get_equality_key", value);
     }
