@@ -16,7 +16,7 @@ if the jump is 10 deviations of a phase, with and without the trend.
 | The plain order's shifts | Its 256 readings are a fraction of a day of minutes, so night and noon look like a jump |
 | Ranking by the Kalman filter's errors on the unshifted readings | The jump would decide the rank again |
 
-**What remains.** A jump in a gap of 321 to 1,024 readings is kept by some orders' draws and smoothed by others'. That is [the open bias](bug-drawn-value-bias.md).
+A jump in a shorter gap [has its own fix](bug-jump-after-stray-readings.md#jumps-in-shorter-gaps).
 
 **Test.** `GapRobustnessTest.jumpInALongGapDoesNotDecideTheRanks` and the two after it, and `DrawnReadingsTest`.
 

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
  * function of the keys and values alone. An instance reuses its memory and is not thread-safe. See journal/gap-fill.md.
  */
 final class ConditionalDraw {
-    private static final int MIN_READING_COUNT = 16;
     private static final int READINGS_PER_LAG = 8;
     private static final int MAX_DIFFERENCE_COUNT = 2;
 
@@ -96,20 +95,19 @@ final class ConditionalDraw {
      * @param marginRowCount the number of first rows that the caller discards
      * @param lags the lags of the model, ascending from 0, of which a short range uses the first
      */
-    double[] drawValues(GappedRows rows, int marginRowCount, int[] lags) {
+    double[] drawValues(GappedRows rows, int marginRowCount, int[] lags, GapJumps jumps) {
+        return Doubles.concat(jumps.splitAtLevelShifts(rows, period).stream()
+                .map(segment -> drawSegment(segment, marginRowCount - (segment.offset() - rows.offset()), lags, jumps))
+                .toArray(double[][]::new));
+    }
+
+    private double[] drawSegment(GappedRows rows, int marginRowCount, int[] lags, GapJumps jumps) {
         double[] drawn = new double[rows.missingRows().length];
         Arrays.setAll(drawn, i -> rows.getValue(rows.missingRows()[i]));
-        if (drawn.length == 0 || rows.getReadingCount() < MIN_READING_COUNT) {
+        if (!rows.isDrawable()) {
             return drawn;
         }
         int[] gapLengths = rows.listGapLengths();
-        LevelShift shift = LevelShift.find(rows, Ints.max(gapLengths), period).orElse(null);
-        if (shift != null) {
-            int boundary = shift.isQuieterBefore() ? shift.nextRow() : shift.lastRow() + 1;
-            return Doubles.concat(
-                    drawValues(rows.slice(0, boundary), marginRowCount, lags),
-                    drawValues(rows.slice(boundary, rows.rowCount()), marginRowCount - boundary, lags));
-        }
         loadRows(rows);
         double[] sample = sampleDifferences(0);
         double maxMagnitude = findMaxMagnitude(sample);
@@ -118,7 +116,7 @@ final class ConditionalDraw {
         double center = computeMean(sample);
         transformValues(values, rowCount, scale, center);
         System.arraycopy(values, 0, lines, 0, rowCount);
-        GapBaseline baseline = new GapBaseline(values, lines, rowCount, rows.missingRows(), period);
+        GapBaseline baseline = new GapBaseline(values, lines, rows, period, jumps);
         int[] drawnIndexes = baseline.selectDrawnIndexes(rows.missingRows());
         missingRows =
                 Arrays.stream(drawnIndexes).map(i -> rows.missingRows()[i]).toArray();
@@ -133,27 +131,15 @@ final class ConditionalDraw {
         return drawn;
     }
 
-    /** A line at either end leads to the other side of a level shift, so the nearest reading replaces it. */
     private void loadRows(GappedRows rows) {
         rowCount = rows.rowCount();
-        missingRows = rows.missingRows();
         if (values.length < rowCount) {
             values = new double[rowCount];
             lines = new double[rowCount];
             differences = new double[rowCount];
             buffer = new double[rowCount];
         }
-        System.arraycopy(rows.lines(), rows.offset(), values, 0, rowCount);
-        int first = 0;
-        while (first < missingRows.length && missingRows[first] == first) {
-            first++;
-        }
-        int last = rowCount - 1;
-        for (int i = missingRows.length - 1; i >= 0 && missingRows[i] == last; i--) {
-            last--;
-        }
-        Arrays.fill(values, 0, first, values[first]);
-        Arrays.fill(values, last + 1, rowCount, values[last]);
+        rows.copyValues(values);
     }
 
     /**

@@ -50,19 +50,19 @@ final class GapBaseline {
      *
      * @param lines a copy of those values, which must not change while this instance is used
      */
-    GapBaseline(double[] values, double[] lines, int rowCount, int[] missingRows, int period) {
-        this.rowCount = rowCount;
+    GapBaseline(double[] values, double[] lines, GappedRows rows, int period, GapJumps jumps) {
+        rowCount = rows.rowCount();
         this.period = period;
         this.lines = lines;
         Arrays.fill(lineDistances, Double.NaN);
         Arrays.fill(rises, Double.NaN);
-        Arrays.stream(missingRows).forEach(isMissing::set);
+        Arrays.stream(rows.missingRows()).forEach(isMissing::set);
         drift = estimateDrift();
         for (int start = isMissing.nextSetBit(0), end; start >= 0; start = isMissing.nextSetBit(end)) {
             end = isMissing.nextClearBit(start);
             if (start == 0 || end == rowCount) {
                 continueReading(start == 0 ? end : start - 1, start, end, values);
-            } else if (containsJump(start - 1, end)) {
+            } else if (containsJump(start - 1, end, jumps.getDecision(rows, end))) {
                 boolean isQuieterBefore = measureNearestStep(start - 1, -1) <= measureNearestStep(end, 1);
                 continueReading(isQuieterBefore ? start - 1 : end, start, end, values);
                 continue;
@@ -121,15 +121,19 @@ final class GapBaseline {
     }
 
     /** A spike beside the gap, or the reset of a counter within it, is one large step. A line would spread it over the gap. */
-    private boolean containsJump(int before, int after) {
+    private boolean containsJump(int before, int after, GapJumps.Decision decision) {
         int span = after - before;
         double jump = Math.abs(measureRise(before, span));
-        if (!(jump > MIN_JUMP_RATIO * getRise(span))
-                || jump <= MIN_JUMP_RATIO * span * Math.max(measureSteps(before, -1), measureSteps(after, 1))) {
+        boolean isStep = decision == GapJumps.Decision.UNDECIDED
+                ? jump > MIN_JUMP_RATIO * getRise(span)
+                        && jump > MIN_JUMP_RATIO * span * Math.max(measureSteps(before, -1), measureSteps(after, 1))
+                : decision == GapJumps.Decision.BASELINE_STEP;
+        if (!isStep) {
             return false;
         }
         // The draws reproduce a jump that recurs in each season.
-        for (int start : period > 1 ? new int[] {before - period, before + period} : new int[0]) {
+        int distance = Math.ceilDiv(span, period) * period;
+        for (int start : period > 1 ? new int[] {before - distance, before + distance} : new int[0]) {
             if (start >= 0
                     && start + span < rowCount
                     && Math.abs(measureRise(start, span) - measureRise(before, span)) < jump / 2) {

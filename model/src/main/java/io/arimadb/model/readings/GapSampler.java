@@ -1,6 +1,7 @@
 package io.arimadb.model.readings;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkNotNull;
 
 import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
@@ -10,7 +11,9 @@ import io.arimadb.model.generator.RandomSequence;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -26,7 +29,7 @@ import java.util.stream.LongStream;
  */
 public final class GapSampler {
     /** Raised by each release that changes a drawn value or a {@link BreakShift}. Fits of two versions are not comparable. */
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     private static final int SHORT_LAG_COUNT = 15;
 
@@ -88,13 +91,18 @@ public final class GapSampler {
     /** The readings from {@code start} up to {@code end}, and those of their section. */
     private record Window(int start, int end, int sectionStart, int sectionEnd) {}
 
+    /** The inclusive indexes of the readings of a window and its margins. {@code first} is -1 for the reading before the chunk. */
+    private record ReadingRange(int first, int last) {}
+
     /**
      * Readings with a straight line across each gap.
      *
      * @param previousValue that of the reading before row 0, or NaN
      * @param filledKeys the key of each missing row of {@code rows}
+     * @param breakSeeds the seed of the last row of each gap for which {@link GapFill#canShift} holds
      */
-    private record Lines(GapLayout layout, GappedRows rows, double previousValue, long[] filledKeys) {
+    private record Lines(
+            GapLayout layout, GappedRows rows, double previousValue, long[] filledKeys, Set<Long> breakSeeds) {
         /** Returns the index of the window's first missing row. */
         int getFirstIndex(Window window) {
             return layout.countFilledBefore(window.start - 1);
@@ -102,6 +110,18 @@ public final class GapSampler {
 
         int countMissing(Window window) {
             return layout.countFilledBefore(window.end - 1) - getFirstIndex(window);
+        }
+
+        Readings selectReadings(ReadingRange range) {
+            KeyRuns.Cursor cursor = layout.getKeys().createCursor();
+            long[] keys = new long[range.last - range.first + 1];
+            double[] values = new double[keys.length];
+            for (int i = range.first; i <= range.last; i++) {
+                keys[i - range.first] =
+                        i < 0 ? checkNotNull(layout.getPrevious()).key() : cursor.getKey(i);
+                values[i - range.first] = i < 0 ? previousValue : rows.getValue(layout.getRow(i));
+            }
+            return new Readings(keys, values, keys.length);
         }
 
         /** Returns the rows from {@code start}, which is -1 for the previous reading, up to {@code end}. */
@@ -230,8 +250,18 @@ public final class GapSampler {
         for (int i = seeds.length - 1; i >= 0; i--) {
             seeds[i] = RandomSequence.mixBits(i == seeds.length - 1 || keys[i + 1] != keys[i] ? keys[i] : seeds[i + 1]);
         }
+        Set<Long> breakSeeds = new HashSet<>();
+        GapLayout.visitGaps(layout.getKeys(), grid, previous, (endIndex, missingCount) -> {
+            if (fill.canShift(missingCount)) {
+                breakSeeds.add(seeds[layout.countFilledBefore(endIndex) - 1]);
+            }
+        });
         return new Lines(
-                layout, new GappedRows(values, 0, layout.getRowCount(), missingRows, seeds), previousValue[0], keys);
+                layout,
+                new GappedRows(values, 0, layout.getRowCount(), missingRows, seeds),
+                previousValue[0],
+                keys,
+                breakSeeds);
     }
 
     private List<Window> listWindows(KeyRuns keys) {
@@ -271,9 +301,7 @@ public final class GapSampler {
         return Math.floorDiv(grid.getIndex(key), windowLength);
     }
 
-    /** Returns the values of a window's missing rows. */
-    private double[] drawWindow(ConditionalDraw draw, Lines lines, Window window) {
-        GapLayout layout = lines.layout;
+    private ReadingRange addMargins(GapLayout layout, Window window) {
         int maxMarginRowCount = MAX_ROWS_PER_MARGIN_READING * marginReadingCount;
         int firstRow = layout.getRow(window.start - 1) + 1;
         int endRow = layout.getRow(window.end - 1) + 1;
@@ -288,12 +316,46 @@ public final class GapSampler {
         while (layout.getRow(last) - endRow > maxMarginRowCount) {
             last--;
         }
+        return new ReadingRange(first, last);
+    }
+
+    /** Returns the decisions that an order without seasons takes for the gaps of {@code window}. Its windows subdivide this one. */
+    private GapJumps findPlainJumps(Lines lines, Window window, ReadingRange range) {
+        Readings readings = lines.selectReadings(range);
+        GapSampler plain =
+                new GapSampler(grid, new GapFill(fill.kind(), Seasons.NONE, fill.maxGapLength(), fill.hasSections()));
+        GapLayout layout = new GapLayout(KeyRuns.of(readings), grid, plain.fill, null);
+        Lines plainLines = plain.createLines(layout, Arrays.copyOf(readings.values(), layout.getRowCount()), List.of());
+        GapJumps jumps = new GapJumps(lines.breakSeeds);
+        for (Window plainWindow : plain.listWindows(layout.getKeys())) {
+            int start = range.first + plainWindow.start;
+            if (window.start <= start && start < window.end && plainLines.countMissing(plainWindow) > 0) {
+                ReadingRange plainRange = plain.addMargins(layout, plainWindow);
+                int offset = layout.getRow(plainRange.first);
+                jumps.addPlainWindow(
+                        plainLines.slice(offset, layout.getRow(plainRange.last) + 1),
+                        layout.getRow(plainWindow.start - 1) + 1 - offset,
+                        layout.getRow(plainWindow.end - 1) + 1 - offset);
+            }
+        }
+        return jumps;
+    }
+
+    /** Returns the values of a window's missing rows. */
+    private double[] drawWindow(ConditionalDraw draw, Lines lines, Window window) {
+        GapLayout layout = lines.layout;
+        ReadingRange range = addMargins(layout, window);
+        int first = range.first;
+        int last = range.last;
         GappedRows rows = lines.slice(layout.getRow(first), layout.getRow(last) + 1);
         boolean isDense = last - first < (1 - MIN_DENSE_SHARE) * (rows.rowCount() - 1);
-        int marginRowCount = firstRow - layout.getRow(first);
+        int marginRowCount = layout.getRow(window.start - 1) + 1 - layout.getRow(first);
         boolean hasRuns = isDense && fill.getPeriod() == 1 && Ints.max(rows.listGapLengths()) >= MIN_RUN_LENGTH;
         double[] drawn = draw.drawValues(
-                rows, marginRowCount, hasRuns ? RUN_LAGS : (isDense ? denseLags : lags).selectLags(last - first + 1));
+                rows,
+                marginRowCount,
+                hasRuns ? RUN_LAGS : (isDense ? denseLags : lags).selectLags(last - first + 1),
+                fill.getPeriod() == 1 ? new GapJumps(lines.breakSeeds) : findPlainJumps(lines, window, range));
         int firstIndex = rows.countMissingBefore(marginRowCount);
         return Arrays.copyOfRange(drawn, firstIndex, firstIndex + lines.countMissing(window));
     }

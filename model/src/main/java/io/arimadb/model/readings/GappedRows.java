@@ -10,6 +10,28 @@ import java.util.Arrays;
  * @param seeds for each of {@code missingRows}, a hash of its time
  */
 record GappedRows(double[] lines, int offset, int rowCount, int[] missingRows, long[] seeds) {
+    private static final int MIN_READING_COUNT = 16;
+
+    /** Returns whether a row is missing, and the readings are enough for a model. */
+    boolean isDrawable() {
+        return missingRows.length > 0 && getReadingCount() >= MIN_READING_COUNT;
+    }
+
+    /** A line at either end leads to the other side of a level shift, so the nearest reading replaces it in {@code target}. */
+    void copyValues(double[] target) {
+        System.arraycopy(lines, offset, target, 0, rowCount);
+        int first = 0;
+        while (first < missingRows.length && missingRows[first] == first) {
+            first++;
+        }
+        int last = rowCount - 1;
+        for (int i = missingRows.length - 1; i >= 0 && missingRows[i] == last; i--) {
+            last--;
+        }
+        Arrays.fill(target, 0, first, target[first]);
+        Arrays.fill(target, last + 1, rowCount, target[last]);
+    }
+
     double getValue(int row) {
         return lines[offset + row];
     }

@@ -56,7 +56,7 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
     }
 
     /** Returns whether readings of equal phase on its two sides differ by over half of {@code jump}. A step of the seasonal shape does not. */
-    private boolean appearsAtEqualPhases(GappedRows rows, int period, double jump) {
+    boolean appearsAtEqualPhases(GappedRows rows, int period, double jump) {
         int distance = Math.ceilDiv(nextRow - lastRow + BLOCK_LENGTH, period) * period;
         return IntStream.range(Math.max(0, nextRow - distance), Math.min(lastRow + 1, rows.rowCount() - distance))
                         .filter(row -> Arrays.binarySearch(rows.missingRows(), row) < 0

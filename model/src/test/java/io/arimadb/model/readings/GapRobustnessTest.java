@@ -26,7 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A few missing or stray readings barely move a fit, its rank or its forecast. NaN marks a missing reading. */
 class GapRobustnessTest {
@@ -187,13 +186,37 @@ class GapRobustnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-jump-after-stray-readings.md", withExceptions = AssertionError.class)
     void jumpInAShorterGapDoesNotDecideTheRanks() {
         String layout = "6000:0 1000 2:0 1000 6000:10";
         String orders = "(2,1,1); (1,0,0)(0,1,1)[336]";
 
         assertThat(findBestIndex(fitOrders(generateLayout(layout, 30_000), orders)))
                 .isEqualTo(findBestIndex(fitOrders(generateLayout(layout, 0), orders)));
+    }
+
+    /** A plain order's window has 4,096 rows, and a weekly order's 16,384. No step of the load exceeds 3,000. */
+    @ParameterizedTest
+    @CsvSource({
+        "6000:0 100 6000:10, 1",
+        "6000:0 400 6000:10, 0",
+        "6000:0 1000 6000:-10, 0",
+        "6000:0 200 1000:10 500 5000:10, 0",
+        "12400:0 200 1000:10, 0",
+        "2000:0 200 4000:10 200 4000:0 200 4000:10 200 2000:0, 4",
+        "5000:0 60 600:100, 1",
+        "7000:0 1536 6000:0.7, 0",
+        "9400:0 3024 6000:0.7, 0"
+    })
+    void allOrdersKeepTheSameJumpsInOneStep(String layout, int expectedStepCount) {
+        for (Order order : OrderList.parse("(2,1,1); (1,0,0)(0,1,1)[24]; (1,0,0)(0,1,1)[336]; (1,0,0)(1,0,0)[336]")) {
+            double[] values =
+                    createSeries(generateLayout(layout, 30_000), order).values();
+
+            assertThat(IntStream.range(1, values.length)
+                            .filter(row -> Math.abs(values[row] - values[row - 1]) > 15_000))
+                    .as("rows after a step, for %s", order)
+                    .hasSize(expectedStepCount);
+        }
     }
 
     @ParameterizedTest

@@ -100,6 +100,19 @@ class DrawnReadingsTest {
         }
     }
 
+    /** Each gap of 200 or 700 readings has a jump. The one from 65,390 spans a chunk boundary. */
+    @ParameterizedTest
+    @ValueSource(ints = {1024, 1 << 16})
+    void fitsMatchTheSequentialFitAcrossJumpsInShortGaps(int chunkRows) throws Exception {
+        Readings readings = selectReadings(ROW_COUNT, row -> row % 5030 >= (row / 5030 % 3 == 2 ? 700 : 200));
+        Arrays.setAll(readings.values(), i -> readings.values()[i] + (readings.keys()[i] / 5030 % 2 == 0 ? 0 : 1e5));
+        try (var cluster = ProcessCluster.start(1, 2, chunkRows);
+                var session = new SearchSession(cluster.connect(), "readings")) {
+            session.loadShuffled(readings, 1);
+            assertSequentialFits(session, readings, "(1,1,0); (1,0,0)(0,1,0)[336]");
+        }
+    }
+
     /** Each window takes seconds. Virtual threads are not preempted, so such draws on them would block all other users' I/O. */
     @Test
     void edgeDrawsOccupyNoCarrierThread() throws Exception {
