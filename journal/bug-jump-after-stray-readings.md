@@ -19,6 +19,34 @@ A gap of over 256 readings also joins an outage if fewer than 16 readings separa
 
 **Cost.** The coordinator reserves 24 doubles for each phase of a long gap instead of four. Stored models keep their coefficients.
 
-**Open.** A jump in any other gap of up to 1,024 readings gets no shift. Unless `LevelShift` keeps it in one step, a plain order's draws smooth it and a seasonal order's do not: with two gaps of 1,000,
-the variances were 52,677 and 4.6 million. Shifting at such gaps was not tried. It would remove the jumps between feeders, and [removing those](bug-drawn-value-bias.md#jumps-between-feeders) moves coefficients further than the draws do.
-`GapRobustnessTest.jumpInAShorterGapDoesNotDecideTheRanks` is expected to fail.
+## Jumps in shorter gaps
+
+Found by the model that fixed the above. With two gaps of 1,000, the variances of `(2,1,1)` and `(1,0,0)(0,1,1)[336]` were 52,677 and 4.6 million.
+
+**Cause.** `LevelShift` and `GapBaseline` compare a jump with the rest of its window, which is up to four times as long for those seasons. So one order kept the jump in one step,
+and another spread it over the gap. At a break, a plain order could likewise keep a step that a seasonal order's shift removed.
+
+**Fix.** `GapJumps` takes each gap's decision from the windows of a plain order, which subdivide a seasonal order's. A seasonal order overrules it only if the step is part of
+the seasonal shape. No order keeps a step in a gap of over 1,024 readings.
+
+Each row has 150 series of load with a jump of 10,000 to a million, at random positions, some with further gaps and jumps. A cell counts series, before and after.
+
+| Gap length | Only one of two orders has a step | The seasonal order has over twice the plain variance, instead of half |
+|---|---|---|
+| 2 to 16 | 4, 0 | 2, 0 |
+| 17 to 128 | 18, 1 | 11, 3 |
+| 129 to 320 | 36, 1 | 24, 9 |
+| 321 to 1,024 | 73, 0 | 67, 3 |
+
+A jump that is large enough still changes the ranks, as it does in the complete series, but all orders are scored on the same step or slope.
+
+| Option | Why not |
+|---|---|
+| Shifting at shorter gaps | Not built. It would remove the jumps between feeders, which [moves coefficients further](bug-drawn-value-bias.md#jumps-between-feeders) than the draws do |
+| Steps in gaps of up to 1,024 for all orders | Not built. The readings do not show a step, and a random walk would get false ones |
+
+**Tests.** `GapRobustnessTest.jumpInAShorterGapDoesNotDecideTheRanks` and `allOrdersKeepTheSameJumpsInOneStep`, and `DrawnReadingsTest.fitsMatchTheSequentialFitAcrossJumpsInShortGaps`.
+
+**Cost.** A seasonal order now loses the jumps that long runs hide, as a plain one does. On 200,000 rows of feeders with 10% missing in runs of 500, the variance ratio of `(2,1,0)(1,0,0)[48]` went from 1.01 to 0.96,
+and its seasonal coefficient's mean shift from -2.9 to 2.9 standard errors. Conversely, a random walk gets no false step at a break: with runs of 1,500, the scatter of its MA coefficient fell from
+2.8 to 0.5 standard errors. `draw_version` is 3.
