@@ -47,5 +47,27 @@ Failed attempts: the first version treated all identical rows as resent, which s
 A model testing that fix found that it refused ascending hourly files: those of one day with two numeric columns, and those with gaps or special reports
 (`loader_sorted_hourly_file_refused`). Four neighbors that strictly ascend, mostly by a quarter of an hour or more, now show one sorted series
 (`RepeatedHourPropertyTest.loadsSortedHourlySeries`).
-Hourly stations at :51, :53 and :56 were refused too (`loader_stations_at_own_minute`). Pairs that each have their own labels now follow the order of the file
-(`resolvesHourlyStationsAtAdjacentMinutes`).
+Hourly stations at :51, :53 and :56 were refused too (`loader_stations_at_own_minute`). Failed attempt: f3a29e31 let pairs with their own labels follow the file's direction.
+A model testing it found descending stations exchanged (`loader_station_direction_ignored`). Stations spread over the hour had that bug already. If any column may
+label the pairs, each now takes the direction of the neighbors at its own minute (`resolvesHourlyStationsAtAdjacentMinutes`, `resolvesEachStationInItsOwnDirection`).
+
+**A single `02:00` that ended an interval before the clock change was stored an hour late**, without a notice. A model found it with generated files. A single row at the
+end of the hour always counted as the second occurrence. In a file that shows interval ends, it is now treated like any time of the hour
+(`resolvesSingleIntervalEndThatPrecedesSecondOccurrence`, `reportsDefaultForSingleHourlyIntervalEnd`). Suffixed rows after it, or an exact interval of over an hour, also
+decide it (`resolvesSingleBoundByIntervalOrOrder`).
+
+| 8,000 generated files: stations at their own minutes, mixed directions, interval ends, gaps | Correct | Incorrect | Incorrect by the default, with its notice | Refused |
+|---|---|---|---|---|
+| 0.5.0 | 4,538 | 1,491 | 518 | 1,453 |
+| 0.5.1 | 4,545 | 529 | 438 | 2,488 |
+| After both fixes | 5,399 | 50 | 478 | 2,073 |
+
+No file that was correct or refused in 0.5.1 became incorrect, and no correct one is refused. Cost: such files are read once more in each pass.
+
+## Ambiguous files that are not refused
+
+Most of the 50 have the same text as an ordinary file of other instants, so refusing them would refuse that file too:
+
+- `02:00` ends a two-hourly series of interval ends. Nothing shows that convention, and `02:00` is a valid local time.
+- A file sorted by local time lacks one row. `01:00 01:30 01:30` is also an ordered file that lacks the second `01:00`.
+- A two-hourly series has a resent row and few neighbors. It looks like an hourly series with a constant reading.

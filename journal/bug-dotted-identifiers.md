@@ -32,18 +32,31 @@ ignored the names of sparse meters beside their readings (`acceptsSparseMetersWi
 
 A model testing that found a price refused beside two labels that together separate the series (`loader_price_beside_two_labels`). Such a file loads again.
 
+That fix (f3a29e31) took all columns with few values for labels, so four quantized readings hid the feeder (`loader_readings_count_as_labels`, found by a model testing it).
+Labels must now recur as a combination, or be constant for each feeder (`FinalZeroCheckTest.refusesIdentifierBesideQuantizedReadings`). `SampledSeries` also recognizes feeders
+of which each time has only some: their values recur, yet never collide within a time, as readings would.
+
+Beside a record name, 1.1 and 1.10 merged if the feeders differed between the times. A text that is unique in the whole load is no longer a label
+(`refusesEqualIdentifiersAmongChangingFeedersBesideRecordNames`), for one more read of such files. A latitude of 52.50 that alone separates the series differs from a feeder only
+by its column's name, which now exempts it (`acceptsLatitudeThatAloneSeparatesSeries`). A depth of 0.10 in that role still needs `--column-type`.
+
+| Generated files | 1.1 and 1.10 at one time, accepted (of 1,305) | 1.10 without 1.1, accepted (of 1,315) | Prices and readings, refused (of 2,831) |
+|---|---|---|---|
+| 0.5.0 | 350 | 1,315 | 220 |
+| 0.5.1 | 73 | 645 | 195 |
+| After | 36 | 455 | 195 |
+
+Failed attempt: one definition of a label, that of `SampledSeries`, for `MergedIdentifierCheck` too. That version accepted 29 and 420, but refused 54 more valid files.
+No single rule can replace the four checks, since their evidence differs: an option, the stored rows, two texts of one number, and the role of a column.
+
 ## Open
 
 1.10 is still stored as 1.1 if nothing in its load sets it apart from a reading, and 1.1 is absent at its times:
 
-- the file has one series, one time or under four rows (`ReplacedSeriesTest.keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns`);
-- the file's series share no times, or only two columns together separate them.
+- the file has one series, one time or few rows (`ReplacedSeriesTest.keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns`);
+- the file's series share few times, or only two columns together separate them;
+- or 1.1 is present, but a recurring column, such as a status, differs between the two at each shared time.
 
 Rows of 1.1 then join that series. A replacing load deletes its rows only if the files have identical ones, or with an option that says so. Refusing
-these files would refuse a reading such as 12.50 in every ordinary file of two numeric columns.
-
-A model testing these checks found two more:
-
-- Beside a record name, 1.1 and 1.10 still merge if the feeders differ between the times, since the column then counts as readings
-  (`FinalZeroCheckTest.refusesEqualIdentifiersAmongChangingFeedersBesideRecordNames`). Ignoring such names refused sparse meters. Left to try: ignore only a text that is unique in the whole file.
-- A latitude of 52.50 that alone separates the series needs `--column-type`, unlike in 1aa1bb47 (`acceptsLatitudeThatAloneSeparatesSeries`).
+these files would refuse a reading such as 12.50 in every ordinary file of two numeric columns. The second load cannot detect the merge either, since the table
+holds the same bytes after 1.10 as after 1.1.

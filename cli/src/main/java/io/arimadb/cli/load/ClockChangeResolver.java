@@ -161,11 +161,12 @@ final class ClockChangeResolver {
                 throw createAmbiguityError(row, "but it has " + rowCount + " rows");
             }
         }
-        Optional<Set<TimedRow>> firstRows = hour.resolveByNotation();
+        Optional<Set<TimedRow>> firstRows =
+                hour.resolveByLongInterval(neighbors).or(hour::resolveByNotation);
         if (firstRows.isPresent()) {
             return firstRows.get();
         }
-        firstRows = hour.resolveByPairs()
+        firstRows = hour.resolveByPairs(neighbors)
                 .or(() -> hour.resolveByOrder(neighbors.get(), defaultDirection, hasSeriesColumns));
         if (firstRows.isPresent()) {
             file.printNotice(
@@ -259,6 +260,9 @@ final class ClockChangeResolver {
     }
 
     private static boolean showsIntervalEnds(ZoneOffsetTransition transition, List<DeferredRow> rows) {
+        if (rows.stream().anyMatch(row -> row.isRepeat() && row.localTime().equals(transition.getDateTimeBefore()))) {
+            return true;
+        }
         List<LocalDateTime> times = rows.stream().map(DeferredRow::localTime).toList();
         return transition.isOverlap()
                 && Collections.frequency(times, transition.getDateTimeBefore()) == 2

@@ -1,19 +1,27 @@
 package io.arimadb.cli.load;
 
 import io.arimadb.cli.load.file.Row;
+import io.arimadb.cli.load.text.DecimalSeparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Refuses a fraction such as 1.10 in a floating-point column that may identify a file's series, since another load may store 1.1. */
 final class FinalZeroCheck {
     /** Fewer readings are often equal by chance. */
     private static final int MIN_ROW_COUNT = 4;
 
+    /** Equal numbers in such a column are the same position, however they are written. */
+    private static final Pattern COORDINATE_NAME =
+            Pattern.compile("lat|long?|lng|.*(latitude|longitude).*", Pattern.CASE_INSENSITIVE);
+
     private FinalZeroCheck() {}
 
     /** Checks the only column that separates the series. A constant column may as well be a price. */
     static void checkFile(RowEncoder encoder, KeySample sample) {
-        List<Row> rows = sample.getGroups().stream().flatMap(List::stream).toList();
+        SampledSeries series = new SampledSeries(sample);
+        List<Row> rows = series.getRows();
         if (!encoder.getSeriesSources().isEmpty()
                 || encoder.countReadingColumns() < 2
                 || sample.getGroups().size() < 2
@@ -23,8 +31,7 @@ final class FinalZeroCheck {
         SourceFile file = encoder.getFile();
         List<Integer> seriesSources = MergedIdentifierCheck.listSeriesSources(encoder, sample);
         IntStream.range(0, encoder.getFieldCount())
-                .filter(column -> encoder.mayMergeIdentifiers(column)
-                        && seriesSources.equals(List.of(encoder.getSourceColumn(column))))
+                .filter(encoder::mayMergeIdentifiers)
                 .forEach(column -> {
                     int source = encoder.getSourceColumn(column);
                     rows.stream()
@@ -33,28 +40,45 @@ final class FinalZeroCheck {
                             .filter(row -> encoder.findFraction(row, column).isPresent())
                             .map(row -> row.getCell(source))
                             .findFirst()
-                            .filter(_ -> !hasOtherIdentifiers(encoder, sample, source))
+                            .filter(_ -> seriesSources.contains(source) || series.identifiesSeries(source))
+                            .filter(_ -> !COORDINATE_NAME
+                                    .matcher(file.columnNames().get(source))
+                                    .matches())
+                            .filter(_ -> !hasOtherIdentifiers(encoder, series, source))
                             .ifPresent(text -> {
                                 throw file.createValueError(source, text, encoder.describeIdentifierLoss(column));
                             });
                 });
     }
 
-    /** Returns whether the recurring columns other than {@code source} together separate the rows of each sampled time. */
-    private static boolean hasOtherIdentifiers(RowEncoder encoder, KeySample sample, int source) {
-        List<Integer> labelSources = IntStream.range(0, encoder.getFieldCount())
+    /**
+     * Returns whether other columns separate the same series as {@code source}. Readings also differ among the rows of a time, but their
+     * combinations do not recur. The candidates are the columns that are constant for each value of {@code source}, the recurring texts,
+     * each recurring column, and each prefix of those, since labels usually precede readings.
+     */
+    private static boolean hasOtherIdentifiers(RowEncoder encoder, SampledSeries series, int source) {
+        List<Integer> otherSources = IntStream.range(0, encoder.getFieldCount())
                 .map(encoder::getSourceColumn)
-                .filter(other -> other != source
-                        && other != ColumnMapping.ABSENT
-                        && KeySample.hasRecurringValues(sample.getGroups(), other))
+                .filter(other ->
+                        other != source && other != ColumnMapping.ABSENT && !series.isRedundant(other, List.of()))
                 .boxed()
                 .toList();
-        return sample.getGroups().stream()
-                .allMatch(rows -> rows.size()
-                        == rows.stream()
-                                .map(row ->
-                                        labelSources.stream().map(row::getCell).toList())
-                                .distinct()
-                                .count());
+        List<Integer> dependentSources = otherSources.stream()
+                .filter(other -> series.determinesColumn(source, other))
+                .toList();
+        List<Integer> recurringSources = otherSources.stream()
+                .filter(other -> series.hasRecurringValues(List.of(other)))
+                .toList();
+        List<Integer> textSources = recurringSources.stream()
+                .filter(other ->
+                        series.getRows().stream().noneMatch(row -> DecimalSeparator.isNumber(row.getCell(other))))
+                .toList();
+        Stream<List<Integer>> candidates = IntStream.range(0, recurringSources.size())
+                .boxed()
+                .flatMap(index ->
+                        Stream.of(List.of(recurringSources.get(index)), recurringSources.subList(0, index + 1)));
+        return series.isRedundant(source, dependentSources)
+                || Stream.concat(Stream.of(textSources), candidates)
+                        .anyMatch(labels -> series.isRedundant(source, labels) && series.hasRecurringValues(labels));
     }
 }

@@ -1,6 +1,7 @@
 package io.arimadb.cli.load;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Suppliers;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.arimadb.cli.client.InvalidInputException;
@@ -12,8 +13,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Refuses rows with the same time and labels in which a floating-point column would make 1.1 and 1.10 equal. */
 final class MergedIdentifierCheck {
@@ -28,7 +31,7 @@ final class MergedIdentifierCheck {
 
     private MergedIdentifierCheck() {}
 
-    /** Reads the files twice more, but only for a column that has final zeros and fractions of different lengths. */
+    /** Reads the files two or three times more, but only for a column that has final zeros and fractions of different lengths. */
     static void checkFiles(List<RowEncoder> encoders, Function<RowEncoder, KeySample> sampleFunction) {
         // Files with the same columns share a sample.
         List<RowEncoder> distinctEncoders = encoders.stream()
@@ -38,6 +41,7 @@ final class MergedIdentifierCheck {
                 .toList();
         distinctEncoders.forEach(encoder -> checkSeriesColumn(encoder, sampleFunction.apply(encoder)));
         List<Integer> recurringColumns = listRecurringColumns(distinctEncoders, sampleFunction);
+        Supplier<List<Integer>> uniqueColumnSupplier = Suppliers.memoize(() -> listUniqueColumns(encoders));
         for (int index = 0; index < encoders.getFirst().getFieldCount(); index++) {
             int column = index;
             List<RowEncoder> candidates = encoders.stream()
@@ -47,7 +51,11 @@ final class MergedIdentifierCheck {
                     && candidates.stream()
                             .anyMatch(encoder ->
                                     encoder.getFile().forms().hasFinalZero(encoder.getSourceColumn(column)))) {
-                checkColumn(candidates, column, recurringColumns);
+                checkColumn(
+                        candidates,
+                        column,
+                        recurringColumns,
+                        recurringColumns.contains(column) ? List.of() : uniqueColumnSupplier.get());
             }
         }
     }
@@ -112,9 +120,10 @@ final class MergedIdentifierCheck {
                 > 1;
     }
 
-    private static void checkColumn(List<RowEncoder> encoders, int column, List<Integer> recurringColumns) {
+    private static void checkColumn(
+            List<RowEncoder> encoders, int column, List<Integer> recurringColumns, List<Integer> uniqueColumns) {
         TreeMap<Long, Cell> cellsByHash = new TreeMap<>();
-        scanFractions(encoders, column, recurringColumns, (hash, cell) -> {
+        scanFractions(encoders, column, recurringColumns, uniqueColumns, (hash, cell) -> {
             if (cell.number.endsWith("0")) {
                 cellsByHash.putIfAbsent(hash, cell);
             }
@@ -122,7 +131,7 @@ final class MergedIdentifierCheck {
                 cellsByHash.pollLastEntry();
             }
         });
-        scanFractions(encoders, column, recurringColumns, (hash, cell) -> {
+        scanFractions(encoders, column, recurringColumns, uniqueColumns, (hash, cell) -> {
             Cell other = cellsByHash.getOrDefault(hash, cell);
             if (!other.number.equals(cell.number)) {
                 SourceFile file = other.encoder.getFile();
@@ -135,19 +144,54 @@ final class MergedIdentifierCheck {
         });
     }
 
+    /** Reads the files, and returns the table's columns whose sampled texts each occur in one row, such as record names. */
+    private static List<Integer> listUniqueColumns(List<RowEncoder> encoders) {
+        List<KeySample> samples = Stream.generate(KeySample::new)
+                .limit(encoders.getFirst().getFieldCount())
+                .toList();
+        // Only the row counts are used, so the samples retain no cells.
+        Row emptyRow = new Row(0, List.of());
+        for (RowEncoder encoder : encoders) {
+            encoder.getFile().scanRows(row -> {
+                for (int column = 0; column < samples.size(); column++) {
+                    int source = encoder.getSourceColumn(column);
+                    if (source != ColumnMapping.ABSENT) {
+                        samples.get(column)
+                                .addRow(
+                                        Hashing.sipHash24()
+                                                .hashUnencodedChars(row.getCell(source))
+                                                .asLong(),
+                                        emptyRow);
+                    }
+                }
+            });
+        }
+        return IntStream.range(0, samples.size())
+                .filter(column -> RepeatedTimes.find(samples.get(column)).isEmpty())
+                .boxed()
+                .toList();
+    }
+
     /** Passes on each cell that is no integer, with a hash of its value and of its row's time and labels. */
     private static void scanFractions(
-            List<RowEncoder> encoders, int column, List<Integer> recurringColumns, BiConsumer<Long, Cell> consumer) {
+            List<RowEncoder> encoders,
+            int column,
+            List<Integer> recurringColumns,
+            List<Integer> uniqueColumns,
+            BiConsumer<Long, Cell> consumer) {
         for (RowEncoder encoder : encoders) {
             SourceFile file = encoder.getFile();
             int source = encoder.getSourceColumn(column);
             KeyParser parser = encoder.getKeyParser();
             int clockColumn = parser == null ? encoder.getTimeColumn() : parser.getClockColumn();
-            // Beside readings, any text or recurring number is a label. Beside a possible identifier, only a recurring
-            // text is.
+            // Beside readings, the labels are recurring numbers and all texts but record names.
+            // Beside a possible identifier, they are the recurring texts.
             boolean hasReadings = !recurringColumns.contains(column) || encoder.countReadingColumns() < 2;
             Set<Integer> recurringSources =
                     recurringColumns.stream().map(encoder::getSourceColumn).collect(Collectors.toSet());
+            Set<Integer> recordNameSources = encoder.countReadingColumns() < 2
+                    ? Set.of()
+                    : uniqueColumns.stream().map(encoder::getSourceColumn).collect(Collectors.toSet());
             file.scanRows(row -> encoder.findFraction(row, column).ifPresent(number -> {
                 Hasher hasher = Hashing.sipHash24()
                         .newHasher()
@@ -159,7 +203,8 @@ final class MergedIdentifierCheck {
                         .filter(other -> other == encoder.getTimeColumn()
                                 || encoder.getSeriesSources().contains(other)
                                 || (LETTERS.matchesAnyOf(row.getCell(other))
-                                        ? hasReadings || recurringSources.contains(other)
+                                        ? (hasReadings && !recordNameSources.contains(other))
+                                                || recurringSources.contains(other)
                                         : hasReadings && recurringSources.contains(other)))
                         .forEach(other ->
                                 hasher.putUnencodedChars(row.getCell(other)).putChar('\0'));

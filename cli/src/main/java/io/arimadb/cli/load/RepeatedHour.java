@@ -1,9 +1,11 @@
 package io.arimadb.cli.load;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
+import com.google.common.math.LongMath;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.sql.type.DateTimes;
 import java.time.zone.ZoneOffsetTransition;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -80,51 +83,90 @@ final class RepeatedHour {
         for (TimedRow row : orderedRows) {
             hasClockChanged |= isOrdered && row.time <= previousTime;
             previousTime = row.time;
+            boolean followsHour = !isOrdered && !hasIntervalEnds && row.time == endTime;
             if (getRowsAtTime(row).stream().anyMatch(TimedRow::hasSuffix)
                     ? !row.hasSuffix
-                    : isSingleStart(row) || !(hasClockChanged || isSingleEnd(row))) {
+                    : isSingleStart(row) || !(hasClockChanged || followsHour)) {
                 firstRows.add(row);
             }
         }
         return Optional.of(firstRows);
     }
 
-    /** Resolves a complete hour, which has two rows for each time, in the file's direction. This needs no neighbors. */
-    Optional<Set<TimedRow>> resolveByPairs() {
-        List<TimedRow> pairedRows =
-                rows.stream().filter(row -> !isSingleBound(row)).toList();
-        Set<Long> times = pairedRows.stream().map(TimedRow::time).collect(toSet());
+    /**
+     * Resolves a complete hour, which has two rows for each time. One ordered series has the file's direction, and needs no
+     * {@code neighbors}. Pairs that may belong to different series, such as stations at their own minutes, each have their own.
+     */
+    Optional<Set<TimedRow>> resolveByPairs(Supplier<List<TimedRow>> neighbors) {
+        List<List<TimedRow>> pairs = rowsByTime.values().stream()
+                .filter(pair -> !isSingleBound(pair.getFirst()))
+                .toList();
+        Set<Long> times = pairs.stream().map(pair -> pair.getFirst().time).collect(toSet());
         Set<Long> bounds = Set.of(startTime, endTime);
-        boolean isOrderedHour = getDirection() == fileDirection
-                && (bounds.containsAll(times) || findLongestGap() <= clockShift - maxJitter);
-        if (fileDirection == 0
-                || pairedRows.stream().anyMatch(row -> countRowsAtTime(row) != 2)
-                || times.containsAll(bounds)
-                || !(isOrderedHour || hasOneSeriesPerTime(pairedRows))) {
+        if (pairs.isEmpty() || pairs.stream().anyMatch(pair -> pair.size() != 2) || times.containsAll(bounds)) {
             return Optional.empty();
         }
-        return Optional.of(rows.stream()
-                .filter(row -> isSingleBound(row)
-                        ? isSingleStart(row)
-                        : row.equals(getRowsAtTime(row).get(fileDirection > 0 ? 0 : 1)))
-                .collect(toSet()));
+        boolean isOrderedHour = getDirection() == fileDirection
+                && (bounds.containsAll(times) || findLongestGap() <= clockShift - maxJitter);
+        int defaultDirection = isOrderedHour ? fileDirection : 0;
+        Map<Long, List<TimedRow>> rowsByPhase = mayBeSeveralSeries(pairs)
+                ? mergeNeighbors(neighbors.get()).stream().collect(groupingBy(this::getPhase))
+                : Map.of();
+        Set<TimedRow> firstRows = rows.stream().filter(this::isSingleStart).collect(toCollection(HashSet::new));
+        for (List<TimedRow> pair : pairs) {
+            List<TimedRow> series = rowsByPhase.getOrDefault(getPhase(pair.getFirst()), pair);
+            int direction = series.size() == 2 ? defaultDirection : findStrictDirection(series);
+            if (direction == 0 || (fileDirection == 0 && series.size() - 2 < MIN_SPARSE_NEIGHBOR_COUNT)) {
+                return Optional.empty();
+            }
+            firstRows.add(direction > 0 ? pair.getFirst() : pair.getLast());
+        }
+        return Optional.of(firstRows);
     }
 
-    /** Returns whether each of several pairs has its own text labels, as hourly stations at different minutes have, and not all are resent rows. */
-    private boolean hasOneSeriesPerTime(List<TimedRow> pairedRows) {
-        int pairCount = pairedRows.size() / 2;
-        return pairCount > 1
-                && pairedRows.stream()
-                        .allMatch(row -> listLabels(row)
-                                .equals(listLabels(getRowsAtTime(row).getFirst())))
-                && pairedRows.stream().map(RepeatedHour::listLabels).distinct().count() == pairCount
-                && pairedRows.stream().map(TimedRow::cells).distinct().count() > pairCount;
+    /** Returns whether a column other than the time is equal within each pair and differs between pairs, and not all pairs are resent rows. */
+    private static boolean mayBeSeveralSeries(List<List<TimedRow>> pairs) {
+        List<TimedRow> firstRows = pairs.stream().map(List::getFirst).toList();
+        List<String> cells = firstRows.getFirst().cells;
+        return pairs.stream().anyMatch(pair -> !pair.getFirst().cells.equals(pair.getLast().cells))
+                && IntStream.range(0, cells.size())
+                        .filter(column -> !cells.get(column).contains(":") && countValues(firstRows, column) > 1)
+                        .anyMatch(column -> pairs.stream().allMatch(pair -> countValues(pair, column) == 1));
     }
 
-    private static List<String> listLabels(TimedRow row) {
-        return row.cells.stream()
-                .filter(cell -> !DecimalSeparator.isNumber(cell) && !cell.contains(":"))
-                .toList();
+    /** Returns the row's offset within its hour, which a series with a fixed schedule has in every hour. */
+    private long getPhase(TimedRow row) {
+        return Math.floorMod(row.time - startTime, clockShift);
+    }
+
+    /** Returns 1 if the times of {@code series} never decrease, -1 if they never increase, and otherwise 0. */
+    private static int findStrictDirection(List<TimedRow> series) {
+        return Long.signum(getSteps(series).map(Long::signum).distinct().sum());
+    }
+
+    /**
+     * Resolves a single reading, which may be resent, if its first occurrence continues an exact interval on both sides. That
+     * interval must exceed the clock shift, so another reading at {@code endTime} follows the hour.
+     */
+    Optional<Set<TimedRow>> resolveByLongInterval(Supplier<List<TimedRow>> neighbors) {
+        TimedRow firstRow = sortRowsByTime().getFirst();
+        if (!rows.stream()
+                .allMatch(row -> !row.hasSuffix
+                        && (row.time == firstRow.time || row.time == endTime)
+                        && row.cells.equals(getRowsAtTime(row).getFirst().cells))) {
+            return Optional.empty();
+        }
+        long[] offsets = mergeNeighbors(neighbors.get()).stream()
+                .filter(row -> row.time != firstRow.time)
+                .mapToLong(row -> row.time - firstRow.time + (row.time >= endTime ? clockShift : 0))
+                .distinct()
+                .sorted()
+                .toArray();
+        boolean continuesInterval = offsets.length >= MIN_SPARSE_NEIGHBOR_COUNT
+                && offsets[0] < 0
+                && offsets[offsets.length - 1] > 0
+                && LongStream.of(offsets).map(Math::abs).reduce(0, LongMath::gcd) > clockShift;
+        return continuesInterval ? Optional.of(Set.copyOf(getRowsAtTime(firstRow))) : Optional.empty();
     }
 
     /**
@@ -278,9 +320,9 @@ final class RepeatedHour {
         return hasIntervalEnds && row.time == startTime && countRowsAtTime(row) == 1;
     }
 
-    /** Only a second row at {@code endTime} shows that the first ends an interval before the clock change. */
+    /** In a file of interval ends, a row at {@code endTime} may belong to either occurrence. */
     private boolean isSingleEnd(TimedRow row) {
-        return row.time == endTime && countRowsAtTime(row) == 1;
+        return !hasIntervalEnds && row.time == endTime && countRowsAtTime(row) == 1;
     }
 
     private static LongStream getSteps(List<TimedRow> series) {

@@ -433,6 +433,61 @@ class ClockChangeTest {
                 .allMatch(row -> row.endsWith("|" + loaded.getTime(row).getHour()));
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, true", "2, false", "14, true", "14, false"})
+    void resolvesEachStationInItsOwnDirection(int spacingMinutes, boolean isSortedByHour) throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (int index = 0; index < 4 * 24; index++) {
+            int station = isSortedByHour ? index % 4 : index / 24;
+            int hourIndex = isSortedByHour ? index / 4 : index % 24;
+            int hour = isSortedByHour || station == 1 ? 23 - hourIndex : hourIndex;
+            Instant time =
+                    Instant.parse("2024-11-03T00:05:00Z").plusSeconds(3600L * hour + 60L * spacingMinutes * station);
+            lines.add(
+                    "%s,S%d,%d".formatted(LocalDateTime.ofInstant(time, ZoneId.of("America/New_York")), station, hour));
+        }
+        LoadedFile loaded = loadIntoNewTable(writeFile("time,station,v", lines), NEW_YORK);
+
+        assertThat(loaded.rows())
+                .hasSameSizeAs(lines)
+                .allMatch(row -> row.endsWith("|" + loaded.getTime(row).getHour()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "02_22:00 03_00:00 03_02:00 03_03:00 03_05:00, 2024-11-03T02:00, 120",
+        "02_21:00 02_23:00 03_01:00 03_02:00 03_04:00, 2024-11-03T01:00, 120",
+        "02_19:00 02_22:00 03_01:00 03_03:00 03_06:00, 2024-11-02T23:00, 180",
+        "02_22:00 03_00:00 03_01:00 03_03:00 03_05:00, 2024-11-03T02:00, 120",
+        "03_00:30 03_01:00 03_01:30 03_02:00 03_01:30*, 2024-11-03T04:30, 30"
+    })
+    void resolvesSingleBoundByIntervalOrOrder(String times, String firstTime, int stepMinutes) throws Exception {
+        loadIntoNewTable(writeTimes("2024-11-", times), NEW_YORK).assertIsSeries(firstTime, stepMinutes, 5);
+    }
+
+    @Test
+    void resolvesSingleIntervalEndThatPrecedesSecondOccurrence() throws Exception {
+        Path file = writeTimes(
+                "",
+                "2023-11-05_01:00 2023-11-05_02:00 2023-11-05_02:00"
+                        + " 00:30 01:00 01:30 02:00 01:30 02:30 03:00 03:30".replace(" ", " 2024-11-03_"));
+
+        assertThat(loadIntoNewTable(file, NEW_YORK).rows())
+                .contains("2024-11-03 05:30:00+00|5", "2024-11-03 06:00:00+00|6", "2024-11-03 06:30:00+00|7");
+    }
+
+    @Test
+    void reportsDefaultForSingleHourlyIntervalEnd() throws Exception {
+        Path file = writeTimes(
+                "",
+                "2023-11-05_01:00 2023-11-05_02:00 2023-11-05_02:00"
+                        + " 00:00 01:00 02:00 03:00".replace(" ", " 2024-11-03_"));
+        LoadedFile loaded = loadIntoNewTable(file, NEW_YORK);
+
+        assertThat(loaded.rows()).contains("2024-11-03 05:00:00+00|4", "2024-11-03 07:00:00+00|5");
+        assertThat(loaded.getNotice("occurs only once")).contains("read as the second");
+    }
+
     @Test
     void refusesJitteredHourWithLateRow() throws Exception {
         Path file = writeTimes("2024-11-03 ", "00:21 00:42 01:01 01:22 01:43 01:24 01:05 01:46 02:07 02:28");

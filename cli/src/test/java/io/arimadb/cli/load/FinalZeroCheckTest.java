@@ -4,12 +4,16 @@ import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.arimadb.cli.client.InvalidInputException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FinalZeroCheckTest {
     @Test
@@ -21,7 +25,6 @@ class FinalZeroCheckTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = InvalidInputException.class)
     void acceptsLatitudeThatAloneSeparatesSeries(@TempDir Path directory) throws Exception {
         Path file = Files.writeString(
                 directory.resolve("data.csv"),
@@ -30,10 +33,56 @@ class FinalZeroCheckTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = AssertionError.class)
     void refusesEqualIdentifiersAmongChangingFeedersBesideRecordNames(@TempDir Path directory) throws Exception {
         Path file = Files.writeString(
                 directory.resolve("data.csv"), "ts,record,feeder,mw\n1,r1,1.1,5\n1,r2,1.10,6\n2,r3,1.2,7\n2,r4,1.3,9");
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 0.3})
+    void refusesIdentifierBesideQuantizedReadings(double reportProbability, @TempDir Path directory) throws Exception {
+        Path file = writeReadings(directory, "feeder", reportProbability, (_, series) -> "1." + (10 + series));
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+        assertThat(LoadedFile.loadWithAdvice(file).rows()).anyMatch(row -> row.contains("|1.10|"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 0.3})
+    void acceptsChangingPriceBesideLabelsAndQuantizedReadings(double reportProbability, @TempDir Path directory)
+            throws Exception {
+        Path file = writeReadings(
+                directory,
+                "zone,tariff,price",
+                reportProbability,
+                (time, series) -> "Z%d,%d,0.%d".formatted(series / 2, series % 2, 30 + (time + series) % 30));
+        assertThat(loadIntoNewTable(file).rows())
+                .hasSize(Files.readAllLines(file).size() - 1);
+    }
+
+    /** Writes 48 times of 30 series. {@code labelFunction} receives the indexes of the time and the series. */
+    private static Path writeReadings(
+            Path directory,
+            String labelNames,
+            double reportProbability,
+            BiFunction<Integer, Integer, String> labelFunction)
+            throws Exception {
+        Random random = new Random(1);
+        List<String> lines = new ArrayList<>(List.of("ts," + labelNames + ",volts,amps,pf,hz"));
+        for (int time = 0; time < 48; time++) {
+            for (int series = 0; series < 30; series++) {
+                if (random.nextDouble() < reportProbability) {
+                    lines.add("%d,%s,%d,%d,%d,%d"
+                            .formatted(
+                                    time,
+                                    labelFunction.apply(time, series),
+                                    random.nextInt(210, 250),
+                                    random.nextInt(10, 50),
+                                    random.nextInt(60, 100),
+                                    random.nextInt(4980, 5020)));
+                }
+            }
+        }
+        return Files.write(directory.resolve("data.csv"), lines);
     }
 }
