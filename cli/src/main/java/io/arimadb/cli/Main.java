@@ -51,9 +51,20 @@ public final class Main {
             RecoverCommand.class,
             CertsCommand.class);
 
+    /** The JVM substitutes this for each byte that it cannot decode, which would make different names equal. */
+    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
     private Main() {}
 
     public static void main(String[] arguments) {
+        for (String argument : arguments) {
+            if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+                System.err.printf(
+                        "arimadb: the argument \"%s\" is not valid %s; set LC_ALL to an installed locale with the terminal's encoding%n",
+                        argument, System.getProperty("native.encoding"));
+                System.exit(2);
+            }
+        }
         CommandLine commandLine = new CommandLine(new Main());
         selectSubcommands(arguments).forEach(commandLine::addSubcommand);
         int exitStatus = configureCommandLine(commandLine).execute(arguments);
