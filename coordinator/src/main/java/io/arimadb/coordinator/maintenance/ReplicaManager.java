@@ -48,15 +48,15 @@ final class ReplicaManager {
         repairer.resolveLastCommit();
         releaser.releaseBlocks();
         sweeper.sweepFiles(tracker.refreshInventories());
-        removeDrainedWorkers();
         // A worker that sends heartbeats but cannot be listed is replaced like one that is down.
         ReplicaView view = tracker.createView();
-        return repairer.repairReplicas(
-                downWorkers.updateKeys(listWorkerIds(worker -> !view.hasInventory(worker.id()))));
+        Set<Integer> failedWorkerIds = downWorkers.updateKeys(listWorkerIds(worker -> !view.hasInventory(worker.id())));
+        removeDrainedWorkers(view, failedWorkerIds);
+        return repairer.repairReplicas(failedWorkerIds);
     }
 
     /** The catalog refuses a commit that names a removed worker, so earlier transactions get a grace period to finish. */
-    private void removeDrainedWorkers() {
+    private void removeDrainedWorkers(ReplicaView view, Set<Integer> failedWorkerIds) {
         List<Integer> drainingIds = listWorkerIds(WorkerStatus::draining);
         CatalogState state = context.catalog().getLocalState();
         Set<Integer> overdueIds = drainingWorkers.updateKeys(drainingIds);
@@ -67,11 +67,20 @@ final class ReplicaManager {
             boolean awaitsWriters =
                     !overdueIds.contains(workerId) && !Collections.disjoint(writers, state.getOpenTransactions());
             if (!awaitsWriters
-                    && state.getAllReplicas().values().stream().noneMatch(replicas -> replicas.contains(workerId))) {
+                    && state.getAllReplicas().values().stream().noneMatch(replicas -> replicas.contains(workerId))
+                    && (failedWorkerIds.contains(workerId) || !canHaveRequiredCopy(view, workerId))) {
                 context.catalog().executeAsLeader(epoch, CatalogCommands.removeWorker(workerId));
                 LOGGER.info("Worker {} is decommissioned and can be stopped", workerId);
             }
         }
+    }
+
+    /** Returns whether a repair may need one of the worker's unrecorded copies, which its removal would make unreachable. */
+    private static boolean canHaveRequiredCopy(ReplicaView view, int workerId) {
+        return view.getState().getAllReplicas().keySet().stream()
+                .filter(blockId -> !view.hasInventory(workerId)
+                        || view.listUnrecordedCopies(blockId).contains(workerId))
+                .anyMatch(blockId -> !view.isFullyReplicated(blockId));
     }
 
     private List<Integer> listWorkerIds(Predicate<WorkerStatus> filter) {

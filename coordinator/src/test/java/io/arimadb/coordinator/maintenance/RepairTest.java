@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest extends MaintenanceTestBase {
     @Test
@@ -118,6 +120,33 @@ class RepairTest extends MaintenanceTestBase {
 
         cluster.startWorker(1);
         runRoundsUntil(() -> cluster.membership.getStatus(1).isEmpty());
+        cluster.stopWorker(1);
+        assertKeys(List.of(1L, 2L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void decommissioningWaitsForTheOnlyCopyEvenIfItIsUnrecorded(boolean isWorkerLive) throws IOException {
+        BlockId blockId = createSurplusCopyOnStoppedFirstWorker();
+        cluster.addWorker();
+        cluster.addWorker();
+        cluster.stopWorker(2);
+        cluster.stopWorker(3);
+        cluster.startWorker(1);
+        manager.runRound();
+        if (!isWorkerLive) {
+            cluster.stopWorker(1);
+        }
+
+        decommissionWorker(1);
+        manager.runRound();
+
+        assertThat(cluster.membership.getStatus(1)).isPresent();
+        if (!isWorkerLive) {
+            cluster.startWorker(1);
+        }
+        runRoundsUntil(() -> cluster.membership.getStatus(1).isEmpty());
+        assertThat(getReplicas(blockId)).contains(4, 5);
         cluster.stopWorker(1);
         assertKeys(List.of(1L, 2L));
     }
