@@ -141,7 +141,8 @@ final class MadlibFunctions {
 
     private static RowType<FitRow> createModelColumns(FittedModel model) {
         RowType<FitRow> columns = new RowType<>();
-        if (model.order().getArLag() > 0) {
+        // A table needs a visible column.
+        if (model.order().getArLag() > 0 || (model.order().getMaLag() == 0 && !model.hasMean())) {
             columns = columns.withColumn("ar_params", PgType.FLOAT8_ARRAY, _ -> model.getArCoefficients(0))
                     .withColumn("ar_std_errors", PgType.FLOAT8_ARRAY, _ -> model.getArStandardErrors(0));
         }

@@ -99,6 +99,30 @@ class FittedRowsTest extends SqlTestBase {
         assertThat(queryRows("SELECT count(*) FROM m_residual")).containsExactly("2000");
     }
 
+    @Test
+    void madlibModelWithoutCoefficientsHidesItsKey() throws SQLException {
+        execute("SELECT arima_generate('t', 500, d => 1)");
+
+        execute("SELECT madlib.arima_train('t', 'm', 'ts', 'value', NULL, FALSE, ARRAY[0, 1, 0])");
+
+        assertThat(queryRows("SELECT * FROM m")).containsExactly("{}|{}");
+    }
+
+    /** A new version would fail a running madlib.arima_train, and make a forecast warn that the table has changed. */
+    @Test
+    void repeatedRetentionDeleteKeepsTheSnapshotVersion() throws SQLException {
+        execute("SELECT arima_generate('t', 500)");
+        execute("DELETE FROM t WHERE ts < 100");
+        String sql = "SELECT snapshot_version FROM arima_fit('t', 'value', '(1,0,0)')";
+        String version = queryRows(sql).getFirst();
+
+        execute("DELETE FROM t WHERE ts < 100");
+
+        assertThat(queryRows(sql)).containsExactly(version);
+        execute("DELETE FROM t WHERE ts < 101");
+        assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("399");
+    }
+
     /** The call succeeds only if it ends before the DELETE commits. */
     @Test
     void madlibWritesNoResidualsOfLaterRows() throws Exception {
