@@ -40,6 +40,7 @@ import io.arimadb.storage.block.EncodedBlock;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -325,9 +326,16 @@ class BlockReplicationTest {
         return fifo;
     }
 
+    /** Renames {@code fifo} first: the released write opens its path again for the fsync, which on a FIFO would block forever. */
     private static void drainFifo(Path fifo) throws IOException {
-        try (InputStream input = Files.newInputStream(fifo)) {
-            Files.delete(fifo);
+        Path renamedFifo = Files.move(fifo, fifo.resolveSibling("renamed-fifo"));
+        InputStream input;
+        // This writer keeps the open from blocking if the stalled write has not opened the FIFO yet.
+        try (var _ = new RandomAccessFile(renamedFifo.toFile(), "rw")) {
+            input = Files.newInputStream(renamedFifo);
+        }
+        try (input) {
+            Files.delete(renamedFifo);
             ByteStreams.exhaust(input);
         }
     }
