@@ -8,16 +8,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs CPU-bound tasks on a fixed set of platform threads, giving each queue key an equal share of their time.
  *
  * <p>The next task comes from the key that has used the least time. A key that was idle starts level with the least
- * served active key, so it is served next. Tasks are never interrupted. One key runs at most {@code threadCount} tasks
+ * served active key, so it is served next. Tasks are interrupted only within {@link #runCancelably}. One key runs at most {@code threadCount} tasks
  * at once, and there is one thread more, so that a short task need not wait for another key's long task to end.
  */
 public final class FairExecutor implements AutoCloseable {
+    private static final ScopedValue<CompletableFuture<?>> CURRENT_FUTURE = ScopedValue.newInstance();
+
     private final Map<Object, TaskQueue> queues = new HashMap<>();
     private final List<Thread> threads = new ArrayList<>();
     private final int threadCount;
@@ -60,7 +64,7 @@ public final class FairExecutor implements AutoCloseable {
         return future;
     }
 
-    /** Runs a task and waits for it. After an interruption of the caller, a started task still runs to its end. */
+    /** Runs a task and waits for it. After an interruption of the caller, a started task still runs to its end or to {@link #runCancelably}. */
     public <T> T call(Object queueKey, Callable<T> callable) {
         CompletableFuture<T> future = submit(queueKey, callable);
         try {
@@ -79,6 +83,23 @@ public final class FairExecutor implements AutoCloseable {
         } finally {
             futures.forEach(future -> future.cancel(false));
         }
+    }
+
+    /**
+     * Runs a part of the current task, and interrupts it once the task's future is canceled. {@code computation} must use no channel,
+     * which an interruption would close. On a thread of no executor, it simply runs.
+     */
+    public static void runCancelably(Runnable computation) {
+        if (!CURRENT_FUTURE.isBound()) {
+            computation.run();
+            return;
+        }
+        FutureTask<?> part = new FutureTask<>(Executors.callable(computation));
+        var _ = CURRENT_FUTURE.get().whenComplete((_, _) -> part.cancel(true));
+        part.run();
+        // A FutureTask delivers its interrupt before run returns, so none reaches a later task.
+        var _ = Thread.interrupted();
+        Blocking.await(part);
     }
 
     @Override
@@ -162,7 +183,7 @@ public final class FairExecutor implements AutoCloseable {
                 return;
             }
             try {
-                future.complete(callable.call());
+                future.complete(ScopedValue.where(CURRENT_FUTURE, future).call(callable::call));
             } catch (Throwable e) {
                 future.completeExceptionally(e);
             }

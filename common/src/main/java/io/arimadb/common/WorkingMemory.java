@@ -18,7 +18,7 @@ public final class WorkingMemory {
     private final Semaphore freeMib;
     private final ScopedValue<Grant> currentGrant = ScopedValue.newInstance();
 
-    WorkingMemory(long capacityBytes) {
+    public WorkingMemory(long capacityBytes) {
         capacityMib = Math.toIntExact(capacityBytes >> MIB_SHIFT);
         freeMib = new Semaphore(capacityMib, true);
     }

@@ -32,6 +32,32 @@ class FairExecutorTest {
     }
 
     @Test
+    void cancellationInterruptsOnlyTheCancelablePartOfATask() {
+        var started = new CompletableFuture<Boolean>();
+        var isInterruptedAfterwards = new CompletableFuture<Boolean>();
+        try (var executor = new FairExecutor("test", 1)) {
+            var task = executor.submit("search", () -> {
+                try {
+                    FairExecutor.runCancelably(() -> {
+                        started.complete(true);
+                        Blocking.sleep(Duration.ofDays(1));
+                    });
+                    return true;
+                } finally {
+                    isInterruptedAfterwards.complete(Thread.currentThread().isInterrupted());
+                }
+            });
+            started.join();
+
+            task.cancel(false);
+
+            assertThat(isInterruptedAfterwards)
+                    .succeedsWithin(Duration.ofMinutes(2))
+                    .isEqualTo(false);
+        }
+    }
+
+    @Test
     void aNewKeyOvertakesABacklogAndCanceledTasksDoNotRun() {
         List<String> executed = new ArrayList<>();
         var started = new CompletableFuture<Boolean>();

@@ -96,6 +96,22 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
      * @param noise gives a standard normal value for each index of {@code missingRows}
      */
     void redrawValues(double[] values, int count, int[] missingRows, IntToDoubleFunction noise) {
+        int[] firstColumns = findFirstColumns(missingRows);
+        double[] steps = ProfileCholesky.callWithPrecisionMatrix(
+                firstColumns, precision -> drawSteps(values, count, missingRows, noise, firstColumns, precision));
+        for (int i = 0; i < steps.length; i++) {
+            values[missingRows[i]] += steps[i];
+        }
+    }
+
+    /** Returns what {@link #redrawValues} adds to each missing value. {@code precision} is a zero matrix with the profile {@code firstColumns}. */
+    private double[] drawSteps(
+            double[] values,
+            int count,
+            int[] missingRows,
+            IntToDoubleFunction noise,
+            int[] firstColumns,
+            ProfileCholesky precision) {
         int maxLag = getMaxLag();
         double[] polynomial = getPolynomial(0);
         double[] weightProducts = new double[maxLag + 1];
@@ -106,8 +122,6 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
         }
         int[] distances = listNonzeroIndexes(weightProducts);
         double offset = intercept * WindowSums.sumRange(weights, 0, weights.length);
-        int[] firstColumns = findFirstColumns(missingRows);
-        ProfileCholesky precision = new ProfileCholesky(firstColumns);
         double[] steps = new double[missingRows.length];
         for (int i = 0, toeplitzEnd = 0; i < steps.length; i++) {
             Blocking.checkInterrupted();
@@ -144,9 +158,7 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
             steps[i] += deviation * noise.applyAsDouble(i);
         }
         precision.solveUpper(steps);
-        for (int i = 0; i < steps.length; i++) {
-            values[missingRows[i]] += steps[i];
-        }
+        return steps;
     }
 
     /** {@code distances} lists the nonzero {@code taps}, the first of which is at distance 0. */

@@ -1,5 +1,10 @@
 package io.arimadb.model.readings;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.common.WorkingMemory;
+import java.util.function.Function;
+
 /**
  * The factorization {@code L L'} of a positive semidefinite matrix, of which only each row's entries from its first nonzero
  * column to the diagonal are stored. An unknown that depends linearly on the earlier ones is 0 in every solution, which a
@@ -7,6 +12,14 @@ package io.arimadb.model.readings;
  */
 final class ProfileCholesky {
     private static final double MIN_RELATIVE_PIVOT = 1e-12;
+
+    /** Apart from {@link WorkingMemory#PROCESS}, so that no query or chunk build waits for a slow factorization. */
+    private static final WorkingMemory PRECISION_MEMORY =
+            new WorkingMemory(Runtime.getRuntime().maxMemory() / 6);
+
+    /** What the memory budget and {@link WorkingMemory#PROCESS} leave of the heap. */
+    private static final long MAX_PRECISION_BYTES =
+            Math.min(Runtime.getRuntime().maxMemory() / 3, 8L << 30);
 
     private final int[] firstColumns;
 
@@ -26,6 +39,25 @@ final class ProfileCholesky {
             entryCount += row - firstColumns[row] + 1;
         }
         entries = new double[entryCount];
+    }
+
+    /**
+     * Applies {@code action} to a zero matrix with a row for each missing reading, once the heap has room for it. Throws {@code LIMIT_EXCEEDED} if it
+     * never will. {@code action} must not wait for other work, call this method or retain the matrix.
+     */
+    static <T> T callWithPrecisionMatrix(int[] firstColumns, Function<ProfileCholesky, T> action) {
+        long byteCount = 0;
+        for (int row = 0; row < firstColumns.length; row++) {
+            byteCount += (long) Double.BYTES * (row - firstColumns[row] + 1);
+        }
+        if (byteCount > MAX_PRECISION_BYTES) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "drawing %d missing readings together needs %d MiB, over the limit of %d MiB; give the workers and coordinators a larger heap, exclude the gaps with time_from and time_to, or set on_gap => 'interpolate'"
+                            .formatted(
+                                    firstColumns.length, Math.ceilDiv(byteCount, 1 << 20), MAX_PRECISION_BYTES >> 20));
+        }
+        return PRECISION_MEMORY.callWithBytes(byteCount, () -> action.apply(new ProfileCholesky(firstColumns)));
     }
 
     /** Requires {@code column <= row}. */

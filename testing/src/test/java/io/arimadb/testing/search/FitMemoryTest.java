@@ -19,6 +19,8 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One worker and a coordinator with heaps of 256 MiB run searches whose states, chunk by chunk, would not fit. */
 class FitMemoryTest {
@@ -70,6 +72,21 @@ class FitMemoryTest {
                 .getFirst();
 
         assertThat(fits).hasSize(16).allMatch(fit -> fit.error() == null);
+    }
+
+    /** The worker draws an outage within one chunk, and the coordinator one near a chunk boundary. */
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 20, 80_000})
+    void outageWhoseDrawsExceedTheHeapIsRefused(int chunkRows) throws SQLException {
+        List<String> statements = List.of(
+                "SELECT * FROM arima_generate('%s', 130000, ar => ARRAY[0.5])",
+                "DELETE FROM %s WHERE ts >= 70000 AND ts < 94576");
+
+        Fit fit = runSearches(chunkRows, statements, List.of("(1,0,0)(0,1,0)[4096]"))
+                .getFirst()
+                .getFirst();
+
+        assertThat(fit.error()).contains("missing readings together needs", "MiB", "on_gap");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.common.FairExecutor;
 import io.arimadb.common.WorkingMemory;
 import io.arimadb.model.readings.GapFill;
 import io.arimadb.model.readings.GapLayout;
@@ -85,13 +86,13 @@ final class ChunkViews {
             valueReader.accept(values);
             if (options.hasDrawInputs()) {
                 DrawInputs inputs = options.getDrawInputs();
-                new GapSampler(grid, fill)
+                FairExecutor.runCancelably(() -> new GapSampler(grid, fill)
                         .fillChunk(
                                 layout,
                                 values,
                                 GridMessages.toShifts(inputs),
                                 ChunkMessages.decodeDoubles(inputs.getEdgeValues()),
-                                inputs.getEndsSection());
+                                inputs.getEndsSection()));
             } else {
                 layout.insertRows(values);
             }
