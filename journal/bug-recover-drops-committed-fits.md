@@ -10,9 +10,17 @@ The DELETE was therefore unproven, and the recovery [ended before it](bug-recove
 
 **Fix.** A leader runs only committed searches, so a fit's outcome proves its submission and all earlier entries (`StoredLog.removeEarlierStates`).
 
-**Test.** `CoordinatorProgressTest.fitOutcomeProvesOnlyTheSubmissionOfItsSearch`.
+**Second fix.** A final deletion was still discarded, with the entries after it, if no later transaction or search had finished.
+`StoredLog.findAcknowledgedIndex` adds two kinds of evidence. Neither is a proof, so both yield to a worker's lineage and to a missing block.
 
-**Open.** Under the same conditions, a final deletion is still discarded if no later transaction or search has finished. So are the entries after it:
-user changes, unfinished searches, and outcomes of searches that were submitted before it. They are after the time on the report's `Kept` line.
-The log of an aborted deletion looks the same, and keeping it would remove acknowledged rows. `recoveryWithoutCommitIndexOrLineageKeepsACommittedDeletionAndALaterUser`
-in the same class is expected to fail.
+| Evidence | When it is wrong |
+|---|---|
+| The survivor has applied an entry of a later term, and its last readable segment had a successor | Release 0.4.0 left stale entries under a received snapshot, which was then lost |
+| A later record shows that the deletion's sender stopped waiting for it, and no abort follows | The sender reported `40003`, a concurrent record overtook its abort, and the log ends between the two |
+
+**Tests.** `CoordinatorProgressTest.fitOutcomeProvesOnlyTheSubmissionOfItsSearch` and `recoveryWithoutCommitIndexOrLineage...`, `StoredLogTest`, `UncommittedTailTest`.
+
+**Open, and undecidable.** With a damaged `disk-history` and no lineage, a deletion is discarded if its coordinator sent no later record and no later
+transaction or search has finished. So are the entries after it, which follow the time on the report's `Kept` line. A leader that appends these
+entries and fails before it replicates them leaves the same log, and workers with the same term and blocks. Keeping them would then remove acknowledged rows.
+`recoveryWithoutCommitIndexOrLineageKeepsACommittedDeletionThatEndsTheLog` is expected to fail.

@@ -74,6 +74,7 @@ public final class RecoverCommand implements Callable<Integer> {
                     workerAddresses.stream().map(NodeAddress::parse).toList());
             CatalogState survivor = UncommittedTail.chooseState(
                     states,
+                    recovery.findAcknowledgedIndex(),
                     acceptsWorkerLoss ? survey.acceptWorkerLoss(states.getLast().getReplicationFactor()) : survey);
             CatalogState recovered = recovery.createRecoveredState(survivor, surveyor.getLatestPosition(survey));
             LossReport.describeLoss(survivor, recovered, recovery.countUnreadableEntries(), survey)

@@ -30,8 +30,13 @@ public final class UncommittedTail {
                                 || removesRows(states.get(index), states.get(index + 1)));
     }
 
-    /** @param states the last one that is known to be committed, and then the state after each later entry */
-    public static CatalogState chooseState(List<CatalogState> states, WorkerSurvey survey) {
+    /**
+     * Returns the state from which the recovery continues.
+     *
+     * @param states the last one that is known to be committed, and then the state after each later entry
+     * @param acknowledgedIndex the log index up to which a deletion is kept if the workers that saw a later term cannot decide it
+     */
+    public static CatalogState chooseState(List<CatalogState> states, long acknowledgedIndex, WorkerSurvey survey) {
         CatalogState last = states.getLast();
         boolean hasLaterTerm = hasLaterTerm(last, survey);
         if (!hasLaterTerm && survey.hasQuorum(last.getReplicationFactor())) {
@@ -39,7 +44,7 @@ public final class UncommittedTail {
         }
         int committedIndex = findCommittedIndex(states, survey);
         if (hasLaterTerm) {
-            return chooseByBlocks(states.subList(committedIndex, states.size()), survey);
+            return chooseByBlocks(states.subList(committedIndex, states.size()), acknowledgedIndex, survey);
         }
         // The blocks that a removal retires are retained for this coordinator, but those that it adds may be gone.
         return states.get(IntStream.range(committedIndex, states.size() - 1)
@@ -68,7 +73,7 @@ public final class UncommittedTail {
     }
 
     /** Of the entries that a later leader lacked, only insertions of stored blocks are kept, since that leader may have been rolled back. */
-    private static CatalogState chooseByBlocks(List<CatalogState> states, WorkerSurvey survey) {
+    private static CatalogState chooseByBlocks(List<CatalogState> states, long acknowledgedIndex, WorkerSurvey survey) {
         boolean isDiscarded = hasLaterLineage(states.getLast(), survey);
         long[] missingCounts = states.stream()
                 .mapToLong(state -> countMissingRows(state, survey, isDiscarded))
@@ -88,7 +93,8 @@ public final class UncommittedTail {
             if (increase < 0 || (increase == 0 && addsBlocks(states.get(index), states.get(index + 1)))) {
                 break;
             }
-            if (increase > 0 || removesRows(states.get(index), states.get(index + 1))) {
+            boolean isAcknowledged = !isDiscarded && states.get(index + 1).getLogIndex() <= acknowledgedIndex;
+            if (increase > 0 || (!isAcknowledged && removesRows(states.get(index), states.get(index + 1)))) {
                 chosenIndex = index;
             }
         }

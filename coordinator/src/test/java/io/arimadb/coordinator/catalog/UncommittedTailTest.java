@@ -88,6 +88,24 @@ class UncommittedTailTest {
     }
 
     @Test
+    void acknowledgementKeepsADeletionButNoReplacementWhoseBlockIsMissing() {
+        var _ = recordState(() ->
+                fixture.commitStatements(ADMINISTRATOR, TableStatements.deleteRange(getTable(), new KeyRange(0, 9))));
+        var _ = recordState(() -> fixture.commitStatements(
+                ADMINISTRATOR,
+                TableStatements.deleteRange(getTable(), new KeyRange(10, 19)),
+                TableStatements.appendBlocks(getTable(), List.of(fixture.createBlock(10, 19)))));
+        WorkerSurvey survey = new WorkerSurvey(
+                CatalogPosition.newBuilder().setTerm(LATER_TERM).build(),
+                Lineage.EMPTY,
+                Set.of(1, 2),
+                Set.of(committedId),
+                List.of());
+
+        assertThat(UncommittedTail.chooseState(states, Long.MAX_VALUE, survey)).isSameAs(states.get(1));
+    }
+
+    @Test
     void blockThatMayHaveMovedToAnUnreachableWorkerProvesNothing() {
         var _ = recordState(() -> fixture.appendRows(TABLE, 100, 199));
         fixture.dropTable(TABLE);
@@ -99,7 +117,8 @@ class UncommittedTailTest {
                 Set.of(),
                 List.of("worker 3"));
 
-        assertThat(states.indexOf(UncommittedTail.chooseState(states, survey))).isEqualTo(1);
+        assertThat(states.indexOf(UncommittedTail.chooseState(states, 0, survey)))
+                .isEqualTo(1);
     }
 
     @Test
@@ -137,7 +156,7 @@ class UncommittedTailTest {
                 List.of("worker 2"));
 
         assertThat(UncommittedTail.needsMoreWorkers(states, survey)).isTrue();
-        assertThat(UncommittedTail.chooseState(states, survey.acceptWorkerLoss(2)))
+        assertThat(UncommittedTail.chooseState(states, 0, survey.acceptWorkerLoss(2)))
                 .isSameAs(states.getFirst());
     }
 
@@ -200,7 +219,9 @@ class UncommittedTailTest {
                 .build();
         Lineage lineage = positionedStates.get(lastCommittedIndex).getLineage().withPosition(latest);
         return positionedStates.indexOf(UncommittedTail.chooseState(
-                positionedStates, new WorkerSurvey(latest, lineage, Set.of(1, 2), Set.of(storedIds), List.of())));
+                positionedStates,
+                Long.MAX_VALUE,
+                new WorkerSurvey(latest, lineage, Set.of(1, 2), Set.of(storedIds), List.of())));
     }
 
     private boolean needsMoreWorkers(Set<Integer> answeringWorkerIds, List<String> failures) {
@@ -213,7 +234,8 @@ class UncommittedTailTest {
     }
 
     private int chooseIndexInSameTerm(Set<Integer> answeringWorkerIds, List<String> failures) {
-        return states.indexOf(UncommittedTail.chooseState(states, createSameTermSurvey(answeringWorkerIds, failures)));
+        return states.indexOf(
+                UncommittedTail.chooseState(states, 0, createSameTermSurvey(answeringWorkerIds, failures)));
     }
 
     /** Returns the table's newest block after {@code commit}. */
@@ -231,6 +253,7 @@ class UncommittedTailTest {
     private int chooseIndex(long witnessedTerm, int answeringWorkerId, BlockId... storedIds) {
         return states.indexOf(UncommittedTail.chooseState(
                 states,
+                0,
                 new WorkerSurvey(
                         CatalogPosition.newBuilder().setTerm(witnessedTerm).build(),
                         Lineage.EMPTY,

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Continues the cluster from the catalog of one stopped coordinator. It appends a snapshot whose term and index exceed
@@ -26,6 +27,7 @@ public final class OfflineRecovery implements AutoCloseable {
     private final Closeable lock;
     private final InstantSource clock;
     private final StoredLog log;
+    private final Optional<CatalogPosition> savedPosition;
     private final List<CatalogState> survivingStates;
 
     private OfflineRecovery(CatalogFiles files, Closeable lock, InstantSource clock) throws IOException {
@@ -33,9 +35,9 @@ public final class OfflineRecovery implements AutoCloseable {
         this.lock = lock;
         this.clock = clock;
         log = new StoredLog(files);
-        survivingStates = log.replayEntries(DiskHistoryStore.readPosition(files.getHistoryFile())
-                .map(log::findCommitIndex)
-                .orElse(Long.MAX_VALUE));
+        savedPosition = DiskHistoryStore.readPosition(files.getHistoryFile());
+        survivingStates =
+                log.replayEntries(savedPosition.map(log::findCommitIndex).orElse(Long.MAX_VALUE));
         if (survivingStates.getLast().getClusterId().isEmpty()) {
             throw createRefusal("%s holds no readable catalog; use another coordinator's directory", files);
         }
@@ -65,6 +67,11 @@ public final class OfflineRecovery implements AutoCloseable {
         return survivingStates;
     }
 
+    /** See {@link StoredLog#findAcknowledgedIndex}. */
+    public long findAcknowledgedIndex() {
+        return log.findAcknowledgedIndex(savedPosition.orElse(CatalogPosition.getDefaultInstance()));
+    }
+
     /** Returns the number of entries that this disk once held durably and that cannot be read. */
     public long countUnreadableEntries() throws IOException {
         return Math.max(
@@ -87,6 +94,11 @@ public final class OfflineRecovery implements AutoCloseable {
                 Longs.max(timeMicros, log.getLastEntry().getIndex(), latestWitnessed.getLogIndex()) + 1,
                 RaftNode.createNonce(),
                 timeMicros);
+    }
+
+    /** Holds for every position of {@link #createRecoveredState}, and for a later one only if its clock was behind. */
+    static boolean isRecoveryPosition(CatalogPosition position) {
+        return position.getLogIndex() > position.getTimeMicros();
     }
 
     /** Takes effect atomically, and returns the directory with a copy of the original files. */

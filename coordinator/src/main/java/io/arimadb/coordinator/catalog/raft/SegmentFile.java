@@ -73,6 +73,10 @@ final class SegmentFile {
         return name.firstIndex + entries.size() - 1;
     }
 
+    boolean isClosed() {
+        return name.lastIndex != Long.MAX_VALUE;
+    }
+
     /** A segment that merely ends within an entry is not damaged. */
     boolean isDamaged() {
         return isDamaged;
@@ -98,7 +102,7 @@ final class SegmentFile {
             Channels.newOutputStream(channel.position(start)).write(content, start, end - start);
             channel.truncate(end).force(true);
         }
-        if (!isLast || name.lastIndex != Long.MAX_VALUE) {
+        if (!isLast || isClosed()) {
             Files.move(name.file, name.file.resolveSibling("log_%d-%d".formatted(name.firstIndex, getLastIndex())));
         }
     }

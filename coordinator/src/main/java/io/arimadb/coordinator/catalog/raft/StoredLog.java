@@ -13,8 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -35,6 +38,7 @@ final class StoredLog {
     private @Nullable Path snapshotFile;
     private TermIndex snapshotEntry = TermIndex.INITIAL_VALUE;
     private boolean isDamaged;
+    private boolean hasDamagedSnapshot;
 
     /** Changes no file. */
     StoredLog(CatalogFiles files) throws IOException {
@@ -46,7 +50,7 @@ final class StoredLog {
                 snapshotEntry = SnapshotFiles.getLastEntry(file);
                 break;
             }
-            isDamaged = true;
+            hasDamagedSnapshot = true;
         }
         for (SegmentFile.Name name : listSegments()) {
             SegmentFile segment = new SegmentFile(name);
@@ -75,7 +79,7 @@ final class StoredLog {
 
     /** Returns whether a checksum failed or a segment is missing. A log that is merely short is not damaged. */
     boolean isDamaged() {
-        return isDamaged;
+        return isDamaged || hasDamagedSnapshot;
     }
 
     /** Returns the highest index that the records or {@code committed} prove, or 0. That position may be of another history. */
@@ -89,6 +93,30 @@ final class StoredLog {
             commitIndex = Math.max(commitIndex, isCommitted ? entry.getIndex() : record.getCommitIndex());
         }
         return commitIndex;
+    }
+
+    /**
+     * Returns the index up to which the entries appear to be committed, or 0: they precede {@code committed}, or a commit record whose sender
+     * stopped waiting and did not abort. Neither is a proof. See journal/bug-recover-drops-committed-fits.md.
+     */
+    long findAcknowledgedIndex(CatalogPosition committed) {
+        if (precedesAppliedPosition(committed)) {
+            return getLastEntry().getIndex();
+        }
+        Set<Long> abortedIds = new HashSet<>();
+        Map<Long, Long> firstPendingSequencesByBoot = new HashMap<>();
+        for (LogEntryProto entry : entries.reversed()) {
+            CatalogRecord record = RaftStateMachine.parseRecord(entry);
+            CatalogCommand command = record.getCommand();
+            if (command.hasCommitTransaction()
+                    && record.getSequence() < firstPendingSequencesByBoot.getOrDefault(record.getBootId(), 0L)
+                    && !abortedIds.contains(command.getCommitTransaction().getTransactionId())) {
+                return entry.getIndex();
+            }
+            abortedIds.add(command.getAbortTransaction());
+            firstPendingSequencesByBoot.merge(record.getBootId(), record.getFirstPendingSequence(), Math::max);
+        }
+        return 0;
     }
 
     /** Returns the state at {@code commitIndex}, or the latest that a command proves, and then the state after each later entry. */
@@ -124,6 +152,19 @@ final class StoredLog {
         for (SegmentFile segment : usableSegments) {
             segment.repairFile(syncedIndex, segment.equals(usableSegments.getLast()));
         }
+    }
+
+    /**
+     * Returns whether this coordinator applied {@code position} from a lost continuation of the readable entries. A segment is closed
+     * when it gets a successor. A damaged snapshot may instead have replaced those entries, as a recovery does.
+     */
+    private boolean precedesAppliedPosition(CatalogPosition position) {
+        return !entries.isEmpty()
+                && usableSegments.getLast().isClosed()
+                && !hasDamagedSnapshot
+                && !OfflineRecovery.isRecoveryPosition(position)
+                && position.getTerm() > getLastEntry().getTerm()
+                && position.getLogIndex() > getLastEntry().getIndex();
     }
 
     /** The id of a transaction or fit is known only once its start is committed. Up to release 0.5.0, a log has no other proof. */

@@ -179,32 +179,39 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-recover-drops-committed-fits.md", withExceptions = AssertionError.class)
     void recoveryWithoutCommitIndexOrLineageKeepsACommittedDeletionAndALaterUser() throws IOException {
-        startCluster(1);
-        CatalogFixture fixture = new CatalogFixture(cluster.getCatalog(0));
-        fixture.createTable(UserIdentity.FIRST_ADMINISTRATOR, "readings");
-        fixture.appendRows("readings", 0, 9);
-        TableSnapshot table = cluster.getCatalog(0).read().getTable("readings");
-        cluster.getCatalog(0)
-                .execute(CatalogCommands.commitTransaction(
-                        beginTransaction(),
-                        UserIdentity.FIRST_ADMINISTRATOR,
-                        List.of(TableStatements.deleteRange(table, new KeyRange(5, 5)))));
+        var _ = startClusterAndDeleteRow();
         createUser(0, "later");
-        cluster.stopNodes(0);
-        WorkerSurvey survey = new WorkerSurvey(
-                CatalogPosition.newBuilder().setTerm(1_000_000).build(),
-                Lineage.EMPTY,
-                Set.of(1, 2, 3),
-                table.blocksById().keySet(),
-                List.of());
 
-        List<CatalogState> states =
-                new StoredLog(CatalogFiles.inDataDirectory(cluster.getDataDirectory(0))).replayEntries(0);
+        CatalogState state = recoverWithoutCommitIndexOrLineage();
 
-        assertThat(UncommittedTail.chooseState(states, survey).findUser("later"))
-                .isPresent();
+        assertThat(state.findUser("later")).isPresent();
+        assertThat(state.getTable("readings").tombstones().asList()).hasSize(1);
+    }
+
+    @Test
+    void recoveryWithoutCommitIndexOrLineageOmitsADeletionThatItsSenderAborted() throws IOException {
+        long transactionId = startClusterAndDeleteRow();
+        createUser(0, "later");
+        cluster.getCatalog(0).execute(CatalogCommands.abortTransaction(transactionId));
+
+        assertThat(recoverWithoutCommitIndexOrLineage()
+                        .getTable("readings")
+                        .tombstones()
+                        .asList())
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-recover-drops-committed-fits.md", withExceptions = AssertionError.class)
+    void recoveryWithoutCommitIndexOrLineageKeepsACommittedDeletionThatEndsTheLog() throws IOException {
+        var _ = startClusterAndDeleteRow();
+
+        assertThat(recoverWithoutCommitIndexOrLineage()
+                        .getTable("readings")
+                        .tombstones()
+                        .asList())
+                .hasSize(1);
     }
 
     @Test
@@ -222,6 +229,35 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
         new PeerLogBounds(history, 3).removeBound(1);
 
         assertThat(new DiskHistoryStore(historyFile, 0, 3).getLogBounds()).isEmpty();
+    }
+
+    /** Returns the id of the deletion's transaction. */
+    private long startClusterAndDeleteRow() throws IOException {
+        startCluster(1);
+        CatalogFixture fixture = new CatalogFixture(cluster.getCatalog(0));
+        fixture.createTable(UserIdentity.FIRST_ADMINISTRATOR, "readings");
+        fixture.appendRows("readings", 0, 9);
+        TableSnapshot table = cluster.getCatalog(0).read().getTable("readings");
+        long transactionId = beginTransaction();
+        cluster.getCatalog(0)
+                .execute(CatalogCommands.commitTransaction(
+                        transactionId,
+                        UserIdentity.FIRST_ADMINISTRATOR,
+                        List.of(TableStatements.deleteRange(table, new KeyRange(5, 5)))));
+        return transactionId;
+    }
+
+    private CatalogState recoverWithoutCommitIndexOrLineage() throws IOException {
+        WorkerSurvey survey = new WorkerSurvey(
+                CatalogPosition.newBuilder().setTerm(1_000_000).build(),
+                Lineage.EMPTY,
+                Set.of(1, 2, 3),
+                cluster.getCatalog(0).read().getTable("readings").blocksById().keySet(),
+                List.of());
+        cluster.stopNodes(0);
+        StoredLog log = new StoredLog(CatalogFiles.inDataDirectory(cluster.getDataDirectory(0)));
+        return UncommittedTail.chooseState(
+                log.replayEntries(0), log.findAcknowledgedIndex(CatalogPosition.getDefaultInstance()), survey);
     }
 
     private long beginTransaction() {
