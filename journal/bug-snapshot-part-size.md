@@ -23,6 +23,7 @@ an eighth per request, so that the burst of a throttled link does not lead to a 
 **Second regression.** With a round trip of 300 ms, no request took less than a heartbeat interval, so none grew (`snapshot_batch_never_grows.py`). A request
 may now always take 100 ms longer than the fastest one.
 
-**Open: a link that keeps slowing down.** If it alternates between 1 MB/s and 100 KB/s, a grown request can outlast the election timeout. A leader that needs
-this follower then steps down and begins again, as in release 0.5.0 (`snapshot_restarts_on_varying_link.py`). No data is lost. No fix was tried. The follower
-could resume a transfer of the same snapshot. `SnapshotBatcherTest.noRequestOutlastsTheElectionTimeoutIfAFastLinkSlowsDown` is expected to fail.
+**A link that keeps slowing down.** If it alternates between 1 MB/s and 100 KB/s, a grown request can outlast the election timeout. A leader that needed
+this follower then stepped down and began again, as in release 0.5.0 (`snapshot_restarts_on_varying_link.py`). No request size suits both that link and one with
+a long round trip, so a transfer now resumes. The follower keeps what it has of the same leader's snapshot, and the leader skips those parts.
+Each slowdown can still cost an election. The test is `CatchUpTest.snapshotTransferResumesAfterTheLeaderHasSteppedDown`.

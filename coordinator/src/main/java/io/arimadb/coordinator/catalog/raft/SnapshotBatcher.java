@@ -27,12 +27,17 @@ final class SnapshotBatcher {
         this.nanoClock = nanoClock;
     }
 
-    /** Returns the previous reply if it only buffers the part. It never buffers the first or the last one. */
+    /** Returns the previous reply if it only buffers the part, or skips one that the follower has. It always sends the first and the last one. */
     InstallSnapshotReplyProto addPart(
             InstallSnapshotRequestProto request,
             CheckedFunction<InstallSnapshotRequestProto, InstallSnapshotReplyProto, IOException> sender)
             throws IOException {
         FileChunkProto chunk = request.getSnapshotChunk().getFileChunks(0);
+        if (chunk.getOffset() > 0
+                && !request.getSnapshotChunk().getDone()
+                && chunk.getOffset() / RaftSettings.SNAPSHOT_PART_BYTES <= lastReply.getRequestIndex()) {
+            return lastReply;
+        }
         long offset = chunk.getOffset() - pendingData.size();
         pendingData = pendingData.concat(chunk.getData());
         if (request.getSnapshotChunk().getDone()

@@ -3,7 +3,8 @@ package io.arimadb.coordinator.catalog.raft;
 import io.arimadb.coordinator.catalog.Lineage;
 import io.arimadb.rpc.MessageFile;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,6 +18,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +33,10 @@ final class SnapshotReceiver {
     private final CatalogFiles files;
     private final LocalRaftServer server;
     private final RollbackGuard rollbackGuard;
-    private String transferId = "";
+    private @Nullable SnapshotId receivedId;
+
+    /** The same for each attempt to send one snapshot, in any term. The file's checksum reveals one that was rewritten meanwhile. */
+    private record SnapshotId(String senderId, TermIndex lastEntry, long byteCount) {}
 
     SnapshotReceiver(CatalogFiles files, LocalRaftServer server, RollbackGuard rollbackGuard) {
         this.files = files;
@@ -39,6 +44,7 @@ final class SnapshotReceiver {
         this.rollbackGuard = rollbackGuard;
     }
 
+    /** The reply's request index is that of the last stored part, after which an interrupted transfer resumes. */
     InstallSnapshotReplyProto receivePart(RaftServer.Division division, InstallSnapshotRequestProto request)
             throws IOException {
         // Ratis checks and saves the leader's term, and resets the election timer.
@@ -51,8 +57,12 @@ final class SnapshotReceiver {
         boolean isFromLeader = keepalive.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS;
         InstallSnapshotRequestProto.SnapshotChunkProto part = request.getSnapshotChunk();
         TermIndex lastEntry = TermIndex.valueOf(part.getTermIndex());
+        int storedPartIndex = part.getRequestIndex();
         if (isFromLeader && division.getRaftLog().getLastCommittedIndex() < lastEntry.getIndex()) {
-            savePart(part.getRequestId(), part.getFileChunks(0));
+            String senderId = request.getServerRequest().getRequestorId().toStringUtf8();
+            long storedBytes =
+                    savePart(new SnapshotId(senderId, lastEntry, part.getTotalSize()), part.getFileChunks(0));
+            storedPartIndex = (int) Math.max(0, storedBytes / RaftSettings.SNAPSHOT_PART_BYTES - 1);
             if (part.getDone()) {
                 try {
                     installSnapshot(division, lastEntry);
@@ -64,23 +74,25 @@ final class SnapshotReceiver {
         return InstallSnapshotReplyProto.newBuilder()
                 .setServerReply(keepalive.getServerReply().toBuilder().setSuccess(isFromLeader))
                 .setTerm(keepalive.getTerm())
-                .setRequestIndex(part.getRequestIndex())
+                .setRequestIndex(storedPartIndex)
                 .setResult(isFromLeader ? InstallSnapshotResult.SUCCESS : InstallSnapshotResult.NOT_LEADER)
                 .build();
     }
 
-    private void savePart(String partTransferId, FileChunkProto chunk) throws IOException {
+    /** Returns the size of the received file. */
+    private long savePart(SnapshotId id, FileChunkProto chunk) throws IOException {
         Path file = files.getReceivedSnapshotFile();
-        if (chunk.getOffset() == 0) {
-            transferId = partTransferId;
+        if (chunk.getOffset() == 0 && !(id.equals(receivedId) && Files.exists(file))) {
             Files.createDirectories(files.getTransferDirectory());
             Files.write(file, new byte[0]);
+            receivedId = id;
         }
-        if (!transferId.equals(partTransferId) || Files.size(file) != chunk.getOffset()) {
+        if (!id.equals(receivedId) || Files.size(file) < chunk.getOffset()) {
             throw new IOException("the snapshot part at offset %d is out of order".formatted(chunk.getOffset()));
         }
-        try (OutputStream output = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
-            chunk.getData().writeTo(output);
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            chunk.getData().writeTo(Channels.newOutputStream(channel.position(chunk.getOffset())));
+            return channel.size();
         }
     }
 

@@ -1,10 +1,12 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,6 +104,39 @@ class CatchUpTest extends RaftCatalogTestBase {
 
         cluster.startNodes(followerId);
 
+        assertUserExists("acknowledged", followerId);
+    }
+
+    @Test
+    void snapshotTransferResumesAfterTheLeaderHasSteppedDown() {
+        appendLargeRecord(3_500_000);
+        createUser(runningIds[0], "acknowledged");
+        long catchUpIndex = cluster.getCatalog(runningIds[0]).read().getLogIndex();
+        cluster.executeOnLeader(CatalogCommands.markBlocksUnlisted(List.of(), catchUpIndex));
+        int leaderId = cluster.waitForLeader();
+        cluster.getCatalog(leaderId).raiseCatchUpIndex(catchUpIndex);
+        cluster.stopNodes(3 - leaderId - followerId);
+        cluster.getLink(leaderId, followerId).setBytesPerSecond(300_000);
+        File receivedFile = CatalogFiles.inDataDirectory(cluster.getDataDirectory(followerId))
+                .getReceivedSnapshotFile()
+                .toFile();
+        cluster.startNodes(followerId);
+        long receivedBytes =
+                await().atMost(CatalogCluster.TIMEOUT).until(receivedFile::length, length -> length > 1_000_000);
+
+        cluster.setIsolated(leaderId, true);
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() ->
+                        !cluster.getCatalog(leaderId).getDivision().getInfo().isLeader());
+        cluster.setIsolated(leaderId, false);
+
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> {
+            long length = receivedFile.length();
+            assertThat(length == 0 || length >= receivedBytes)
+                    .as("length %d after %d", length, receivedBytes)
+                    .isTrue();
+            return cluster.getCatalog(followerId).getLocalState().getLogIndex() >= catchUpIndex;
+        });
         assertUserExists("acknowledged", followerId);
     }
 

@@ -4,14 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends a snapshot over a simulated link, whose first {@code burstBytes} are not throttled. */
 class SnapshotBatcherTest {
@@ -60,9 +62,23 @@ class SnapshotBatcherTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-snapshot-part-size.md", withExceptions = AssertionError.class)
-    void noRequestOutlastsTheElectionTimeoutIfAFastLinkSlowsDown() throws IOException {
-        usesTheBandwidthAndNoRequestOutlastsTheElectionTimeout(0.001, 1e5, 5_000_000, 140);
+    void skipsThePartsThatTheFollowerHasExceptTheFirstAndTheLast() throws IOException {
+        assertThat(listSentParts(2)).containsExactly(0L, 3L, 4L);
+        assertThat(listSentParts(4)).containsExactly(0L, 4L);
+    }
+
+    private static List<Long> listSentParts(int lastStoredPartIndex) throws IOException {
+        byte[] snapshot = new byte[5 * RaftSettings.SNAPSHOT_PART_BYTES];
+        SnapshotBatcher batcher = new SnapshotBatcher(new AtomicLong()::incrementAndGet);
+        List<Long> partIndexes = new ArrayList<>();
+        for (int offset = 0; offset < snapshot.length; offset += RaftSettings.SNAPSHOT_PART_BYTES) {
+            var _ = batcher.addPart(createPart(snapshot, offset), batch -> {
+                partIndexes.add(
+                        batch.getSnapshotChunk().getFileChunks(0).getOffset() / RaftSettings.SNAPSHOT_PART_BYTES);
+                return REPLY.toBuilder().setRequestIndex(lastStoredPartIndex).build();
+            });
+        }
+        return partIndexes;
     }
 
     private static InstallSnapshotRequestProto createPart(byte[] snapshot, int offset) {
