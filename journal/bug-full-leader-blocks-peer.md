@@ -12,8 +12,6 @@ which a full disk refuses. The log is preallocated and still accepted entries, s
 **Failed attempt.** At first any failed save led to the withdrawal. If the other disks filled seconds later, none could save a vote, and no leader was left for
 the DROP that would free them (`full_leader_withdraws_without_successor.py`, by a model that tested it).
 
-**Rejected on paper.** Overwriting `disk-history` in place would hide the full disk from a leader that must also write a snapshot for that peer.
+**Later.** Withdrawing did not help a peer with an empty disk. The leader now [removes the bound in place](bug-full-leader-blocks-emptied-peer.md), and withdraws only if that fails too.
 
 **Tests.** `RaftCatalogTest.leaderThatCannotSaveItsDiskHistoryIsReplacedAndRejoins` and `leaderThatCannotSaveItsDiskHistoryServesWhileItBlocksNoPeer`.
-
-**Cost.** A peer that returns with an empty disk is no voter, so it waits until the leader has space.

@@ -128,7 +128,8 @@ public record MessageFile<T extends MessageLite>(int magic, int version, Parser<
         }
     }
 
-    private void writeContent(OutputStream target, T message) throws IOException {
+    /** Writes the bytes of a file to {@code target}, and closes it. */
+    public void writeContent(OutputStream target, T message) throws IOException {
         CRC32C checksum = new CRC32C();
         try (var output = new DataOutputStream(new CheckedOutputStream(new BufferedOutputStream(target), checksum))) {
             output.writeInt(magic);

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -28,7 +29,7 @@ import java.util.concurrent.TimeUnit;
  * that returns with an outdated disk can learn this from any peer.
  */
 final class DiskHistoryStore {
-    static final MessageFile<StoredDiskHistory> FORMAT = new MessageFile<>(0x41524448, 4, StoredDiskHistory.parser());
+    static final MessageFile<StoredDiskHistory> FORMAT = new MessageFile<>(0x41524448, 5, StoredDiskHistory.parser());
 
     private static final long UNVERIFIED_COPY = -1;
 
@@ -296,10 +297,39 @@ final class DiskHistoryStore {
                 recordSavedIndex(coordinatorId, current.getHistory().getCommitIndexes(coordinatorId));
             }
             saveFailure = Optional.empty();
-            synchronized (this) {
-                savedBoundIds.removeIf(id -> !current.containsLogBounds(id) && !logBounds.containsKey(id));
+            recordSavedBounds(current);
+        }
+    }
+
+    /** Makes {@link #removeLogBound} durable. If the disk accepts no new file, it overwrites the old one, which fits in a sector. */
+    void saveBoundRemoval(int peerId) throws IOException {
+        synchronized (fileLock) {
+            try {
+                saveChanges();
+            } catch (IOException _) {
+                StoredDiskHistory stored = FORMAT.readMessage(file);
+                StoredDiskHistory reduced = stored.toBuilder()
+                        .removeLogBounds(peerId)
+                        .clearPadding()
+                        .build();
+                if (stored.containsLogBounds(peerId)) {
+                    // The field's tag and length take one byte each.
+                    byte[] padding = new byte[stored.getSerializedSize() - reduced.getSerializedSize() - 2];
+                    stored = reduced.toBuilder()
+                            .setPadding(ByteString.copyFrom(padding))
+                            .build();
+                }
+                // Even if the bound is absent, since the failure may have been that of a sync.
+                FORMAT.overwriteFile(file, stored);
+                MessageFile.syncPath(file.resolveSibling("."));
+                saved = stored;
+                recordSavedBounds(stored);
             }
         }
+    }
+
+    private synchronized void recordSavedBounds(StoredDiskHistory stored) {
+        savedBoundIds.removeIf(id -> !stored.containsLogBounds(id) && !logBounds.containsKey(id));
     }
 
     private synchronized void recordSavedIndex(int id, long commitIndex) {

@@ -39,7 +39,7 @@ final class PeerLogBounds {
         forgetBound(peerId);
         if (history.hasSavedLogBound(peerId)) {
             blockedPeerIds.add(peerId);
-            history.saveChanges();
+            history.saveBoundRemoval(peerId);
         }
     }
 

@@ -32,7 +32,6 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -56,6 +55,9 @@ final class RaftStateMachine extends BaseStateMachine {
     private volatile @Nullable Throwable logFailure;
     private volatile @Nullable SingleFileSnapshotInfo latestSnapshot;
     private @Nullable Future<PendingSnapshot> pendingSnapshot;
+    /** Present from a failed write until its retry. */
+    private volatile Optional<SnapshotSource> unwrittenSnapshot = Optional.empty();
+
     private boolean hasUnreportedSnapshot;
     private volatile AppliedState applied = new AppliedState(CatalogState.EMPTY, TermIndex.INITIAL_VALUE);
     /** The size of the entries that were applied since this process last wrote a snapshot. */
@@ -137,11 +139,14 @@ final class RaftStateMachine extends BaseStateMachine {
     }
 
     /** Returns a snapshot that includes {@code logIndex}. If there is none, repeated calls write one once that index is applied. */
-    synchronized Optional<SnapshotInfo> pollSnapshot(long logIndex) throws IOException {
+    synchronized Optional<SnapshotSource> pollSnapshot(long logIndex) throws IOException {
         if (getSnapshotIndex() < logIndex) {
             advanceSnapshot(applied.lastEntry.getIndex() >= logIndex);
         }
-        return getSnapshotIndex() < logIndex ? Optional.empty() : Optional.ofNullable(latestSnapshot);
+        return getSnapshotIndex() < logIndex
+                ? unwrittenSnapshot.filter(source -> source.lastEntry().getIndex() >= logIndex)
+                : Optional.ofNullable(latestSnapshot)
+                        .map(latest -> SnapshotSource.ofFile(latest.getTermIndex(), latest.getFile()));
     }
 
     @Override
@@ -291,7 +296,9 @@ final class RaftStateMachine extends BaseStateMachine {
         try {
             return new PendingSnapshot(SnapshotFiles.writeSnapshot(files, source.state), source.lastEntry);
         } catch (IOException e) {
+            unwrittenSnapshot = Optional.of(SnapshotSource.ofState(source.lastEntry, source.state));
             Blocking.sleep(SNAPSHOT_RETRY_DELAY);
+            unwrittenSnapshot = Optional.empty();
             throw e;
         }
     }

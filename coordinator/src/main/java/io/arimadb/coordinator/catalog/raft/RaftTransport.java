@@ -23,7 +23,6 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -51,7 +50,6 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.function.CheckedSupplier;
 
@@ -189,17 +187,13 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         if (hasEntries
                 && request.getEntries(0).getIndex()
                         <= link.findCatchUpIndex(request.getEntries(0).getIndex())) {
-            SnapshotInfo snapshot = prepareSnapshot(link, request.getEntries(0).getIndex(), request);
-            for (InstallSnapshotRequestProto part : link.getAppender()
-                    .newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
-                InstallSnapshotReplyProto partReply = installSnapshot(part);
-                if (!partReply.getServerReply().getSuccess()) {
-                    return AppendEntriesReplyProto.newBuilder()
-                            .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
-                            .setTerm(partReply.getTerm())
-                            .build();
-                }
-                link.recordKeepalive();
+            InstallSnapshotReplyProto snapshotReply = sendSnapshot(
+                    link, prepareSnapshot(link, request.getEntries(0).getIndex(), request), request);
+            if (!snapshotReply.getServerReply().getSuccess()) {
+                return AppendEntriesReplyProto.newBuilder()
+                        .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                        .setTerm(snapshotReply.getTerm())
+                        .build();
             }
             // The follower now refuses the entries of the request, and replies with its next index.
         }
@@ -221,6 +215,21 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                 .addPart(request, this::sendSnapshotPart);
     }
 
+    private InstallSnapshotReplyProto sendSnapshot(
+            FollowerLink link, SnapshotSource snapshot, AppendEntriesRequestProto pending) throws IOException {
+        return snapshot.sendParts(part -> {
+            InstallSnapshotReplyProto reply = installSnapshot(InstallSnapshotRequestProto.newBuilder()
+                    .setServerRequest(pending.getServerRequest())
+                    .setLeaderTerm(pending.getLeaderTerm())
+                    .setSnapshotChunk(part)
+                    .build());
+            if (reply.getServerReply().getSuccess()) {
+                link.recordKeepalive();
+            }
+            return reply;
+        });
+    }
+
     private InstallSnapshotReplyProto sendSnapshotPart(InstallSnapshotRequestProto request) throws IOException {
         InstallSnapshotRequestProto.SnapshotChunkProto part = request.getSnapshotChunk();
         long lastIndex = part.getTermIndex().getIndex();
@@ -228,7 +237,15 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         try {
             FollowerLink link = prepareLink(request.getServerRequest(), request.getLeaderTerm(), lastIndex);
             if (part.getRequestIndex() == 0 && lastIndex < link.findCatchUpIndex(lastIndex + 1)) {
-                var _ = prepareSnapshot(link, lastIndex + 1, keepalive);
+                // Ratis's retry would send the superseded file again if the disk has refused the new one.
+                SnapshotSource snapshot = prepareSnapshot(link, lastIndex + 1, keepalive);
+                InstallSnapshotReplyProto reply = sendSnapshot(link, snapshot, keepalive);
+                if (!reply.getServerReply().getSuccess()) {
+                    return reply;
+                }
+                link.getAppender()
+                        .getFollower()
+                        .setSnapshotIndex(snapshot.lastEntry().getIndex());
                 throw new IOException("the snapshot of log index %d has been superseded".formatted(lastIndex));
             }
             return InstallSnapshotReplyProto.parseFrom(waitForDelivery(
@@ -312,14 +329,14 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
 
     /** Returns a snapshot that reaches the catch-up index of a follower that lacks the entries from {@code nextIndex} on. */
-    private SnapshotInfo prepareSnapshot(FollowerLink link, long nextIndex, AppendEntriesRequestProto pending)
+    private SnapshotSource prepareSnapshot(FollowerLink link, long nextIndex, AppendEntriesRequestProto pending)
             throws IOException {
         RaftServer.Division division = link.getAppender().getServer();
         long catchUpIndex = link.findCatchUpIndex(nextIndex);
         // A restarted leader knows of no commit until a follower has caught up.
         division.getRaftLog().updateCommitIndex(catchUpIndex, link.getTerm(), false);
         RaftStateMachine machine = LocalRaftServer.getStateMachine(division);
-        Optional<SnapshotInfo> snapshot;
+        Optional<SnapshotSource> snapshot;
         while ((snapshot = machine.pollSnapshot(catchUpIndex)).isEmpty()) {
             checkPermission(pending.getServerRequest(), () -> {});
             sendKeepalive(pending, link);

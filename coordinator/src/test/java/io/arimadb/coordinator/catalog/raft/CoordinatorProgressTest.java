@@ -17,10 +17,10 @@ import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.storage.KeyRange;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -215,19 +215,19 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bug-full-leader-blocks-emptied-peer.md",
-            withExceptions = FileSystemException.class)
     void boundIsRemovedDurablyWithoutWritingANewFile() throws IOException {
         Path historyFile = directory.resolve("disk-history");
         DiskHistoryStore history = new DiskHistoryStore(historyFile, 0, 3);
         history.putLogBound(1, 7);
+        history.putLogBound(2, 1L << 40);
         history.saveChanges();
         // Writing the temporary file now fails, as on a full disk.
         Files.createDirectory(MessageFile.getTemporaryFile(historyFile));
 
         new PeerLogBounds(history, 3).removeBound(1);
 
+        assertThat(new DiskHistoryStore(historyFile, 0, 3).getLogBounds()).isEqualTo(Map.of(2, 1L << 40));
+        new PeerLogBounds(history, 3).removeBound(2);
         assertThat(new DiskHistoryStore(historyFile, 0, 3).getLogBounds()).isEmpty();
     }
 

@@ -2,15 +2,19 @@ package io.arimadb.coordinator.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.rpc.proto.CatalogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -158,6 +162,32 @@ class StoredLogTest {
                         .sum())
                 .isEqualTo(content.length - syncedBytes);
         assertThat(segment).hasBinaryContent(content);
+    }
+
+    @Test
+    void snapshotThatCannotBeWrittenIsSentFromMemory() throws IOException {
+        RaftStateMachine machine = new RaftStateMachine(
+                new CatalogFiles(directory.resolve("missing")),
+                new LogSyncer(files, -1),
+                new UnconfirmedChanges(() -> 0),
+                _ -> {},
+                () -> {});
+        machine.notifyTermIndexUpdated(1, 5);
+
+        SnapshotSource snapshot = await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> machine.pollSnapshot(5), Optional::isPresent)
+                .orElseThrow();
+        Path receivedFile = directory.resolve("received");
+        var _ = snapshot.sendParts(part -> {
+            Files.write(receivedFile, part.getFileChunks(0).getData().toByteArray());
+            return InstallSnapshotReplyProto.getDefaultInstance();
+        });
+
+        assertThat(snapshot.lastEntry()).isEqualTo(TermIndex.valueOf(1, 5));
+        assertThat(receivedFile).hasSize(snapshot.byteCount());
+        assertThat(CatalogCodec.decodeState(SnapshotFiles.FORMAT.readMessage(receivedFile))
+                        .getLogIndex())
+                .isEqualTo(5);
     }
 
     @Test
