@@ -22,6 +22,8 @@ Dedicated processes count among the draining ones, so there are still at most tw
 **Second fix.** `random()` and `gen_random_uuid()` draw from a generator that the coordinator seeds for each statement, so a retry repeats them
 (`SharedProcessTest.cursorOfRandomValuesSurvivesAKill`). DuckDB's `setseed` has 32 bits, with which UUIDs would collide. Each value now costs a call to Java.
 
-**Still open.** A cursor that has returned values of `clock_timestamp()`, or rows of a view that has changed since, cannot continue, and fails as before. Nor can one with several
+A view is [read once for each execution](bug-common-table-in-argument.md), so a retry reads the same rows of it. No test kills the process of such a cursor.
+
+**Still open.** A cursor that has returned values of `clock_timestamp()` cannot continue, and fails as before. Nor can one with several
 random expressions if the retry reads its table in pages of another size. `SharedProcessTest.cursorOfClockTimesSurvivesAKill` is expected to fail. A statement that has signaled a session is not repeated. While idle cursors hold all
 extra processes, a retry shares a process again, and the fourth failure in a row is final.

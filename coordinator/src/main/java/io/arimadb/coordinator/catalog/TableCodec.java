@@ -21,10 +21,10 @@ import org.pcollections.PSortedMap;
  * Encodes or decodes a sequence of table snapshots, oldest first. Each is a delta against its predecessor, so hundreds
  * of searches that pin one large table cost one manifest, in the file and after loading.
  */
-final class TableCodec {
+public final class TableCodec {
     private final Map<Long, TableSnapshot> predecessorsByTableId = new HashMap<>();
 
-    StoredTable.Builder encodeTable(TableSnapshot table) {
+    public StoredTable.Builder encodeTable(TableSnapshot table) {
         TableSnapshot predecessor = predecessorsByTableId.put(table.id(), table);
         Set<BlockId> knownIds =
                 predecessor == null ? Set.of() : predecessor.blocksById().keySet();
@@ -57,7 +57,7 @@ final class TableCodec {
                 .addAllGrants(CatalogMessages.toMessages(table.grants()));
     }
 
-    TableSnapshot decodeTable(StoredTable message) {
+    public TableSnapshot decodeTable(StoredTable message) {
         TableSnapshot base = predecessorsByTableId.computeIfAbsent(
                 message.getId(),
                 id -> TableSnapshot.createEmpty(

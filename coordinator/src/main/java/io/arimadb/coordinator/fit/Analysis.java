@@ -5,6 +5,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.TableCodec;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesKey;
@@ -37,7 +38,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
-/** One analysis call on the leader. It reads the table's current version and changes nothing, so it can be repeated. */
+/** One analysis call on the leader. It reads the caller's snapshot and changes nothing, so it can be repeated. */
 final class Analysis {
     private static final Pattern ROW_OPTION = Pattern.compile("on_duplicate|on_gap");
 
@@ -65,15 +66,7 @@ final class Analysis {
                 catalog,
                 CatalogCommands.beginTransaction(List.of(request.getSeries().getTableId())));
         try {
-            CatalogState state = catalog.getLocalState();
-            String tableName = selection.series().tableName();
-            catalog.confirmRead(state, current -> current.findTable(tableName));
-            TableSnapshot table = state.getTable(tableName);
-            if (table.id() != request.getSeries().getTableId()) {
-                throw new ArimadbException(
-                        ErrorCode.SERIALIZATION_FAILURE,
-                        "table \"%s\" was replaced during the call".formatted(table.name()));
-            }
+            TableSnapshot table = resolveSnapshot(catalog.getLocalState());
             // Opening a series waits for memory, so no other may be open meanwhile.
             long fittedRowCount = request.hasBacktest() ? countFittedRows(table) : 0;
             return TableSeries.callWithSeries(
@@ -90,6 +83,21 @@ final class Analysis {
         } finally {
             LoggedTransactions.abortInBackground(catalog, transactionId);
         }
+    }
+
+    /** Prefers the current blocks if they hold the same rows as those of the request. */
+    private TableSnapshot resolveSnapshot(CatalogState state) {
+        TableSnapshot requested = new TableCodec().decodeTable(request.getTable());
+        TableSnapshot table = state.findTable(requested.name())
+                .filter(current -> current.id() == requested.id() && current.version() == requested.version())
+                .orElse(requested);
+        if (!table.blocksById().keySet().stream().allMatch(state.getAllReplicas()::containsKey)) {
+            throw new ArimadbException(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "blocks of the statement's snapshot of table \"%s\" have been deleted; repeat the statement"
+                            .formatted(table.name()));
+        }
+        return table;
     }
 
     private AnalysisResponse analyzeSeries(

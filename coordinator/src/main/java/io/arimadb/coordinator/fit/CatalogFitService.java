@@ -8,6 +8,7 @@ import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.coordinator.catalog.TableCodec;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesDefects;
@@ -39,7 +40,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores searches in the catalog, drives them while this coordinator leads, and forwards analysis calls to the leader. */
@@ -49,6 +49,7 @@ public final class CatalogFitService implements FitService {
     private final Catalog catalog;
     private final DriverClient driver;
     private final DriverHost host;
+    private final Function<String, TableSnapshot> tableReader;
 
     /**
      * Registers the driver as a leader service.
@@ -66,7 +67,21 @@ public final class CatalogFitService implements FitService {
         this.catalog = catalog;
         driver = new DriverClient(catalog, scheduler, coordinatorChannels);
         host = new DriverHost(catalog, driver, seriesSourceFactory, waitTimeout, crashHistory);
+        tableReader =
+                tableName -> catalog.read(state -> state.findTable(tableName)).getTable(tableName);
         catalog.addLeaderService(host);
+    }
+
+    private CatalogFitService(CatalogFitService service, Function<String, TableSnapshot> tableReader) {
+        catalog = service.catalog;
+        driver = service.driver;
+        host = service.host;
+        this.tableReader = tableReader;
+    }
+
+    @Override
+    public FitService withTables(Function<String, TableSnapshot> newTableReader) {
+        return new CatalogFitService(this, newTableReader);
     }
 
     public BindableService getRpcService() {
@@ -127,13 +142,8 @@ public final class CatalogFitService implements FitService {
     }
 
     @Override
-    public Stream<FitRow> listFits(FitFilter filter) {
-        return new FitListing(readSearches(filter), filter, driver, false).getFits();
-    }
-
-    @Override
-    public Stream<IterationRow> listIterations(FitFilter filter) {
-        return new FitListing(readSearches(filter), filter, driver, true).getIterations();
+    public FitListing readListing(FitFilter filter, boolean includePasses) {
+        return new FitListing(readSearches(filter), filter, driver, includePasses);
     }
 
     @Override
@@ -255,10 +265,6 @@ public final class CatalogFitService implements FitService {
                 .overlaps(new KeyRange(fit.request().series().keyRange().firstKey(), getRangeEnd(fit)));
     }
 
-    private TableSnapshot readTable(String tableName) {
-        return catalog.read(state -> state.findTable(tableName)).getTable(tableName);
-    }
-
     private CatalogState readSearches(FitFilter filter) {
         return catalog.read(state -> filter.selectSearches(state).stream()
                 .map(search -> SearchRows.selectSources(state, search))
@@ -285,8 +291,10 @@ public final class CatalogFitService implements FitService {
     }
 
     private AnalysisRequest.Builder buildSeriesAnalysis(SearchRequest series) {
-        TableSnapshot table = readTable(series.series().tableName());
-        return AnalysisRequest.newBuilder().setSeries(SearchDefinitions.createDefinition(series, table));
+        TableSnapshot table = tableReader.apply(series.series().tableName());
+        return AnalysisRequest.newBuilder()
+                .setTable(new TableCodec().encodeTable(table))
+                .setSeries(SearchDefinitions.createDefinition(series, table));
     }
 
     private AnalysisRequest.Builder buildResidualAnalysis(UserIdentity user, FitRow fit) {
@@ -309,12 +317,13 @@ public final class CatalogFitService implements FitService {
                 .addOrders(fit.order().toString());
         series.getKeyRangeBuilder().setLastKey(lastKey);
         return AnalysisRequest.newBuilder()
+                .setTable(new TableCodec().encodeTable(table))
                 .setSeries(series)
                 .setFit(StoredFits.toMessage(requireNonNull(fit.result())));
     }
 
     private TableSnapshot getSourceTable(FitRow fit) {
-        TableSnapshot table = readTable(fit.request().series().tableName());
+        TableSnapshot table = tableReader.apply(fit.request().series().tableName());
         if (!Objects.equals(fit.sourceTableId(), table.id())) {
             throw new ArimadbException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Joins the catalog's stored searches with the leader's progress. Status and models come from the catalog alone. */
-final class FitListing {
+public final class FitListing {
     private final CatalogState state;
     private final Collection<Search> searches;
     private final FitFilter filter;
@@ -35,7 +35,7 @@ final class FitListing {
                 .build();
     }
 
-    Stream<FitRow> getFits() {
+    public Stream<FitRow> getFits() {
         return searches.stream().flatMap(search -> {
             SearchRows rows = new SearchRows(state, search);
             return selectFitIds(search)
@@ -43,7 +43,8 @@ final class FitListing {
         });
     }
 
-    Stream<IterationRow> getIterations() {
+    /** Includes the passes of running fits only if the listing was read with {@code includePasses}. */
+    public Stream<IterationRow> getIterations() {
         return searches.stream().flatMap(search -> selectFitIds(search).flatMap(fitId -> getIterations(search, fitId)));
     }
 

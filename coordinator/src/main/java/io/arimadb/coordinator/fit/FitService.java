@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.table.Transaction;
@@ -10,6 +11,7 @@ import io.arimadb.model.forecast.VarianceMode;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  * the limits of the calling {@code user}, whoever owns the model.
  */
 public interface FitService {
+    /**
+     * Returns this service with analyses that read the snapshots of {@code tableReader}, not the current ones. It receives a
+     * table's name, and its caller keeps the table's blocks pinned. A search always reads the current snapshot.
+     */
+    FitService withTables(Function<String, TableSnapshot> tableReader);
+
     /** Validates the request, pins the table's snapshot and returns the search id. */
     long submitSearch(SearchRequest request);
 
@@ -42,10 +50,12 @@ public interface FitService {
     void deleteSearch(UserIdentity user, long searchId);
 
     /** Lists fits lazily, in id order. */
-    Stream<FitRow> listFits(FitFilter filter);
+    default Stream<FitRow> listFits(FitFilter filter) {
+        return readListing(filter, /* includePasses= */ false).getFits();
+    }
 
-    /** Lists the passes of running and finished fits lazily. */
-    Stream<IterationRow> listIterations(FitFilter filter);
+    /** Returns the present fits and their passes, which can be listed any number of times. */
+    FitListing readListing(FitFilter filter, boolean includePasses);
 
     /** Returns a fit whose {@code result} is not null, or throws an error that says why it has none. */
     FitRow getCompleteFit(long fitId);
@@ -78,7 +88,7 @@ public interface FitService {
     /** Returns the first {@code maxCount} gaps and duplicate times of the rows that {@code series} selects. */
     SeriesDefects listDefects(SearchRequest series, int maxCount, Consumer<String> warningListener);
 
-    /** Returns ACF, PACF and Ljung-Box tests of the model's residuals on the table's current rows in the fitted range. */
+    /** Returns ACF, PACF and Ljung-Box tests of the model's residuals on the table's rows in the fitted range. */
     List<CorrelogramLag> computeResidualCorrelogram(UserIdentity user, long fitId, int maxLag);
 
     /**
@@ -88,6 +98,6 @@ public interface FitService {
      */
     long writeResiduals(UserIdentity user, long fitId, Transaction transaction, String tableName);
 
-    /** Returns whether a write that committed before this call may have changed the fit's range since its snapshot. */
+    /** Returns whether the fit's range may differ between its snapshot and the one that analyses read. */
     boolean hasChangedRows(long fitId);
 }

@@ -29,6 +29,9 @@ public interface ReadView extends AutoCloseable {
      */
     TableDescription getTable(String tableName);
 
+    /** Keeps the blocks of all tables until this view is closed, for a statement that learns their names later. */
+    void pinAllTables();
+
     /** Starts a scan, which must be closed before this view. */
     RowCursor scanRows(ScanRequest request);
 

@@ -64,6 +64,11 @@ final class SnapshotView implements ReadView {
     }
 
     @Override
+    public void pinAllTables() {
+        state.getTables().forEach(table -> pins.addTable(table.id()));
+    }
+
+    @Override
     public RowCursor scanRows(ScanRequest request) {
         return scanFactory.apply(openReader(request.tableName(), KeyRangeSet.of(request.range())), request);
     }

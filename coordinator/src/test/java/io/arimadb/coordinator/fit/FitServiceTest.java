@@ -97,7 +97,7 @@ class FitServiceTest {
                 .extracting(FitRow::rank)
                 .containsExactly(1);
         assertThat(fits.listFits(new FitFilter(4L, null))).isEmpty();
-        assertThat(fits.listIterations(new FitFilter(3L, 1L)))
+        assertThat(fits.readListing(new FitFilter(3L, 1L), true).getIterations())
                 .hasSize(rows.get(2).result().model().passCount())
                 .allMatch(pass -> pass.rowCount() == 1000);
     }

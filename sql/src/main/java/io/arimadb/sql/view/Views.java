@@ -26,7 +26,7 @@ public final class Views {
             "arima_fits",
             FitColumns.ROW_TYPE,
             Sets.union(FIT_KEYS, Set.of("status")),
-            (scope, keys) -> scope.getFits().listFits(toFilter(keys)));
+            (scope, keys) -> scope.getFits().readListing(toFilter(keys), /* includePasses= */ false)::getFits);
 
     private static final View<IterationRow> ITERATIONS = new View<>(
             "arima_iterations",
@@ -43,7 +43,7 @@ public final class Views {
                     .withColumn(
                             "duration_ms", PgType.FLOAT8, row -> row.duration().toNanos() / 1e6),
             FIT_KEYS,
-            (scope, keys) -> scope.getFits().listIterations(toFilter(keys)));
+            (scope, keys) -> scope.getFits().readListing(toFilter(keys), /* includePasses= */ true)::getIterations);
 
     private static final View<TableDescription> TABLES = new View<>(
             "arimadb_tables",

@@ -163,6 +163,9 @@ class PushdownTest {
         }
 
         @Override
+        public void pinAllTables() {}
+
+        @Override
         public RecordingSession scanRows(ScanRequest request) {
             requests.add("scan %s %s %s %s%s"
                     .formatted(

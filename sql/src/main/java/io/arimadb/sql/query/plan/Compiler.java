@@ -136,6 +136,7 @@ final class Compiler implements Environment {
     }
 
     CompiledSelect compileSelect(Node query) {
+        VolatileCommonTables.registerReader(query);
         return CompiledSelect.findProjection(query, sources).orElseGet(() -> {
             QueryTranslator.Translation translation = QueryVariants.translateWithTextTimes(query, this);
             // DuckDB checks the rest, such as the use of ungrouped columns, before any source has a side effect.

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class Execution {
     private final Map<String, Source> sources;
     private final List<Value> parameters;
     private final Map<String, ScanSource> openSources = new HashMap<>();
+    private final Map<String, ScanSource> baseViews = new ConcurrentHashMap<>();
 
     Execution(Database database, StatementScope scope, Map<String, Source> sources, List<Value> parameters) {
         this.database = database;
@@ -67,7 +69,8 @@ final class Execution {
     ScanSource getScanSource(String name) {
         return sources.containsKey(name)
                 ? requireNonNull(openSources.get(name))
-                : BaseViews.getBaseView(name).toScanSource(scope, Map.of(), Map.of());
+                : baseViews.computeIfAbsent(
+                        name, _ -> BaseViews.getBaseView(name).toScanSource(scope, Map.of(), Map.of()));
     }
 
     /** Returns the names of the common type of the integer times, and of that of the other times. */

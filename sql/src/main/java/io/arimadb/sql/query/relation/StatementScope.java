@@ -29,6 +29,7 @@ public final class StatementScope implements AutoCloseable {
     private final List<MemoryBudget.Reservation> reservations = new ArrayList<>();
     private final Set<PgType> timeTypes = EnumSet.noneOf(PgType.class);
     private @Nullable ReadView tables;
+    private boolean pinsAllTables;
 
     public StatementScope(Coordinator coordinator, QueryContext context) {
         this.coordinator = coordinator;
@@ -39,8 +40,13 @@ public final class StatementScope implements AutoCloseable {
         return coordinator;
     }
 
+    /** Returns the service whose analyses read {@link #getTables}. */
     public FitService getFits() {
-        return coordinator.getFits();
+        return coordinator.getFits().withTables(tableName -> {
+            // This confirms and pins the table.
+            var _ = getTables().getTable(tableName);
+            return getTables().findUnconfirmedTable(tableName).orElseThrow();
+        });
     }
 
     public QueryContext getContext() {
@@ -55,8 +61,21 @@ public final class StatementScope implements AutoCloseable {
     public ReadView getTables() {
         if (tables == null) {
             tables = context.getTransaction().openView();
+            pinRequestedTables();
         }
         return tables;
+    }
+
+    /** Makes the snapshot, whenever it is taken, keep the blocks of all tables. */
+    public void pinAllTables() {
+        pinsAllTables = true;
+        pinRequestedTables();
+    }
+
+    private void pinRequestedTables() {
+        if (pinsAllTables && tables != null) {
+            tables.pinAllTables();
+        }
     }
 
     /**

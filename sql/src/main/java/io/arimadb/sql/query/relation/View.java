@@ -2,6 +2,7 @@ package io.arimadb.sql.query.relation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
@@ -13,23 +14,24 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
  * A system view.
  *
  * @param keyColumns the non-null bigint and text columns by which {@code reader} can look rows up
- * @param reader returns at least the rows that have the given values in some of the key columns
+ * @param reader reads at least the rows that have the given values in some of the key columns; its result lists the same rows each time
  */
 public record View<T>(
         String name,
         RowType<T> rowType,
         Set<String> keyColumns,
-        BiFunction<StatementScope, Map<String, Object>, Stream<T>> reader) {
+        BiFunction<StatementScope, Map<String, Object>, Supplier<Stream<T>>> reader) {
     private static final int ESTIMATED_ROW_COUNT = 100;
 
     public View(String name, RowType<T> rowType, Function<StatementScope, Stream<T>> reader) {
-        this(name, rowType, Set.of(), (scope, _) -> reader.apply(scope));
+        this(name, rowType, Set.of(), (scope, _) -> reader.apply(scope).toList()::stream);
     }
 
     /**
@@ -50,8 +52,10 @@ public record View<T>(
         List<String> names = Lists.transform(rowType.getColumns(), ResultColumn::name);
         Predicate<T> hasTextKeys = row -> textKeys.entrySet().stream()
                 .allMatch(entry -> entry.getValue().equals(rowType.getValue(row, names.indexOf(entry.getKey()))));
+        // The query and a function's argument can each scan the view through one common table, and must agree.
+        Supplier<Supplier<Stream<T>>> listing = Suppliers.memoize(() -> reader.apply(scope, keys));
         return rowType.toScanSource(ESTIMATED_ROW_COUNT, () -> {
-            Stream<T> rows = reader.apply(scope, keys);
+            Stream<T> rows = listing.get().get();
             scope.checkUserExists();
             return rows.filter(isInRanges.and(hasTextKeys));
         });

@@ -1,0 +1,106 @@
+package io.arimadb.sql.function;
+
+import static io.arimadb.sql.SqlAssertions.assertSqlError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.sql.EmbeddedCluster;
+import io.arimadb.sql.SqlTestBase;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A function and its arguments read the same rows as the rest of their statement. */
+class StatementSnapshotTest extends SqlTestBase {
+    /** The number 1, whose evaluation gives another session time to commit. */
+    private static final String DELAYED_ONE =
+            "(SELECT 1 FROM pg_sleep(1) result WHERE result::text IS DISTINCT FROM 'x')";
+
+    private String fitId;
+
+    @BeforeEach
+    void fitModel() throws SQLException {
+        execute("SELECT arima_generate('t', 500, ar => '{0.6}')");
+        fitId = queryRows("SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)')")
+                .getFirst();
+    }
+
+    @Test
+    void forecastContinuesTheRowsOfItsStatement() throws Exception {
+        assertThat(queryDuringWrites(
+                        "SELECT time - (SELECT max(ts) FROM t) FROM arima_forecast(%s, %s, from_newest_rows => true)"
+                                .formatted(fitId, DELAYED_ONE),
+                        "INSERT INTO t SELECT max(ts) + 1, random() FROM t"))
+                .containsExactly("1");
+    }
+
+    @Test
+    void gapsOmitRowsThatAreDeletedDuringTheStatement() throws Exception {
+        assertThat(queryDuringWrites(
+                        "SELECT (SELECT count(*) FROM t) + coalesce(sum(missing_count), 0) FROM arima_gaps('t', 'value', time_from => %s)"
+                                .formatted(DELAYED_ONE),
+                        "DELETE FROM t WHERE ts = (SELECT min(ts) FROM t WHERE ts BETWEEN 100 AND 200)"))
+                .containsExactly("500");
+    }
+
+    @Test
+    void argumentReadsTheSameFitsOfACommonTable() throws Exception {
+        assertThat(queryDuringWrites("""
+                WITH latest AS (SELECT max(search_id) AS id FROM arima_fits)
+                SELECT latest.id = fit.search_id
+                FROM latest, arima_wait((SELECT id FROM latest)) fit, arima_forecast(%s, %s)""".formatted(fitId, DELAYED_ONE), "SELECT arima_fit('t', 'value', '(1,0,0)')"))
+                .containsExactly("t");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "w, arima_forecast(:fit, (SELECT n FROM w))",
+                "w, arima_forecast(:fit, (SELECT n FROM derived))",
+                "arima_gaps('t', 'value', (SELECT n FROM w), (SELECT n + 100 FROM w))"
+            })
+    void refusesAVolatileCommonTableThatWouldBeEvaluatedTwice(String from) {
+        assertSqlError("0A000", () -> queryWithVolatileCommonTable(from));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "arima_forecast(:fit, (SELECT 1 + w.n - derived.n FROM w, derived))",
+                "w, fixed, arima_forecast(:fit, (SELECT n FROM fixed))"
+            })
+    void acceptsAVolatileCommonTableThatIsEvaluatedOnce(String from) throws SQLException {
+        assertThat(queryWithVolatileCommonTable(from)).containsExactly("1");
+    }
+
+    private List<String> queryWithVolatileCommonTable(String from) throws SQLException {
+        return queryRows("""
+                WITH w AS (SELECT 1 + (random() * 99)::int AS n), derived AS (TABLE w), fixed AS (SELECT 1 AS n)
+                SELECT count(*) FROM
+                """ + from.replace(":fit", fitId));
+    }
+
+    private List<String> queryDuringWrites(String query, String write) throws Exception {
+        AtomicBoolean isFinished = new AtomicBoolean();
+        try (Connection writer = EmbeddedCluster.getShared().connect();
+                var executor = Executors.newSingleThreadExecutor()) {
+            var writes = executor.submit(() -> {
+                while (!isFinished.get()) {
+                    execute(writer, write);
+                }
+                return true;
+            });
+            try {
+                return queryRows(query);
+            } finally {
+                isFinished.set(true);
+                writes.get();
+            }
+        }
+    }
+}
