@@ -32,7 +32,14 @@ public final class WitnessReports {
     public Optional<CatalogPosition> reportPosition(String witness, CatalogPosition position) {
         Lineage lineage = localState.get().getLineage();
         if (!lineage.accountsFor(position)) {
-            positionsByWitness.put(witness, position);
+            // A peer may pass on an earlier report of the same witness.
+            positionsByWitness.merge(
+                    witness,
+                    position,
+                    (known, reported) -> known.getClusterId().equals(reported.getClusterId())
+                                    && CatalogPositions.isAfter(known, reported)
+                            ? known
+                            : reported);
             return Optional.empty();
         }
         return Optional.of(lineage.position()).filter(local -> CatalogPositions.isAfter(local, position));
@@ -46,9 +53,9 @@ public final class WitnessReports {
         return newPosition;
     }
 
-    /** Returns whether the worker has reported its position to this process, from whichever address. */
-    public boolean hasReported(WorkerEntry worker) {
-        return reportingDiskIds.contains(worker.diskId());
+    /** Returns the disk ids of the workers that have reported their positions to this process, from whichever address. */
+    public Set<String> getReportingDiskIds() {
+        return Set.copyOf(reportingDiskIds);
     }
 
     /** Returns the open reports about one cluster, by witness. */

@@ -11,9 +11,11 @@ import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.RatisMessage;
+import io.arimadb.rpc.proto.SurveyWitnessesRequest;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -106,11 +108,12 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     }
 
     @Override
-    public void surveyWitnesses(Acknowledgement request, StreamObserver<CoordinatorStatus> observer) {
+    public void surveyWitnesses(SurveyWitnessesRequest request, StreamObserver<CoordinatorStatus> observer) {
         RpcCalls.respond(observer, () -> {
-            node.surveyKnownWorkers().ifPresent(shortage -> {
-                throw new ArimadbException(ErrorCode.UNAVAILABLE, shortage);
-            });
+            node.surveyKnownWorkers(Set.copyOf(request.getReportingDiskIdsList()))
+                    .ifPresent(shortage -> {
+                        throw new ArimadbException(ErrorCode.UNAVAILABLE, shortage);
+                    });
             return node.getStatus();
         });
     }

@@ -9,6 +9,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CoordinatorProgress;
+import io.arimadb.coordinator.catalog.WitnessReports;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
@@ -19,6 +20,7 @@ import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
+import io.arimadb.rpc.proto.SurveyWitnessesRequest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,6 +32,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -71,6 +74,7 @@ final class RaftNode implements AutoCloseable {
     private final Consumer<CatalogState> stateListener;
     private final DivergenceGuard divergenceGuard;
     private final WorkerWitnesses witnesses;
+    private final WitnessReports reports;
     private final LocalRaftServer server;
     private final WorkerReachGuard reachGuard = new WorkerReachGuard(System::nanoTime);
     private final Supplier<CatalogState> localState;
@@ -113,13 +117,13 @@ final class RaftNode implements AutoCloseable {
         history = new DiskHistoryStore(files.getHistoryFile(), config.coordinatorId(), coordinatorCount);
         peers.setClusterId(history::getClusterId);
         logBounds = new PeerLogBounds(history, coordinatorCount);
-        rollbackGuard =
-                new RollbackGuard(config.coordinatorId(), history, catalog.getWitnessReports(), catalog::getLocalState);
+        reports = catalog.getWitnessReports();
+        rollbackGuard = new RollbackGuard(config.coordinatorId(), history, reports, catalog::getLocalState);
         admission = new Admission(
                 history, coordinatorCount, System::nanoTime, rollbackGuard::getWitnessedEntry, this::surveyWitnesses);
         transport = new RaftTransport(config, peers, history, this);
         divergenceGuard = new DivergenceGuard(coordinatorCount, catalog::getLocalState);
-        witnesses = new WorkerWitnesses(peers, catalog.getWitnessReports());
+        witnesses = new WorkerWitnesses(peers, reports);
         server = new LocalRaftServer(config, files, history, admission, transport, this::publishState, roleListener);
         RaftEndpoint endpoint = new RaftEndpoint(
                 this, history, admission, new SnapshotReceiver(files, server, rollbackGuard), positionWatcher);
@@ -471,15 +475,18 @@ final class RaftNode implements AutoCloseable {
                 .max(TermIndex::compareTo)
                 .orElse(TermIndex.INITIAL_VALUE);
         if (latestEntry.compareTo(server.getLastEntry(getDivision())) <= 0) {
-            witnessShortage = surveyKnownWorkers();
+            witnessShortage = surveyKnownWorkers(reports.getReportingDiskIds());
             return witnessShortage.isEmpty();
         }
+        SurveyWitnessesRequest request = SurveyWitnessesRequest.newBuilder()
+                .addAllReportingDiskIds(reports.getReportingDiskIds())
+                .build();
         for (CoordinatorStatus peer : statuses) {
             if (Admission.getLastEntry(peer).equals(latestEntry)) {
                 try {
                     mergeStatus(RpcCalls.call(
                             peers.createStub(peer.getCoordinatorId(), WorkerWitnesses.TIMEOUT.multipliedBy(2))
-                                    .surveyWitnesses(Acknowledgement.getDefaultInstance())::get));
+                                    .surveyWitnesses(request)::get));
                     return true;
                 } catch (ArimadbException e) {
                     witnessShortage = Optional.ofNullable(e.getMessage());
@@ -490,9 +497,10 @@ final class RaftNode implements AutoCloseable {
     }
 
     /** Describes a shortage of answers. The log is not applied before there is a leader, so the workers come from a preview. */
-    Optional<String> surveyKnownWorkers() throws IOException {
+    Optional<String> surveyKnownWorkers(Set<String> reportingDiskIds) throws IOException {
         RaftServer.Division current = getDivision();
-        return witnesses.findShortage(LocalRaftServer.getStateMachine(current).previewLog(current.getRaftLog()));
+        return witnesses.findShortage(
+                LocalRaftServer.getStateMachine(current).previewLog(current.getRaftLog()), reportingDiskIds);
     }
 
     private void publishState(CatalogState state) {

@@ -71,13 +71,13 @@ final class WorkerWitnesses {
         return true;
     }
 
-    /** Describes why a survey of the workers in {@code state} may have missed an acknowledged commit. */
-    Optional<String> findShortage(CatalogState state) {
+    /** Describes why a survey of the workers in {@code state} may have missed an acknowledged commit. {@code reportingDiskIds} have reported to the restarted coordinator. */
+    Optional<String> findShortage(CatalogState state, Set<String> reportingDiskIds) {
         // Decommissioning is how the operator of a single coordinator gives up on a worker.
         List<WorkerEntry> workers = listWitnesses(state).stream()
                 .filter(worker -> worker.state() == WorkerState.ACTIVE || !isSingleCoordinator())
                 .toList();
-        int answerCount = surveyWorkers(workers);
+        int answerCount = surveyWorkers(workers, reportingDiskIds);
         int requiredCount = getSurveyCount(state, workers.size());
         String format = isSingleCoordinator()
                 ? "a single coordinator needs answers from %d workers to rule out an old disk, but has %d; start or decommission the missing workers"
@@ -124,7 +124,7 @@ final class WorkerWitnesses {
     }
 
     /** Reports the position of each worker that answers, and returns how many have answered or called. A worker at a new address cannot register before there is a leader. */
-    private int surveyWorkers(List<WorkerEntry> workers) {
+    private int surveyWorkers(List<WorkerEntry> workers, Set<String> reportingDiskIds) {
         var positions = Blocking.await(Futures.successfulAsList(workers.stream()
                 .map(worker ->
                         peers.createWitnessStub(worker, TIMEOUT).getPosition(Acknowledgement.getDefaultInstance()))
@@ -135,7 +135,7 @@ final class WorkerWitnesses {
             if (position != null) {
                 reports.reportPosition("the worker at " + workers.get(index).address(), position);
             }
-            if (position != null || reports.hasReported(workers.get(index))) {
+            if (position != null || reportingDiskIds.contains(workers.get(index).diskId())) {
                 answerCount++;
             }
         }

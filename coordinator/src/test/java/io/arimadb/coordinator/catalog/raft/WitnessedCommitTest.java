@@ -10,7 +10,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.catalog.WitnessReports;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -85,6 +87,44 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         }
 
         assertUserExists("acknowledged", 0, 1);
+    }
+
+    @Test
+    void peerSurveyCountsOnlyTheReportsToTheRestartedCoordinator() throws IOException {
+        startClusterWithWorker(3);
+        cluster.getCatalog(1).getWitnessReports().reportWorkerPosition("old-host:7000", "disk", worker.savedPosition);
+        cluster.stopNodes(2);
+        createUser(0, "acknowledged");
+        cluster.stopNodes(0);
+        worker.isDown = true;
+
+        cluster.startNodes(2);
+
+        RaftCatalog restarted = cluster.getCatalog(2);
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> {
+            assertThat(restarted.getStatus().getVoter()).isFalse();
+            return restarted.getNode().findWitnessShortage().orElse("").contains("needs answers from 1 workers");
+        });
+        restarted.getWitnessReports().reportWorkerPosition("new-host:7000", "disk", worker.savedPosition);
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> restarted.getStatus().getVoter());
+    }
+
+    @Test
+    void delayedReportDoesNotReplaceALaterOneOfTheSameWitness() {
+        WitnessReports reports = new WitnessReports(() -> CatalogState.EMPTY);
+        CatalogPosition later = CatalogPosition.newBuilder()
+                .setClusterId("own")
+                .setTerm(1)
+                .setIncarnation(1)
+                .setLogIndex(9)
+                .build();
+        reports.reportPosition(
+                "worker", later.toBuilder().setClusterId("foreign").setTerm(2).build());
+
+        reports.reportPosition("worker", later);
+        reports.reportPosition("worker", later.toBuilder().setLogIndex(5).build());
+
+        assertThat(reports.getOpenReports("own")).isEqualTo(Map.of("worker", later));
     }
 
     @Test
