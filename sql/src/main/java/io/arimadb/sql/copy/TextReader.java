@@ -30,6 +30,10 @@ final class TextReader extends DelimitedReader {
         int start = position;
         boolean hasEscapes = false;
         while (skipPlainBytes((byte) '\\')) {
+            if (isAtEndMarker()) {
+                throw createFormatError(
+                        "the end marker \\. is not alone on its line; write a backslash in a value as \\\\");
+            }
             hasEscapes = true;
             position = Math.min(position + 2, length);
             embeddedLineCount += bytes[position - 1] == '\n' ? 1 : 0;

@@ -104,6 +104,16 @@ class CopyFormatTest {
     }
 
     @Test
+    void refusesEndMarkerAfterData() {
+        for (String lineEnd : List.of("", "\n", "\r\n")) {
+            assertSqlError("22P04", () -> loadRows("", "1\t2\ta\\." + lineEnd))
+                    .hasMessageContaining("not alone on its line");
+        }
+        assertThat(loadRows("", "1\t2\ta\\\\.\n")).containsExactly(List.of(1L, 2.0, "a\\."));
+        assertThat(loadRows("CSV", "1,2,a\\.\n")).containsExactly(List.of(1L, 2.0, "a\\."));
+    }
+
+    @Test
     void refusesMalformedRows() {
         assertSqlError("22P04", () -> loadRows("CSV", "1,2\n"))
                 .hasMessageContaining("missing data for column \"note\"");
