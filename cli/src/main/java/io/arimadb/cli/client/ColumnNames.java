@@ -2,17 +2,18 @@ package io.arimadb.cli.client;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
+import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Matches the column names that users type and that files and tables hold. */
 public final class ColumnNames {
-    private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]");
-    private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=\\p{N})[^\\p{L}\\p{N}]+(?=\\p{N})");
+    private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]");
+    private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=\\p{N})[^\\p{L}\\p{M}\\p{N}]+(?=\\p{N})");
     /** A plus or minus that joins two words, as in day-ahead, and so need not be a sign. */
     private static final Pattern CONJUNCTION =
-            Pattern.compile("(?<=[\\p{L}\\p{N}])[-+](?=[\\p{L}\\p{N}])|[ _][-+][ _]");
+            Pattern.compile("(?<=[\\p{L}\\p{M}\\p{N}])[-+](?=[\\p{L}\\p{M}\\p{N}])|[ _][-+][ _]");
 
     private static final Pattern NON_SYMBOL = Pattern.compile("[^-+%<>\\p{Sc}]");
     private static final Pattern TIME_NAME = Pattern.compile("t|ts|.{0,12}(date|time|timestamp)(utc|gmt|local)?");
@@ -73,6 +74,9 @@ public final class ColumnNames {
     }
 
     private static String normalizeName(String name) {
-        return PUNCTUATION.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+        return PUNCTUATION
+                .matcher(Normalizer.normalize(name, Normalizer.Form.NFC))
+                .replaceAll("")
+                .toLowerCase(Locale.ROOT);
     }
 }

@@ -1,0 +1,4 @@
+# Column names that differ in a combining mark matched
+
+A model testing the clients reported this as a lead, without a script. `ColumnNames` removed combining marks as punctuation, so `दिन` matched `दान`, and `ข้าว`
+matched `ข่าว`. `load` could fill the wrong column, and `fit` could choose it. Marks now belong to the name, which is compared in NFC. Test: `ColumnNamesTest`.
