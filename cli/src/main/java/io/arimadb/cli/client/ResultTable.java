@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A small result for printing. A row maps column names to numbers, booleans, strings, lists and nulls. */
 public record ResultTable(List<Map<String, @Nullable Object>> rows) {
+    /** With these, every number has the 17 significant digits that identify a double. */
+    private static final int MAX_EXTRA_DIGIT_COUNT = 15;
+
     public static ResultTable read(ResultSet resultSet) throws SQLException {
         ResultSetMetaData metadata = resultSet.getMetaData();
         List<Map<String, @Nullable Object>> rows = new ArrayList<>();
@@ -57,16 +60,36 @@ public record ResultTable(List<Map<String, @Nullable Object>> rows) {
                 .toJson(rows);
     }
 
+    /** Returns all columns, with enough digits that the different numbers of a row, such as a forecast's bounds, print differently. */
     public String toText() {
-        return toText(rows.isEmpty() ? List.of() : List.copyOf(rows.getFirst().keySet()));
+        int extraDigitCount = IntStream.range(0, MAX_EXTRA_DIGIT_COUNT)
+                .filter(count -> rows.stream().allMatch(row -> hasDistinctTexts(row, count)))
+                .findFirst()
+                .orElse(MAX_EXTRA_DIGIT_COUNT);
+        return formatColumns(
+                rows.isEmpty() ? List.of() : List.copyOf(rows.getFirst().keySet()), extraDigitCount);
     }
 
     /** Returns aligned columns with rounded numbers. A column that is empty in every row is omitted. */
     public String toText(List<String> columnNames) {
+        return formatColumns(columnNames, 0);
+    }
+
+    private static boolean hasDistinctTexts(Map<String, @Nullable Object> row, int extraDigitCount) {
+        List<String> texts = row.values().stream()
+                .filter(Double.class::isInstance)
+                .distinct()
+                .map(value -> formatValue(value, extraDigitCount))
+                .toList();
+        return texts.stream().distinct().count() == texts.size();
+    }
+
+    private String formatColumns(List<String> columnNames, int extraDigitCount) {
         List<List<String>> columns = columnNames.stream()
                 .filter(name -> rows.stream()
-                        .anyMatch(row -> !formatValue(row.get(name)).isEmpty()))
-                .map(this::formatColumn)
+                        .anyMatch(row ->
+                                !formatValue(row.get(name), extraDigitCount).isEmpty()))
+                .map(name -> formatColumn(name, extraDigitCount))
                 .toList();
         return IntStream.rangeClosed(0, rows.size())
                 .mapToObj(line -> columns.stream()
@@ -76,30 +99,33 @@ public record ResultTable(List<Map<String, @Nullable Object>> rows) {
                 .collect(joining("\n"));
     }
 
-    private List<String> formatColumn(String name) {
+    private List<String> formatColumn(String name, int extraDigitCount) {
         List<String> cells = new ArrayList<>(List.of(name));
-        rows.forEach(row -> cells.add(formatValue(row.get(name))));
+        rows.forEach(row -> cells.add(formatValue(row.get(name), extraDigitCount)));
         int width = cells.stream().mapToInt(String::length).max().orElseThrow();
         boolean numeric = rows.stream().anyMatch(row -> row.get(name) instanceof Number);
         cells.replaceAll(cell -> numeric ? Strings.padStart(cell, width, ' ') : Strings.padEnd(cell, width, ' '));
         return cells;
     }
 
-    private static String formatValue(@Nullable Object value) {
+    private static String formatValue(@Nullable Object value, int extraDigitCount) {
         return switch (value) {
             case null -> "";
-            case Double number -> formatNumber(number);
-            case List<?> list -> list.stream().map(ResultTable::formatValue).collect(joining(", "));
+            case Double number -> formatNumber(number, extraDigitCount);
+            case List<?> list ->
+                list.stream()
+                        .map(element -> formatValue(element, extraDigitCount))
+                        .collect(joining(", "));
             default -> value.toString();
         };
     }
 
-    private static String formatNumber(double number) {
+    private static String formatNumber(double number, int extraDigitCount) {
         double magnitude = Math.abs(number);
         if (magnitude >= 1e12 || (magnitude > 0 && magnitude < 1e-3)) {
-            return String.format(Locale.ROOT, "%.3e", number);
+            return String.format(Locale.ROOT, "%." + (3 + extraDigitCount) + "e", number);
         }
-        return String.format(Locale.ROOT, magnitude < 1000 ? "%.4f" : "%.1f", number);
+        return String.format(Locale.ROOT, "%." + ((magnitude < 1000 ? 4 : 1) + extraDigitCount) + "f", number);
     }
 
     private static @Nullable Object readValue(ResultSet resultSet, int column) throws SQLException {
