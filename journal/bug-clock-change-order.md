@@ -35,8 +35,9 @@ once, and any other file is refused. Test: `RepeatedHourPropertyTest`.
 | Before this fix | 4,582 | 2,239 | 3,179 | 154 |
 | After | 6,087 | 0 | 3,913 | 0 |
 
-279 of the refused files were correct in 0.5.0. All are shuffled or jittered, most with several undetected series. The default remains the second
-occurrence for a series that ends within the first, or whose interval exceeds an hour, and for a single `02:00` that ends an interval.
+279 of the refused files were correct in 0.5.0. All are shuffled or jittered. For 243, an enumeration found other instants with the same text, as ordered and
+as regular as the true ones, so 0.5.0 had guessed. Of the other 36, 32 have several series that `load` does not detect, and 4 have only that hour, without its first occurrence.
+The default remains the second occurrence for a series that ends within the first.
 
 Costs: an hour that is not a complete set of pairs makes each pass read the file once more, in one thread. Irregular series and undetected jittered
 series without a backward step are refused, as are files sorted by local time that lack a row, also where the default happened to be correct. The limits on jitter and regularity are thresholds, not proofs.
