@@ -29,5 +29,8 @@ Such rows have the same distribution as those of the case, so no rule can get bo
 **What remains.** For the same reason, 30 minutes of jitter around a half hour count as delays of up to an hour from the hour before. With about 30 rows, so can 23 minutes.
 Delays of up to 55 to 72 minutes from a half hour can count as jitter around the next hour.
 
+**Regression** (`grid_late_midnight_changes_zone`, found by a model testing this fix). Midnights in Los Angeles that were 3 to 27 minutes late got 00:15, which is midnight in no zone, so New York's clock changes won the tie.
+The preference for midnight now looks at the hour before any quarter-hour, not only before a half hour (`ZonedGridTest.delayedMidnightKeepsItsZone`).
+
 **Failed attempts.** Accepting any half hour just before the earliest row as the start moved 13 schedules with a few early rows before all their rows, so the start needs an edge.
 Testing the mean on only 80 rows gave the half hour to rows from 5 minutes early to 55 late, so that test uses all rows.

@@ -17,4 +17,7 @@ What a build needs beyond its reservation counts in `WorkingMemory`, and builds 
 
 **Cost.** Keys off a grid are read once more, and each sort of them allocates its copy. Full chunks of the default size need a heap of 80 MiB instead of 75, and fewer are built at once with under 336 MiB.
 
+**Headroom.** The first test's worker has 104 MiB, of which the limit counts 96. In one log of its collections, at most 86 MiB remained once the soft references were cleared.
+No worker exited in 26 runs with 97 to 120 MiB, six of them beside other loads, scans and fits.
+
 **Failed attempts.** With exact sizes alone, workers of 80 to 104 MiB still exited. Without the 24 MiB, those of 64 MiB did. With `WorkingMemory` alone, the fetched rows of four waiting builds ended one of 96 MiB.

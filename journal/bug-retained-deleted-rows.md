@@ -15,3 +15,6 @@ compacted, `DROP TABLE` and `TRUNCATE` did not free it either. No row is lost.
 **Still open.** The deleted part of a block whose other rows remain (`RetentionTest.deletedRowsOfAListedBlockLeaveANearlyFullWorker`, expected to fail).
 Releasing it was the behaviour before f6b208e4, and [lost rows in a recovery](bug-recover-released-blocks.md). Both would need the workers to store
 which blocks replaced it, which is a new format and was not built. Starting the coordinator, if need be on an empty disk, frees the space.
+
+**Failed attempt.** Shrinking the retained file to its remaining rows, under the same id, needs no new format. In a test that replaced the file, a catalog from before the DELETE counted and scanned 600 of
+its 10,000 rows without an error. A recovery would so apply the DELETE of a correction without its INSERT, and report nothing. That is worse than a full disk.

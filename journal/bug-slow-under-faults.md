@@ -14,8 +14,11 @@ Together they built 1.7 to 2.1 times as many rows as in turn, and all finished w
 A third attempt started six searches at the same instant, on one worker whose memory held one of their series. In six runs they built 3.6 to 4.7 times as many
 rows as in turn, and took 6 to 12 s instead of 2 to 2.5 s. `SearchRecoveryTest.concurrentSearchesBuildEachChunkOnce` does the same, and is expected to fail.
 
-No fix was built. An eviction policy cannot help, since at each pass five of the six series are absent whichever it keeps. Running such searches in turn would break the rules that a short series never waits
+An eviction policy cannot help, since at each pass five of the six series are absent whichever it keeps. Running such searches in turn would break the rules that a short series never waits
 for a long one, and that an owner can always run four fits.
+
+**Failed attempt.** In a prototype, a worker served one table until that had no request for 0.3 s. One run of the test built 1.9 times as many rows as in turn, and took 7.9 s, which is no gain.
+A worker cannot tell a pause between passes from the end of a search, so the turns would have to come from the coordinator.
 
 ## Clients that stopped 110 s late
 

@@ -99,6 +99,11 @@ record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
                 Math.max(step / GridInference.TOLERANCE_DIVISOR, jitterReach));
     }
 
+    /** Returns the whole hour before a quarter-hour {@link #phase} if the times may be delays from it; otherwise {@code phase}. */
+    long findRoundestPhase() {
+        return phase % QUARTER_HOUR == 0 && earlierPhase == phase - phase % MICROS_PER_HOUR ? earlierPhase : phase;
+    }
+
     /** Returns this schedule at {@link #earlierPhase}. */
     GridPhase moveEarlier() {
         return new GridPhase(step, earlierPhase, earlierPhase, tolerance + Math.floorMod(phase - earlierPhase, step));

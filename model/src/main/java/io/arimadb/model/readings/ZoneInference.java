@@ -103,10 +103,7 @@ final class ZoneInference {
         long[] commonKeys = toLocalKeys(commonZoneId);
         GridPhase phase =
                 GridPhase.find(commonKeys, period, TimeGrid.createClock(TimeGrid.MICROS_PER_DAY, commonZoneId));
-        // Times that jitter widely around a half hour may be delays from the hour before it.
-        long roundPhase = phase.phase() - phase.earlierPhase() == GridPhase.MICROS_PER_HOUR / 2
-                ? phase.earlierPhase()
-                : phase.phase();
+        long roundPhase = phase.findRoundestPhase();
         Predicate<String> isMidnight = zoneId -> (roundPhase + toLocalKeys(zoneId)[0] - commonKeys[0]) % period == 0;
         return Stream.of(
                 bestZones.stream().filter(isMidnight).toList(),

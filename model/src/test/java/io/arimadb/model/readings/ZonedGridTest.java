@@ -139,6 +139,30 @@ class ZonedGridTest {
         }
     }
 
+    /** No row is within the hours of a clock change, so only midnight tells Los Angeles from New York. */
+    @ParameterizedTest
+    @CsvSource({"3, 27", "5, 55", "15, 75", "10, 110"})
+    void delayedMidnightKeepsItsZone(int minDelayMinutes, int maxDelayMinutes) {
+        long minute = 60_000_000;
+        IntToLongFunction schedule = i -> MONDAY.plusMonths(36L + i)
+                        .atZone(ZoneId.of("America/Los_Angeles"))
+                        .toEpochSecond()
+                * 1_000_000;
+        Random random = new Random(1);
+        long[] keys = IntStream.range(0, 60)
+                .mapToLong(i ->
+                        schedule.applyAsLong(i) + random.nextLong(minDelayMinutes * minute, maxDelayMinutes * minute))
+                .toArray();
+
+        TimeGrid grid = inferGrid(keys);
+
+        for (int step = 1; step <= 12; step++) {
+            assertThat(grid.getKeyAfter(keys[59], step) - schedule.applyAsLong(59 + step))
+                    .as("step %d in %s", step, grid.zoneId())
+                    .isBetween(0L, maxDelayMinutes * minute);
+        }
+    }
+
     /** The rows span two changes in spring, at which they also fit 01:15 in the next zone to the west, and one in autumn, at which they do not. */
     @ParameterizedTest
     @CsvSource({
