@@ -72,3 +72,8 @@ Most of the 50 have the same text as an ordinary file of other instants, so refu
 - `02:00` ends a two-hourly series of interval ends. Nothing shows that convention, and `02:00` is a valid local time.
 - A file sorted by local time lacks one row. `01:00 01:30 01:30` is also an ordered file that lacks the second `01:00`.
 - A two-hourly series has a resent row and few neighbors. It looks like an hourly series with a constant reading.
+
+## Open
+
+In `01:15 02:00 01:45*`, 45-minute interval ends with a suffix, `02:00` is stored an hour late (`resolvesIntervalEndBeforeOnlySuffixedRow`). One step forward and one back give the
+hour no direction, so `resolveByNotation` ignores the order. Left to try: take the direction from the neighbors.

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Local times and periods give one instant for each reading across clock changes. */
 class ClockChangeTest {
@@ -486,6 +487,13 @@ class ClockChangeTest {
 
         assertThat(loaded.rows()).contains("2024-11-03 05:00:00+00|4", "2024-11-03 07:00:00+00|5");
         assertThat(loaded.getNotice("occurs only once")).contains("read as the second");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-clock-change-order.md", withExceptions = AssertionError.class)
+    void resolvesIntervalEndBeforeOnlySuffixedRow() throws Exception {
+        loadIntoNewTable(writeTimes("2024-11-03 ", "00:30 01:15 02:00 01:45* 02:30"), NEW_YORK)
+                .assertIsSeries("2024-11-03T04:30", 45, 5);
     }
 
     @Test
