@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import com.google.common.collect.Comparators;
 import io.arimadb.common.DiskMonitor;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.nio.file.Path;
@@ -18,9 +19,18 @@ import org.apache.ratis.server.raftlog.RaftLog;
 final class StallGuard implements AutoCloseable {
     private static final Duration MAX_STATUS_AGE = Duration.ofMillis(1500);
 
+    /** By this local delay, a peer whose disk stalled at the same time no longer reports itself healthy. */
+    private static final Duration MIN_COMPARABLE_DELAY = DiskMonitor.MAX_HEALTHY_DELAY.plusMillis(1500);
+
+    /** When a shared stall ends, a peer's checks may notice it before the local ones do. */
+    private static final Duration RECOVERY_GRACE_PERIOD = Duration.ofSeconds(1);
+
     private final DiskMonitor disk;
     private final int coordinatorCount;
     private final Map<Integer, Long> healthyNanosByPeer = new ConcurrentHashMap<>();
+    /** By peer: the local delay since which it has reported itself healthy. */
+    private final Map<Integer, Duration> healthySinceDelays = new ConcurrentHashMap<>();
+
     private volatile boolean isWithdrawn;
     private long lastFlushIndex;
 
@@ -43,8 +53,12 @@ final class StallGuard implements AutoCloseable {
     }
 
     void recordPeerStatus(CoordinatorStatus peer) {
-        if (isHealthyVoter(peer)) {
+        Duration delay = getDelay();
+        if (isHealthyVoter(peer) && delay.compareTo(MIN_COMPARABLE_DELAY) >= 0) {
             healthyNanosByPeer.put(peer.getCoordinatorId(), System.nanoTime());
+            healthySinceDelays.merge(peer.getCoordinatorId(), delay, Comparators::min);
+        } else {
+            healthySinceDelays.remove(peer.getCoordinatorId());
         }
     }
 
@@ -71,9 +85,12 @@ final class StallGuard implements AutoCloseable {
 
     private boolean hasHealthyMajority() {
         long now = System.nanoTime();
+        Duration maxDelay = getDelay().minus(RECOVERY_GRACE_PERIOD);
         return Quorum.isMajority(
-                healthyNanosByPeer.values().stream()
-                        .filter(nanos -> now - nanos < MAX_STATUS_AGE.toNanos())
+                healthyNanosByPeer.entrySet().stream()
+                        .filter(peer -> now - peer.getValue() < MAX_STATUS_AGE.toNanos())
+                        .map(peer -> healthySinceDelays.get(peer.getKey()))
+                        .filter(delay -> delay != null && delay.compareTo(maxDelay) <= 0)
                         .count(),
                 coordinatorCount);
     }
