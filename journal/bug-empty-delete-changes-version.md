@@ -10,3 +10,6 @@ Case `madlib_false_conflict_and_row_id`, found by a model testing the MADlib fun
 An empty DELETE within BEGIN, or of a gap within a block, still counts as a write. Filtering the ranges in the catalog would cover the first, but a replay of an older log could then accept a commit that was refused.
 
 **Tests.** `FittedRowsTest.repeatedRetentionDeleteKeepsTheSnapshotVersion` and the one before it.
+
+**Appends.** Once analyses read their statement's snapshot, 4 of 30 calls beside one-row appends failed with `40001`: that snapshot preceded the search's. The residuals now read one taken
+right after the submission (`madlibSucceedsWhileRowsAreAppended`). So later commits no longer matter, even more than the 4,096 that the change log holds.

@@ -172,16 +172,14 @@ class ZonedGridTest {
         "America/Los_Angeles, 02:30"
     })
     void skippedTimeDoesNotChangeTheZone(ZoneId zone, LocalTime time) {
-        long[] times = IntStream.range(0, 900)
-                .mapToLong(i -> MONDAY.plusDays(i).with(time).atZone(zone).toEpochSecond() * 1_000_000)
-                .toArray();
+        assertDailyScheduleContinues(zone, time, 500);
+    }
 
-        TimeGrid grid = inferGrid(Arrays.copyOf(times, 500));
-
-        assertThat(IntStream.rangeClosed(1, 400)
-                        .filter(step -> grid.getKeyAfter(times[499], step) != times[499 + step]))
-                .as("steps that leave the schedule in %s", grid.zoneId())
-                .isEmpty();
+    /** The rows span only a change in spring, and so equal those of 02:15 in New York. */
+    @ParameterizedTest
+    @CsvSource({"America/Chicago, 01:15", "America/Denver, 00:15"})
+    void zoneThatSkipsNoScheduledTimeWinsATie(ZoneId zone, LocalTime time) {
+        assertDailyScheduleContinues(zone, time, 200);
     }
 
     /** The clock jumps from 02:00 to 03:00, so a reading that is 10 seconds before 03:00 shows 01:59:50. */
@@ -202,6 +200,19 @@ class ZonedGridTest {
         long key = Instant.parse("2020-03-29T01:00:00Z").getEpochSecond() * 1_000_000;
 
         assertThat(grid.getKeyAfter(key + 5_000_000, 1)).isEqualTo(key + hour);
+    }
+
+    private static void assertDailyScheduleContinues(ZoneId zone, LocalTime time, int rowCount) {
+        long[] times = IntStream.range(0, rowCount + 400)
+                .mapToLong(i -> MONDAY.plusDays(i).with(time).atZone(zone).toEpochSecond() * 1_000_000)
+                .toArray();
+
+        TimeGrid grid = inferGrid(Arrays.copyOf(times, rowCount));
+
+        assertThat(IntStream.rangeClosed(1, 400)
+                        .filter(step -> grid.getKeyAfter(times[rowCount - 1], step) != times[rowCount - 1 + step]))
+                .as("steps that leave the schedule in %s", grid.zoneId())
+                .isEmpty();
     }
 
     private static TimeGrid inferGrid(long[] keys) {

@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.FitRow;
+import io.arimadb.coordinator.fit.FitService;
 import io.arimadb.coordinator.fit.Forecast;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.table.Aggregates;
@@ -73,26 +74,33 @@ final class MadlibFunctions {
         String modelTable = getOutputName(call, "");
         String summaryTable = getOutputName(call, "_summary");
         String residualTable = getOutputName(call, "_residual");
-        FitRow fit = SearchFunctions.waitForSearch(scope, SearchFunctions.submitSearch(scope, request))
-                .getFirst();
-        if (fit.result() == null) {
-            throw new ArimadbException(requireNonNull(fit.errorCode()), requireNonNull(fit.error()));
-        }
-        Optional.ofNullable(fit.getWarning()).ifPresent(scope.getContext()::sendWarning);
-        FittedModel model = fit.result().model();
-        writeFitTable(transaction, modelTable, createModelColumns(model), fit);
-        writeFitTable(
-                transaction,
-                summaryTable,
-                createSummaryColumns(model, MadlibArguments.getIdentifier(call, "timestamp_column")),
-                fit);
-        scope.getFits().writeResiduals(scope.getContext().getUserIdentity(), fit.fitId(), transaction, residualTable);
-        // The residuals are those of the current rows.
-        if (scope.getFits().hasChangedRows(fit.fitId())) {
-            throw new ArimadbException(
-                    ErrorCode.SERIALIZATION_FAILURE,
-                    "the rows of input_table \"%s\" changed during madlib.arima_train; repeat the call"
-                            .formatted(request.series().tableName()));
+        long searchId = SearchFunctions.submitSearch(scope, request);
+        // The statement's snapshot precedes the search's, and so may lack fitted rows.
+        try (ReadView view = transaction.openView()) {
+            String inputTable = request.series().tableName();
+            // This confirms and pins the table.
+            var _ = view.getTable(inputTable);
+            FitService fits = scope.getFits()
+                    .withTables(_ -> view.findUnconfirmedTable(inputTable).orElseThrow());
+            FitRow fit = SearchFunctions.waitForSearch(scope, searchId).getFirst();
+            if (fit.result() == null) {
+                throw new ArimadbException(requireNonNull(fit.errorCode()), requireNonNull(fit.error()));
+            }
+            Optional.ofNullable(fit.getWarning()).ifPresent(scope.getContext()::sendWarning);
+            FittedModel model = fit.result().model();
+            writeFitTable(transaction, modelTable, createModelColumns(model), fit);
+            writeFitTable(
+                    transaction,
+                    summaryTable,
+                    createSummaryColumns(model, MadlibArguments.getIdentifier(call, "timestamp_column")),
+                    fit);
+            fits.writeResiduals(scope.getContext().getUserIdentity(), fit.fitId(), transaction, residualTable);
+            if (fits.hasChangedRows(fit.fitId())) {
+                throw new ArimadbException(
+                        ErrorCode.SERIALIZATION_FAILURE,
+                        "the rows of input_table \"%s\" changed during madlib.arima_train; repeat the call"
+                                .formatted(inputTable));
+            }
         }
         return VOID_RESULT;
     }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +26,7 @@ class FittedRowsTest extends SqlTestBase {
 
     @AfterEach
     void dropOutputTables() throws SQLException {
-        execute("DROP TABLE IF EXISTS m, m_summary, m_residual, changing_input");
+        execute("DROP TABLE IF EXISTS m, m_summary, m_residual, changing_input, growing_input");
     }
 
     @Test
@@ -121,6 +122,36 @@ class FittedRowsTest extends SqlTestBase {
         assertThat(queryRows(sql)).containsExactly(version);
         execute("DELETE FROM t WHERE ts < 101");
         assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("399");
+    }
+
+    @Test
+    void madlibSucceedsWhileRowsAreAppended() throws Exception {
+        execute("SELECT arima_generate('growing_input', 500)");
+        AtomicBoolean isFinished = new AtomicBoolean();
+        try (Connection writer = EmbeddedCluster.getShared().connect();
+                ExecutorService thread = Executors.newSingleThreadExecutor()) {
+            Future<Integer> appendedCount = thread.submit(() -> {
+                int count = 0;
+                while (!isFinished.get()) {
+                    execute(writer, "INSERT INTO growing_input VALUES (%d, 0.5)".formatted(500 + count++));
+                }
+                return count;
+            });
+            try {
+                for (int attempt = 0; attempt < 40; attempt++) {
+                    execute(
+                            "SELECT madlib.arima_train('growing_input', 'm', 'ts', 'value', NULL, FALSE, ARRAY[1, 0, 0])");
+                    assertThat(queryRows("SELECT count(*) FROM m_residual"))
+                            .isEqualTo(
+                                    queryRows(
+                                            "SELECT row_count FROM arima_fits WHERE source_table = 'growing_input' ORDER BY fit_id DESC LIMIT 1"));
+                    execute("DROP TABLE m, m_summary, m_residual");
+                }
+            } finally {
+                isFinished.set(true);
+            }
+            assertThat(appendedCount.get()).isPositive();
+        }
     }
 
     /** The call succeeds only if it ends before the DELETE commits. */
