@@ -73,7 +73,13 @@ Most of the 50 have the same text as an ordinary file of other instants, so refu
 - A file sorted by local time lacks one row. `01:00 01:30 01:30` is also an ordered file that lacks the second `01:00`.
 - A two-hourly series has a resent row and few neighbors. It looks like an hourly series with a constant reading.
 
-## Open
+## A suffix on the last row, and a file that ends in the hour
 
-In `01:15 02:00 01:45*`, 45-minute interval ends with a suffix, `02:00` is stored an hour late (`resolvesIntervalEndBeforeOnlySuffixedRow`). One step forward and one back give the
-hour no direction, so `resolveByNotation` ignores the order. Left to try: take the direction from the neighbors.
+The model that made the previous fixes found both in its generated files.
+
+- In `01:15 02:00 01:45*`, 45-minute interval ends with a suffix, `02:00` was stored an hour late. One step forward and one back gave the hour no direction, so
+  `resolveByNotation` ignored the order. It now also accepts an order that gives an exact interval (`resolvesIntervalEndBeforeOnlySuffixedRow`).
+- An export taken during the first occurrence, such as `00:00 00:30 01:00 01:30`, got the default, so its last rows were an hour late and collided with the next export's.
+  A series that ends in the hour now gets the first occurrence if only the second would leave a gap (`resolvesSeriesThatEndsInFirstOccurrence`).
+  It needs a row at least 15 minutes before the hour: without that condition, `RepeatedHourPropertyTest` failed on jittered files of that hour alone.
+  Cost: a series that lacks exactly the first occurrence and ends in the second has the same text, and is now an hour early.

@@ -179,6 +179,13 @@ final class ClockChangeResolver {
                         () -> createAmbiguityError(
                                 rows.getFirst(),
                                 "and the rows of its series are not in order of time, or too few or irregular to determine the occurrence"));
+        if (hour.endsBeforeClockChange(neighbors.get())) {
+            file.printNotice(
+                    parser.getClockColumn(),
+                    "a series ends in the hour that repeats when clocks go back in " + zone
+                            + ", and its last rows are read as the first occurrence");
+            return rows.stream().map(ClockChangeResolver::toTimedRow).collect(toSet());
+        }
         file.printNotice(
                 parser.getClockColumn(),
                 "the hour that repeats when clocks go back in " + zone

@@ -76,7 +76,7 @@ final class RepeatedHour {
         Set<TimedRow> firstRows = new HashSet<>();
         List<TimedRow> orderedRows = fileDirection < 0 ? rows.reversed() : rows;
         boolean isOrdered = fileDirection != 0
-                && getDirection() == fileDirection
+                && (getDirection() == fileDirection || hasExactInterval(orderedRows))
                 && getSteps(orderedRows).filter(step -> step <= 0).count() == 1;
         boolean hasClockChanged = false;
         long previousTime = Long.MIN_VALUE;
@@ -91,6 +91,16 @@ final class RepeatedHour {
             }
         }
         return Optional.of(firstRows);
+    }
+
+    /** Returns whether {@code orderedRows} have several steps, all equal once the clock shift is added to a backward one. */
+    private boolean hasExactInterval(List<TimedRow> orderedRows) {
+        return orderedRows.size() > 2
+                && getSteps(orderedRows)
+                                .map(step -> step > 0 ? step : step + clockShift)
+                                .distinct()
+                                .count()
+                        == 1;
     }
 
     /**
@@ -239,6 +249,20 @@ final class RepeatedHour {
                 .map(row -> Iterables.get(row.cells, column, ""))
                 .distinct()
                 .count();
+    }
+
+    /** Returns whether the series enters the hour without a gap only in its first occurrence, and has no row after it. */
+    boolean endsBeforeClockChange(List<TimedRow> neighbors) {
+        List<TimedRow> series = mergeNeighbors(neighbors);
+        // A neighbor within maxJitter of the hour may be one of its readings.
+        if (neighbors.stream().noneMatch(row -> row.time <= startTime - maxJitter)
+                || series.stream().anyMatch(row -> row.time > endTime || isSingleEnd(row))) {
+            return false;
+        }
+        SamplingInterval interval = createInterval(series);
+        long entryStep = sortRowsByTime().getFirst().time
+                - neighbors.stream().mapToLong(TimedRow::time).max().orElseThrow();
+        return interval.isRegular() && !interval.isTooLong(entryStep) && interval.isTooLong(entryStep + clockShift);
     }
 
     /** Applies the default, the second occurrence, if the series has the hour only once. */

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Local times and periods give one instant for each reading across clock changes. */
 class ClockChangeTest {
@@ -489,8 +488,28 @@ class ClockChangeTest {
         assertThat(loaded.getNotice("occurs only once")).contains("read as the second");
     }
 
+    @ParameterizedTest
+    @CsvSource({"00:00 01:00, 60", "00:00 00:30 01:00 01:30, 30", "00:00 00:15 00:30 00:45 01:00 01:15, 15"})
+    void resolvesSeriesThatEndsInFirstOccurrence(String times, int stepMinutes) throws Exception {
+        loadIntoNewTable(writeTimes("2024-11-03 ", times), NEW_YORK)
+                .assertIsSeries("2024-11-03T04:00", stepMinutes, times.split(" ", -1).length);
+    }
+
     @Test
-    @ExpectedToFail(value = "journal/bug-clock-change-order.md", withExceptions = AssertionError.class)
+    void keepsDefaultForSeriesThatEndsInHourAfterGap() throws Exception {
+        assertThat(loadIntoNewTable(writeTimes("2024-11-03 ", "00:00 00:15 00:30 01:30 01:45"), NEW_YORK)
+                        .rows())
+                .endsWith("2024-11-03 06:30:00+00|3", "2024-11-03 06:45:00+00|4");
+    }
+
+    @Test
+    void keepsEndOfHourBeforeAppendedSuffixedRow() throws Exception {
+        assertThat(loadIntoNewTable(writeTimes("2024-11-03 ", "00:00 01:00 02:00 03:00 04:00 01:00*"), NEW_YORK)
+                        .rows())
+                .contains("2024-11-03 05:00:00+00|1", "2024-11-03 06:00:00+00|5", "2024-11-03 07:00:00+00|2");
+    }
+
+    @Test
     void resolvesIntervalEndBeforeOnlySuffixedRow() throws Exception {
         loadIntoNewTable(writeTimes("2024-11-03 ", "00:30 01:15 02:00 01:45* 02:30"), NEW_YORK)
                 .assertIsSeries("2024-11-03T04:30", 45, 5);
