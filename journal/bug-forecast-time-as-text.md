@@ -15,7 +15,7 @@ A driver needs the result's types before the fit is known, so the column is text
 
 The column has a type of its own, `SqlType.TIME_TEXT`. It resolves overloads and parameters as text does, so a query has one translation, and nothing to fall back to.
 In DuckDB, a value is a sort key followed by the text, so every sort, aggregate and window orders it as a time. A cast, a function of text and the statement's result remove the key.
-A comparison derives keys from both operands (`TimeKeys`). The real type is a parameter of the execution.
+A comparison derives keys from both operands (`TimeKeys`). The type names the calls that a value can come from, and their real type is a parameter of the execution.
 
 Text that is no time is unequal to every time, sorts last, and is an error under `<` and `>`. A prefix such as `'2020-02'` precedes the times that start with it, as it did as text.
 CREATE TABLE AS defines its table again once the functions have run.
@@ -30,10 +30,14 @@ In `ModelFunctionsTest`: `forecastTimeKeepsItsOrderBesideAnyOtherUse`, `textThat
 
 ## Cost
 
-Each time and each compared value takes a call to Java. Three forms now need a cast: CREATE TABLE AS with `WITH NO DATA`, or with such times of several types, and
-a bound of four or eight digits in a statement that has both integer and calendar times.
+Each time and each compared value takes a call to Java. CREATE TABLE AS now needs a cast with `WITH NO DATA`, with such times of several types, and for a time merged with text.
+So does comparing four or eight digits with a column that merges integer and calendar times. A statement's tables and calls share 29 bits, so two calls that are 29 positions apart are read in their common type.
 
 ## Failed attempts
+
+The first version of this fix read all calls of a statement in one common type, so a `timestamptz` forecast moved the skipped hour of a `timestamp` one. It also failed `time::time`,
+sorted `string_agg(DISTINCT time)` as text and stored `coalesce(time, '5')` as text. A model testing it found these (`forecast_time_uses_other_call_type`, `forecast_time_cast_to_time`,
+`forecast_time_still_text`). Test: `eachForecastKeepsItsOwnTimeType`.
 
 Release 0.5.1 translated such a query once more for each time type, and ran the text translation if the one for the real type had failed. Any use as text then made all comparisons
 textual, without an error. Three versions guessed which text constants to read as times: every bare parameter, then constant operands of comparisons, then also their parts

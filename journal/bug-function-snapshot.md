@@ -10,5 +10,9 @@ correlograms and gaps. If those blocks are already deleted, the call fails with 
 
 Tests: `forecastContinuesTheRowsOfItsStatement` and `gapsOmitRowsThatAreDeletedDuringTheStatement` in `StatementSnapshotTest`.
 
-Cost: each analysis sends the table's manifest, so all coordinators need this release. A statement with several calls pins all tables, since it learns a later call's table only
-after the earlier calls have run. Refusing a changed table with 40001 was rejected, since a table under steady writes could then never be analyzed.
+A model testing the fix found that `madlib.arima_train` failed during appends (`madlib_train_fails_during_appends`), since its fit is newer than the statement's snapshot. Its residuals
+now come from a snapshot after the submission. A call also failed if its table was dropped or truncated after the snapshot (`function_snapshot_not_retained`).
+Tests: `madlibTrainsWhileRowsAreAppended` and `analysisReadsASnapshotWhoseTableIsDropped`.
+
+Cost: each analysis sends the table's manifest, so all coordinators need this release. A statement with a call and any other source pins all tables, since it learns a call's table only
+when that runs. Refusing a changed table with 40001 was rejected, since a table under steady writes could then never be analyzed.

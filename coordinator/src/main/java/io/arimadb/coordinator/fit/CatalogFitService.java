@@ -34,7 +34,6 @@ import io.grpc.BindableService;
 import io.grpc.Channel;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -324,7 +323,7 @@ public final class CatalogFitService implements FitService {
 
     private TableSnapshot getSourceTable(FitRow fit) {
         TableSnapshot table = tableReader.apply(fit.request().series().tableName());
-        if (!Objects.equals(fit.sourceTableId(), table.id())) {
+        if (catalog.getLocalState().getSearch(fit.searchId()).definition().getTableId() != table.id()) {
             throw new ArimadbException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     ("the source table of fit_id %d was dropped, and \"%s\" is now another table; fit it again. To replace"

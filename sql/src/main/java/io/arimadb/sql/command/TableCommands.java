@@ -46,6 +46,9 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
         }
         query.refreshPlan(context);
         List<ResultColumn> columns = query.getColumns();
+        if (columns.stream().anyMatch(column -> column.kind() == ResultColumn.Kind.MIXED_TIME_TEXT)) {
+            throw createTimeTypeError("with a column that merges times and text");
+        }
         boolean needsTimeType = columns.stream().anyMatch(column -> column.kind() == ResultColumn.Kind.TIME_TEXT);
         // Only the execution finds the time type, but the definition must be checked before a function has a side
         // effect.

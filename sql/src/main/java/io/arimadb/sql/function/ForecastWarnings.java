@@ -23,7 +23,7 @@ final class ForecastWarnings {
         if (table == null) {
             return Optional.empty();
         }
-        if (!Objects.equals(fit.sourceTableId(), table.id())) {
+        if (!fromNewestRows && !Objects.equals(fit.sourceTableId(), table.id())) {
             return Optional.of(
                     "table \"%s\" has been replaced since fit_id %d, and the forecast continues the former table's rows; fit again"
                             .formatted(table.name(), fit.fitId()));

@@ -11,6 +11,8 @@ public record ResultColumn(String name, PgType type, Kind kind) {
         STORED_NUMERIC,
         /** Times of one of {@link RowCursor#getTimeTypes}, as text. */
         TIME_TEXT,
+        /** Such times, merged with other text. */
+        MIXED_TIME_TEXT,
         /** The values of {@code regclass}, {@code regtype} or {@code regnamespace}, as text. */
         OBJECT_NAME
     }

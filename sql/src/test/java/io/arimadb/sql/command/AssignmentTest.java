@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** INSERT and CREATE TABLE AS store what the explicit cast gives. */
 class AssignmentTest extends SqlTestBase {
@@ -94,6 +95,14 @@ class AssignmentTest extends SqlTestBase {
 
         assertSqlError("0A000", () -> execute("DELETE FROM t WHERE ts < now() - " + retention));
         assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-object-name-casts.md", withExceptions = SQLException.class)
+    void assignsANumberThatIsCastToRegtype() throws SQLException {
+        execute("CREATE TABLE t (type_id bigint); INSERT INTO t VALUES (23::regtype)");
+
+        assertThat(queryRows("TABLE t")).containsExactly("23");
     }
 
     @Test

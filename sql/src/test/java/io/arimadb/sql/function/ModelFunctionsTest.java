@@ -136,6 +136,8 @@ class ModelFunctionsTest extends SqlTestBase {
             SELECT count(*) FROM f WHERE time <> 'none' AND time > ALL (VALUES ('99'), ('998')) | 3
             SELECT time FROM f UNION SELECT 'total' ORDER BY 1 LIMIT 1                          | 998
             SELECT (array_agg(time ORDER BY time))[1:2] FROM f WHERE time LIKE '%'              | {998,999}
+            SELECT string_agg(DISTINCT time, ' ' ORDER BY time) FROM f                          | 998 999 1000 1001
+            SELECT count(*) FROM g WHERE time = '20200409' AND time < '2021'                    | 1
             SELECT min(time::text) FROM f                                                       | 1000
             SELECT concat(max(f.time), ' ', min(g.time)) FROM f, g WHERE g.time > '2020-4-9'    | 1001 2020-04-10
             SELECT count(*) FROM g WHERE time > '2020-04' AND time < '2020-05' AND time > ''    | 4
@@ -147,6 +149,32 @@ class ModelFunctionsTest extends SqlTestBase {
                 WITH f AS (SELECT * FROM arima_forecast((SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)', time_to => 997)), 4)),
                 g AS (SELECT * FROM arima_forecast((SELECT fit_id FROM arima_fit('u', 'value', '(1,0,0)')), 4))
                 """ + query)).containsExactly(expected);
+    }
+
+    /** The local times start at 02:00, which the session's zone skips on that day. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            array_agg(step ORDER BY a.time)                    | {1,2,3,4}
+            count(*) FILTER (WHERE a.time = '2020-03-29 3:00') | 1
+            count(*) FILTER (WHERE a.time::time >= '03:00')    | 2
+            """)
+    void eachForecastKeepsItsOwnTimeType(String expression, String expected) throws SQLException {
+        execute("""
+                SET TIME ZONE 'Europe/Berlin';
+                DROP TABLE IF EXISTS zoned_readings;
+                CREATE TABLE u AS SELECT timestamp '2020-03-29 02:00' + (ts - 100) * interval '30 minutes' AS ts, value FROM t WHERE ts < 100;
+                CREATE TABLE zoned_readings AS SELECT ts::timestamptz, value FROM u""");
+
+        assertThat(queryRows("""
+                SELECT %s FROM arima_forecast((SELECT fit_id FROM arima_fit('u', 'value', '(1,0,0)')), 4) a
+                JOIN arima_forecast((SELECT fit_id FROM arima_fit('zoned_readings', 'value', '(1,0,0)')), 4) b USING (step)""".formatted(expression))).containsExactly(expected);
+    }
+
+    @Test
+    void refusesToStoreAForecastTimeThatIsMergedWithText() {
+        assertSqlError("0A000", () -> execute("""
+                CREATE TABLE u AS SELECT step, coalesce(time, '5')
+                FROM arima_forecast((SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)')))"""));
     }
 
     @Test
@@ -161,7 +189,8 @@ class ModelFunctionsTest extends SqlTestBase {
     void refusesABoundThatFitsBothTimeTypesOfAStatement() {
         assertSqlError(
                 "0A000",
-                () -> forecastTimeKeepsItsOrderBesideAnyOtherUse("SELECT count(*) FROM g WHERE time < '2021'", "4"));
+                () -> forecastTimeKeepsItsOrderBesideAnyOtherUse(
+                        "SELECT count(*) FROM (TABLE f UNION ALL TABLE g) merged WHERE time < '2021'", "4"));
     }
 
     @ParameterizedTest

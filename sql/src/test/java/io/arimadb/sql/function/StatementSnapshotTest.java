@@ -3,6 +3,9 @@ package io.arimadb.sql.function;
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.coordinator.Coordinator;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.fit.FitService;
 import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
 import java.sql.Connection;
@@ -46,6 +49,31 @@ class StatementSnapshotTest extends SqlTestBase {
                                 .formatted(DELAYED_ONE),
                         "DELETE FROM t WHERE ts = (SELECT min(ts) FROM t WHERE ts BETWEEN 100 AND 200)"))
                 .containsExactly("500");
+    }
+
+    @Test
+    void madlibTrainsWhileRowsAreAppended() throws Exception {
+        assertThat(queryDuringWrites(
+                        "SELECT count(*) FROM (SELECT max(ts) FROM t) newest, madlib.arima_train('t', 'u', 'ts', 'value', NULL, true, ARRAY[%s, 0, 0])"
+                                .formatted(DELAYED_ONE),
+                        "INSERT INTO t SELECT max(ts) + 1, random() FROM t"))
+                .containsExactly("1");
+        execute("DROP TABLE u, u_summary, u_residual");
+    }
+
+    @Test
+    void analysisReadsASnapshotWhoseTableIsDropped() throws SQLException {
+        Coordinator coordinator = EmbeddedCluster.getShared().getCoordinator();
+        FitService fits =
+                coordinator.getFits().withTables(coordinator.getCatalog().read()::getTable);
+        var expected = fits.computeResidualCorrelogram(UserIdentity.FIRST_ADMINISTRATOR, Long.parseLong(fitId), 3);
+        execute("BEGIN; DECLARE pinning CURSOR FOR TABLE t");
+        try (Connection writer = EmbeddedCluster.getShared().connect()) {
+            execute(writer, "DROP TABLE t");
+        }
+
+        assertThat(fits.computeResidualCorrelogram(UserIdentity.FIRST_ADMINISTRATOR, Long.parseLong(fitId), 3))
+                .isEqualTo(expected);
     }
 
     @Test

@@ -42,13 +42,17 @@ public final class TimeKeys {
 
     /** Throws unless {@code text} is a time, or a prefix such as {@code 2020-02}, which precedes the times that start with it. */
     public static String getOrderKey(String text, String typeNames, ZoneId timeZone) {
+        checkUnambiguous(text, typeNames);
+        return computeKey(text, typeNames, timeZone);
+    }
+
+    private static void checkUnambiguous(String text, String typeNames) {
         if (typeNames.contains(",") && AMBIGUOUS_DIGITS.matcher(text.strip()).matches()) {
             throw new ArimadbException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
-                    "\"%s\" can be an integer or a date, and this statement's functions return times of both types; cast the time column, as in time::bigint"
+                    "\"%s\" can be an integer or a date, and the compared columns hold times of both types; cast the time column, as in time::bigint"
                             .formatted(text.strip()));
         }
-        return computeKey(text, typeNames, timeZone);
     }
 
     private static String computeKey(String text, String typeNames, ZoneId timeZone) {
@@ -68,6 +72,7 @@ public final class TimeKeys {
 
     /** Text that is no time equals only itself. Throws for a time in an unsupported format. */
     public static String getEqualityKey(String text, String typeNames, ZoneId timeZone) {
+        checkUnambiguous(text, typeNames);
         try {
             return formatKey(parseTime(text, typeNames, timeZone).getPosition(), TIME_SUFFIX);
         } catch (ArimadbException e) {

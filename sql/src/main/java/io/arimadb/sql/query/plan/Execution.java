@@ -2,6 +2,7 @@ package io.arimadb.sql.query.plan;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
 import io.arimadb.common.ArimadbException;
@@ -18,6 +19,7 @@ import io.arimadb.sql.type.Casts;
 import io.arimadb.sql.type.PgType;
 import java.time.ZoneId;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +35,7 @@ final class Execution {
     private final Map<String, Source> sources;
     private final List<Value> parameters;
     private final Map<String, ScanSource> openSources = new HashMap<>();
+    private final IdentityHashMap<Source, PgType> timeTypesBySource = new IdentityHashMap<>();
     private final Map<String, ScanSource> baseViews = new ConcurrentHashMap<>();
 
     Execution(Database database, StatementScope scope, Map<String, Source> sources, List<Value> parameters) {
@@ -62,6 +65,11 @@ final class Execution {
         sources.forEach((name, source) -> openSources.put(name, source.open(this)));
     }
 
+    void addTimeType(Source source, PgType type) {
+        timeTypesBySource.put(source, type);
+        scope.addTimeType(type);
+    }
+
     RowCursor executeSql(String sql, Optional<String> guardedSql) {
         return database.executeQuery(sql, guardedSql, this::formatParameter, this::getScanSource, getTimeZone());
     }
@@ -74,8 +82,11 @@ final class Execution {
     }
 
     /** Returns the names of the common type of the integer times, and of that of the other times. */
-    private String formatTimeTypes() {
-        Set<PgType> types = scope.getTimeTypes();
+    private String formatTimeTypes(int sourceMask) {
+        Set<PgType> types = sources.entrySet().stream()
+                .filter(source -> (TimeTexts.getSourceBit(source.getKey()) & sourceMask) != 0)
+                .flatMap(source -> Stream.ofNullable(timeTypesBySource.get(source.getValue())))
+                .collect(toSet());
         Set<PgType> integerTypes = Sets.filter(types, type -> Casts.isImplicit(type, PgType.INT8));
         return Stream.concat(
                         integerTypes.stream().limit(1).map(_ -> PgType.INT8),
@@ -89,7 +100,11 @@ final class Execution {
             case Literals.STATEMENT_TIME_PARAMETER -> new Value(PgType.TIMESTAMPTZ, scope.getStartTime());
             case Literals.TRANSACTION_TIME_PARAMETER ->
                 new Value(PgType.TIMESTAMPTZ, scope.getContext().getTransactionStartTime());
-            case TimeTexts.TYPE_NAMES_PARAMETER -> new Value(PgType.TEXT, formatTimeTypes());
+            case String _
+            when name.startsWith(TimeTexts.TYPE_NAMES_PREFIX) ->
+                new Value(
+                        PgType.TEXT,
+                        formatTimeTypes(Integer.parseInt(name.substring(TimeTexts.TYPE_NAMES_PREFIX.length()))));
             default -> getParameter(Integer.parseInt(name.substring(Literals.PARAMETER_PREFIX.length())));
         };
         Object object = value.object();

@@ -131,7 +131,7 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
         function.access().checkCall(function.name(), call);
         List<T> rows = function.body().apply(call);
         if (function.timeColumns() != null && getTypes().contains(SqlType.TIME_TEXT)) {
-            call.scope().addTimeType(function.timeColumns().typeResolver().apply(call));
+            execution.addTimeType(this, function.timeColumns().typeResolver().apply(call));
         }
         call.scope().checkUserExists();
         return rowType.toScanSource(rows.size(), rows::stream);

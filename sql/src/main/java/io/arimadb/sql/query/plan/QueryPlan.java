@@ -91,8 +91,8 @@ public final class QueryPlan {
         List<Value> values = IntStream.range(0, parameterTypes.size())
                 .mapToObj(index -> new Value(parameterTypes.get(index), parameters.get(index)))
                 .toList();
-        // A call's table is known only when it runs, and an earlier call may wait for a search.
-        if (sources.values().stream().filter(FunctionSource.class::isInstance).count() > 1) {
+        // A call's table is known only when it runs, and the sources before it may take long.
+        if (callsFunctions() && sources.size() > 1) {
             scope.pinAllTables();
         }
         Execution execution = new Execution(database, scope, sources, values);

@@ -267,6 +267,21 @@ final class CallTranslator {
                     ExpressionTranslator.translateExpression(sortKeys.getFirst().getNode("expression"), scope));
         }
         Call resolved = Call.resolveCall(name, arguments);
+        if (name.equals("string_agg")
+                && call.isTrue("distinct")
+                && arguments.getFirst().type().isTimeText()) {
+            // With DISTINCT, DuckDB sorts only by the argument, which must therefore keep its sort key.
+            if (ExpressionTranslator.readsColumn(call.getArguments().getLast())) {
+                throw Errors.createUnsupportedError("a column in the delimiter of distinct times that are not cast");
+            }
+            Expr elements = TimeTexts.removeSortKey(
+                    Expr.of("<<array_agg({0})>>", arguments.getFirst().type().getArrayType()));
+            resolved = new Call(
+                    "CASE WHEN list_count(%1$s) > 0 THEN java_join_elements(%1$s, coalesce({1}, '')) END"
+                            .formatted(elements.sql()),
+                    List.of(arguments.getFirst(), resolved.arguments().getLast()),
+                    resolved.type());
+        }
         if (call.hasClass("WINDOW")) {
             resolved = resolved.withArguments(resolved.arguments().stream()
                     .map(argument -> argument.type().hasIntervals() ? markWithText(argument) : argument)

@@ -100,7 +100,12 @@ final class CastTranslator {
             return mapElements(value, element -> castValue(element, target.getElementType()));
         }
         if (target.isTimeText()) {
-            return source.isTimeText() ? Expr.of(value.sql(), target) : TimeTexts.prependSortKey(value, target);
+            return source.isTimeText() && source.getSourceMask() == target.getSourceMask()
+                    ? Expr.of(value.sql(), target)
+                    : TimeTexts.prependSortKey(value, target);
+        }
+        if (source.isTimeText() && target.pgType() == PgType.TIME) {
+            return castValue(castValue(value, SqlType.of(PgType.TIMESTAMP)), target);
         }
         if (source.hasTimeText()) {
             return castValue(TimeTexts.removeSortKey(value), target);

@@ -30,12 +30,19 @@ final class Coercions {
         boolean hasUnknownScale = values.stream().anyMatch(value -> value.isUntyped() && !value.equals(Expr.NULL));
         return Casts.findCommonType(types.stream().map(SqlType::pgType).collect(Collectors.toSet()))
                 .map(common -> {
-                    Optional<SqlType> timeText =
-                            types.stream().filter(SqlType::hasTimeText).findFirst();
-                    if (timeText.isPresent()) {
-                        return types.size() > 1 || hasUnknownScale
-                                ? timeText.get().getWidestType()
-                                : timeText.get();
+                    List<SqlType> timeTexts =
+                            types.stream().filter(SqlType::hasTimeText).toList();
+                    if (!timeTexts.isEmpty()) {
+                        return timeTexts
+                                .getFirst()
+                                .withTimeSources(
+                                        timeTexts.stream()
+                                                .mapToInt(SqlType::getSourceMask)
+                                                .reduce(0, (first, second) -> first | second),
+                                        hasUnknownScale
+                                                || types.stream()
+                                                        .anyMatch(
+                                                                type -> !type.hasTimeText() || type.isMixedTimeText()));
                     }
                     List<SqlType> candidates = types.stream()
                             .filter(type -> type.pgType() == common)
@@ -90,7 +97,7 @@ final class Coercions {
         SqlType common = findCommonType(operands).orElseThrow(() -> Errors.createOperatorError(operator, operands));
         if (common.isTimeText()) {
             // Text that is no time is unequal to every time, but has no order among them.
-            return operator.matches("[<>]=?") ? SqlType.TIME_TEXT : SqlType.MIXED_TIME_TEXT;
+            return common.withTimeSources(common.getSourceMask(), /* isMixed= */ !operator.matches("[<>]=?"));
         }
         boolean isMixed = !left.isUntyped() && !right.isUntyped() && left.getPgType() != right.getPgType();
         return switch (common.pgType()) {

@@ -164,7 +164,7 @@ public final class FromTranslator {
             }
             SqlType timeType = table.hasValue(CAST_TYPE)
                     ? SqlType.of(PgType.valueOf(table.getText(CAST_TYPE)))
-                    : SqlType.TIME_TEXT;
+                    : SqlType.TIME_TEXT.withTimeSources(TimeTexts.getSourceBit(sourceName), /* isMixed= */ false);
             // A scan returns a time text without its sort key.
             return bindSubquery(
                     table,

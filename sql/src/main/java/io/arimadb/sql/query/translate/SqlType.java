@@ -25,11 +25,11 @@ public record SqlType(PgType pgType, int scale) {
     /** The name of a function in a system catalog. */
     static final SqlType REGPROC = new SqlType(PgType.TEXT, -2);
 
-    /** A function's time column whose type was unknown when the statement was prepared. It is text that orders as a time. */
-    public static final SqlType TIME_TEXT = new SqlType(PgType.TEXT, -3);
-
-    /** The common type of {@link #TIME_TEXT} and other text, whose values need not be times. */
-    static final SqlType MIXED_TIME_TEXT = new SqlType(PgType.TEXT, -4);
+    /**
+     * A function's time column whose type was unknown when the statement was prepared. It is text that orders as a time.
+     * Each lower scale is a variant, whose distance from this one holds {@link #getSourceMask} and {@link #isMixedTimeText}.
+     */
+    public static final SqlType TIME_TEXT = new SqlType(PgType.TEXT, -8);
 
     /** The name that a statement's result shows for one of {@link #OID_ALIASES}. */
     static final SqlType OBJECT_NAME = new SqlType(PgType.TEXT, -5);
@@ -42,7 +42,6 @@ public record SqlType(PgType pgType, int scale) {
 
     private static final ImmutableMap<SqlType, ResultColumn.Kind> RESULT_KINDS = ImmutableMap.of(
             STORED_NUMERIC, ResultColumn.Kind.STORED_NUMERIC,
-            TIME_TEXT, ResultColumn.Kind.TIME_TEXT,
             OBJECT_NAME, ResultColumn.Kind.OBJECT_NAME);
 
     /** Returns the type of a column of a catalog view. DuckDB has one string type, but drivers rely on these others. */
@@ -80,20 +79,37 @@ public record SqlType(PgType pgType, int scale) {
     }
 
     ResultColumn.Kind getResultKind() {
+        if (isTimeText()) {
+            return isMixedTimeText() ? ResultColumn.Kind.MIXED_TIME_TEXT : ResultColumn.Kind.TIME_TEXT;
+        }
         return RESULT_KINDS.getOrDefault(this, ResultColumn.Kind.PLAIN);
     }
 
     boolean isTimeText() {
-        return equals(TIME_TEXT) || equals(MIXED_TIME_TEXT);
+        return hasTimeText() && !isArray();
     }
 
     boolean hasTimeText() {
-        return (isArray() ? getElementType() : this).isTimeText();
+        return scale <= TIME_TEXT.scale;
+    }
+
+    /** Returns the {@link TimeTexts#getSourceBit bits} of the calls whose times this time text can hold. */
+    int getSourceMask() {
+        return (TIME_TEXT.scale - scale) / 2;
+    }
+
+    /** Returns whether this time text was merged with other text, whose values need not be times. */
+    boolean isMixedTimeText() {
+        return (TIME_TEXT.scale - scale) % 2 != 0;
+    }
+
+    SqlType withTimeSources(int sourceMask, boolean isMixed) {
+        return new SqlType(pgType, TIME_TEXT.scale - 2 * sourceMask - (isMixed ? 1 : 0));
     }
 
     /** Returns the type that holds every value of {@link #pgType}, and orders them as this type does. */
     SqlType getWidestType() {
-        return hasTimeText() ? new SqlType(pgType, MIXED_TIME_TEXT.scale) : of(pgType);
+        return hasTimeText() ? withTimeSources(getSourceMask(), /* isMixed= */ true) : of(pgType);
     }
 
     boolean isDecimal() {

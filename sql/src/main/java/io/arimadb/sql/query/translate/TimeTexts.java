@@ -8,15 +8,22 @@ import io.arimadb.sql.type.PgType;
  * sort, aggregate and window orders it as a time.
  */
 public final class TimeTexts {
-    /** The parameter that holds the type names for {@link TimeKeys}, which are known only in an execution. */
-    public static final String TYPE_NAMES_PARAMETER = "time_types";
+    /** With a source mask appended, it names the parameter that holds those calls' type names for {@link TimeKeys}. */
+    public static final String TYPE_NAMES_PREFIX = "time_types_";
+
+    private static final int SOURCE_BIT_COUNT = 29;
 
     private static final SqlType TEXT = SqlType.of(PgType.TEXT);
 
     private TimeTexts() {}
 
+    /** Sources that share a bit are read in their common time type. */
+    public static int getSourceBit(String sourceName) {
+        return 1 << (Integer.parseInt(sourceName) % SOURCE_BIT_COUNT);
+    }
+
     static Expr prependSortKey(Expr value, SqlType target) {
-        return Expr.of(callFunction("java_prepend_sort_key", value).sql(), target);
+        return Expr.of(callFunction("java_prepend_sort_key", value, target).sql(), target);
     }
 
     /** Returns a time text, or an array of them, as plain text, and any other value unchanged. */
@@ -30,25 +37,27 @@ public final class TimeTexts {
     }
 
     static Expr normalizeValue(Expr value, SqlType target) {
-        return prependSortKey(callFunction("java_normalize_time_text", value), target);
+        return prependSortKey(callFunction("java_normalize_time_text", value, target), target);
     }
 
-    /** With {@link SqlType#TIME_TEXT} as {@code comparisonType}, text that is no time raises an error. */
+    /** Unless {@code comparisonType} is mixed, text that is no time raises an error. */
     static Expr getComparisonKey(Expr value, SqlType comparisonType) {
-        if (value.type().equals(SqlType.TIME_TEXT)) {
+        if (value.type().equals(comparisonType.withTimeSources(comparisonType.getSourceMask(), /* isMixed= */ false))) {
             return Expr.of("left(%s, %d)".formatted(value.sql(), TimeKeys.KEY_LENGTH), TEXT);
         }
         return callFunction(
-                comparisonType.equals(SqlType.TIME_TEXT) ? "java_get_order_key" : "java_get_equality_key", value);
+                comparisonType.isMixedTimeText() ? "java_get_equality_key" : "java_get_order_key",
+                value,
+                comparisonType);
     }
 
-    private static Expr callFunction(String name, Expr value) {
+    private static Expr callFunction(String name, Expr value, SqlType timeText) {
         return Expr.of(
                 "%s(%s, %s)"
                         .formatted(
                                 name,
                                 CastTranslator.castValue(value, TEXT).sql(),
-                                Literals.createParameter(TYPE_NAMES_PARAMETER, PgType.TEXT)
+                                Literals.createParameter(TYPE_NAMES_PREFIX + timeText.getSourceMask(), PgType.TEXT)
                                         .sql()),
                 TEXT);
     }
