@@ -22,7 +22,7 @@ a DELETE's bound and a window function's result still failed in release 0.5.1, b
 the oid instead unless the target column is text. The name of a window function's result is looked up in an outer query. Tests: `assignsTheOidOfAnObjectToAnIntegerColumn` and
 `columnTypeChoosesBetweenTheOidAndTheNameOfAnObject` in `AssignmentTest`, and `DifferentialQueryTest.showsTheNameOfAnObjectFromAWindowFunction`. Cost: such an INSERT or DELETE is planned twice.
 
-Open: a number that is cast, as in `23::regtype`, becomes its name at once, so assigning it to an integer column fails with 22P02 (`oid_cast_not_assigned`, found by a model testing
-the last fix). No fix was tried, since clients' catalog queries use that cast as text. `AssignmentTest.assignsANumberThatIsCastToRegtype` is expected to fail.
+A number that is cast, as in `23::regtype`, becomes its name at once, so assigning it to an integer column failed with 22P02 (`oid_cast_not_assigned`, found by a model testing
+the last fix). Clients use that value as text, so it stays a name, and a cast to an integer or oid looks it up again. Test: `AssignmentTest.assignsANumberThatIsCastToRegtype`.
 
 `regproc` still checks no name, and `format_type` prints no modifier, since no column has one.

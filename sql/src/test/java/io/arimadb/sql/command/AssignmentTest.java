@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** INSERT and CREATE TABLE AS store what the explicit cast gives. */
 class AssignmentTest extends SqlTestBase {
@@ -98,7 +97,6 @@ class AssignmentTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-object-name-casts.md", withExceptions = SQLException.class)
     void assignsANumberThatIsCastToRegtype() throws SQLException {
         execute("CREATE TABLE t (type_id bigint); INSERT INTO t VALUES (23::regtype)");
 

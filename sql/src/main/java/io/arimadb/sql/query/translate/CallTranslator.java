@@ -103,10 +103,11 @@ final class CallTranslator {
                 .describeQuery("SELECT " + prototype)
                 .getFirst()
                 .type();
-        SqlType oidAlias = SqlType.OID_ALIASES.get(name.replaceFirst("^(to|cast)_", ""));
+        SqlType objectType = (type == PgType.OID ? SqlType.OID_ALIASES : SqlType.OBJECT_NAMES)
+                .get(name.replaceFirst("^(to|cast)_", ""));
         return Expr.createTyped(
                 formatMacroCall(name, arguments, Expr::sql),
-                type == PgType.OID && oidAlias != null ? oidAlias : SqlType.of(type));
+                objectType != null && objectType.pgType() == type ? objectType : SqlType.of(type));
     }
 
     /** An untyped literal stays untyped, so that the macro can compare it with a number. */

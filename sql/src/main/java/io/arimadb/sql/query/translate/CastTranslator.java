@@ -120,6 +120,10 @@ final class CastTranslator {
                                     : formatValue(value).sql(),
                     target);
         }
+        String oidAlias = SqlType.OBJECT_NAMES.inverse().get(source);
+        if (oidAlias != null && (target.isInteger() || target.pgType() == PgType.OID)) {
+            return Expr.createTyped("%scast_%s(%s)".formatted(PgCatalog.PREFIX, oidAlias, value.sql()), target);
+        }
         if (source.isString()) {
             return parseValue(value, target);
         }

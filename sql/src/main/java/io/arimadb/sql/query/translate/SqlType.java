@@ -3,7 +3,6 @@ package io.arimadb.sql.query.translate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableBiMap;
-import com.google.common.collect.ImmutableMap;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.DuckDbValues;
 import io.arimadb.sql.type.PgType;
@@ -31,18 +30,17 @@ public record SqlType(PgType pgType, int scale) {
      */
     public static final SqlType TIME_TEXT = new SqlType(PgType.TEXT, -8);
 
-    /** The name that a statement's result shows for one of {@link #OID_ALIASES}. */
-    static final SqlType OBJECT_NAME = new SqlType(PgType.TEXT, -5);
+    /** The types of the name that is shown for each of {@link #OID_ALIASES}. */
+    static final ImmutableBiMap<String, SqlType> OBJECT_NAMES = ImmutableBiMap.of(
+            "regclass", new SqlType(PgType.TEXT, -3),
+            "regtype", new SqlType(PgType.TEXT, -4),
+            "regnamespace", new SqlType(PgType.TEXT, -5));
 
     /** The types of an oid whose text is the name of its object. */
     static final ImmutableBiMap<String, SqlType> OID_ALIASES = ImmutableBiMap.of(
             "regclass", new SqlType(PgType.OID, -2),
             "regtype", new SqlType(PgType.OID, -3),
             "regnamespace", new SqlType(PgType.OID, -4));
-
-    private static final ImmutableMap<SqlType, ResultColumn.Kind> RESULT_KINDS = ImmutableMap.of(
-            STORED_NUMERIC, ResultColumn.Kind.STORED_NUMERIC,
-            OBJECT_NAME, ResultColumn.Kind.OBJECT_NAME);
 
     /** Returns the type of a column of a catalog view. DuckDB has one string type, but drivers rely on these others. */
     static SqlType ofCatalogColumn(String name, PgType pgType) {
@@ -75,14 +73,19 @@ public record SqlType(PgType pgType, int scale) {
     SqlType getDisplayType() {
         return isArray()
                 ? getElementType().getDisplayType().getArrayType()
-                : OID_ALIASES.containsValue(this) ? OBJECT_NAME : this;
+                : OID_ALIASES.containsValue(this)
+                        ? requireNonNull(OBJECT_NAMES.get(OID_ALIASES.inverse().get(this)))
+                        : this;
     }
 
     ResultColumn.Kind getResultKind() {
         if (isTimeText()) {
             return isMixedTimeText() ? ResultColumn.Kind.MIXED_TIME_TEXT : ResultColumn.Kind.TIME_TEXT;
         }
-        return RESULT_KINDS.getOrDefault(this, ResultColumn.Kind.PLAIN);
+        if (OBJECT_NAMES.containsValue(this)) {
+            return ResultColumn.Kind.OBJECT_NAME;
+        }
+        return equals(STORED_NUMERIC) ? ResultColumn.Kind.STORED_NUMERIC : ResultColumn.Kind.PLAIN;
     }
 
     boolean isTimeText() {
