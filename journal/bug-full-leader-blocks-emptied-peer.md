@@ -11,6 +11,9 @@ Once the leader's preallocated log was full, no write succeeded, although two co
 **Fix.** If `disk-history` cannot be replaced, the bound is removed in place, and padding keeps the file's size (format 5). The failed save still shows in `/health`.
 A snapshot that cannot be written is sent from memory (`SnapshotSource`).
 
+**Failed attempt.** At first the leader no longer withdrew once it had removed the bound. If its snapshot file was damaged, it could not replace that, and blocked
+the peer again (`full_leader_with_damaged_snapshot.py`, by a model that tested this fix). It withdraws as before, once the others are a healthy majority.
+
 **Rejected on paper.** Sending without the save would leave a bound that is too low after a restart. Blocks that the follower's log lists could then be deleted.
 
 **Tests.** `CoordinatorProgressTest.boundIsRemovedDurablyWithoutWritingANewFile`, `StoredLogTest.snapshotThatCannotBeWrittenIsSentFromMemory`.

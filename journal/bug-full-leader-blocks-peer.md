@@ -12,6 +12,6 @@ which a full disk refuses. The log is preallocated and still accepted entries, s
 **Failed attempt.** At first any failed save led to the withdrawal. If the other disks filled seconds later, none could save a vote, and no leader was left for
 the DROP that would free them (`full_leader_withdraws_without_successor.py`, by a model that tested it).
 
-**Later.** Withdrawing did not help a peer with an empty disk. The leader now [removes the bound in place](bug-full-leader-blocks-emptied-peer.md), and withdraws only if that fails too.
+**Later.** Withdrawing did not help a peer with an empty disk. The leader now [removes the bound in place](bug-full-leader-blocks-emptied-peer.md) and sends to the peer until it can withdraw.
 
 **Tests.** `RaftCatalogTest.leaderThatCannotSaveItsDiskHistoryIsReplacedAndRejoins` and `leaderThatCannotSaveItsDiskHistoryServesWhileItBlocksNoPeer`.

@@ -43,9 +43,10 @@ final class PeerLogBounds {
         }
     }
 
-    /** Returns whether the entries of a reachable peer wait for a {@link #removeBound} that is not saved. */
+    /** Returns whether no new file could be saved since a peer returned. Its catch-up may need one, such as the replacement of a damaged snapshot. */
     boolean blocksPeer() {
-        blockedPeerIds.removeIf(peerId -> !history.hasSavedLogBound(peerId) || hasBound(peerId));
+        blockedPeerIds.removeIf(peerId ->
+                (!history.hasSavedLogBound(peerId) && history.findSaveFailure().isEmpty()) || hasBound(peerId));
         return !blockedPeerIds.isEmpty();
     }
 

@@ -184,6 +184,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                 request.getServerRequest(),
                 request.getLeaderTerm(),
                 hasEntries ? request.getEntriesList().getLast().getIndex() : -1);
+        AppendEntriesRequestProto sentRequest = request;
         if (hasEntries
                 && request.getEntries(0).getIndex()
                         <= link.findCatchUpIndex(request.getEntries(0).getIndex())) {
@@ -195,9 +196,13 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                         .setTerm(snapshotReply.getTerm())
                         .build();
             }
-            // The follower now refuses the entries of the request, and replies with its next index.
+            // The follower now refuses the first entry, and replies with its next index.
+            sentRequest = request.toBuilder()
+                    .clearEntries()
+                    .addEntries(request.getEntries(0))
+                    .build();
         }
-        AppendEntriesReplyProto reply = exchangeEntries(request, link);
+        AppendEntriesReplyProto reply = exchangeEntries(sentRequest, link);
         link.recordReply(request, reply);
         long knownIndex = history.getHistory().getCommitIndexes(getRecipientId(request.getServerRequest()));
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY

@@ -57,7 +57,8 @@ final class SnapshotReceiver {
         boolean isFromLeader = keepalive.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS;
         InstallSnapshotRequestProto.SnapshotChunkProto part = request.getSnapshotChunk();
         TermIndex lastEntry = TermIndex.valueOf(part.getTermIndex());
-        int storedPartIndex = part.getRequestIndex();
+        // No part is needed of a snapshot whose entries are committed here.
+        int storedPartIndex = Integer.MAX_VALUE;
         if (isFromLeader && division.getRaftLog().getLastCommittedIndex() < lastEntry.getIndex()) {
             String senderId = request.getServerRequest().getRequestorId().toStringUtf8();
             long storedBytes =

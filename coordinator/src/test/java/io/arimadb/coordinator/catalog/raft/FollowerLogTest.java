@@ -33,6 +33,23 @@ class FollowerLogTest extends FollowerTestBase {
     }
 
     @Test
+    void followerNeedsNoPartOfASnapshotWhoseEntriesItHasCommitted() throws IOException {
+        InstallSnapshotRequestProto.Builder request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createHeader("1"))
+                .setLeaderTerm(cluster.getCatalog(0).getStatus().getTerm() + 10);
+        request.getSnapshotChunkBuilder()
+                .setTermIndex(TermIndex.valueOf(1, 1).toProto())
+                .addFileChunksBuilder()
+                .setOffset(0);
+
+        InstallSnapshotReplyProto reply = InstallSnapshotReplyProto.parseFrom(
+                waitForReply(endpoint.installSnapshot(wrapRequest(request.build()))));
+
+        assertThat(reply.getServerReply().getSuccess()).isTrue();
+        assertThat(reply.getRequestIndex()).isEqualTo(Integer.MAX_VALUE);
+    }
+
+    @Test
     void snapshotReplacesTheUncommittedEntriesAroundIt() throws IOException {
         long index = appendEntries(6).getIndex() - 3;
         TermIndex snapshotEntry = TermIndex.valueOf(term + 1, index);

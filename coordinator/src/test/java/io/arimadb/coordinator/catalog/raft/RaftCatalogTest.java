@@ -166,10 +166,6 @@ class RaftCatalogTest extends RaftCatalogTestBase {
                         cluster::waitForLeader,
                         id -> cluster.getCatalog(id).getNode().getLogBounds().hasBound(returningId));
         Path obstacle = blockHistoryFile(fullId);
-        // Otherwise the leader would remove the bound in place.
-        Path historyFile = obstacle.resolveSibling("disk-history");
-        Files.delete(historyFile);
-        Files.createDirectory(historyFile);
         createUser(fullId, "acknowledged");
 
         cluster.startNodes(returningId);
@@ -178,7 +174,6 @@ class RaftCatalogTest extends RaftCatalogTestBase {
         await().atMost(CatalogCluster.TIMEOUT).until(() -> cluster.waitForLeader() != fullId);
 
         assertThat(cluster.getCatalog(fullId).findFault()).get().asString().contains("cannot write its catalog");
-        Files.delete(historyFile);
         Files.delete(obstacle);
         await().atMost(CatalogCluster.TIMEOUT)
                 .until(() -> cluster.getCatalog(fullId).findFault().isEmpty());
