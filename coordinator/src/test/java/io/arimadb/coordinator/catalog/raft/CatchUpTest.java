@@ -13,8 +13,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower catches up although the leader's files are damaged or its link is slow. */
 class CatchUpTest extends RaftCatalogTestBase {
@@ -138,6 +140,56 @@ class CatchUpTest extends RaftCatalogTestBase {
             return cluster.getCatalog(followerId).getLocalState().getLogIndex() >= catchUpIndex;
         });
         assertUserExists("acknowledged", followerId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-catch-up-on-slow-links.md", withExceptions = AssertionError.class)
+    void entriesArriveInRequestsThatASlowLinkCarriesWithinTheElectionTimeout() {
+        int recordBytes = 100_000;
+        int recordsPerSecond = 3;
+        AtomicLong receivedIndex =
+                new AtomicLong(cluster.getCatalog(runningIds[0]).read().getLogIndex());
+        for (int index = 0; index < 20; index++) {
+            appendLargeRecord(recordBytes);
+        }
+        long lastIndex = cluster.getCatalog(runningIds[0]).read().getLogIndex();
+        for (int id : runningIds) {
+            cluster.getLink(id, followerId).setBytesPerSecond((long) recordBytes * recordsPerSecond);
+        }
+
+        cluster.startNodes(followerId);
+
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> {
+            long index = cluster.getCatalog(followerId).getStatus().getLastEntryIndex();
+            assertThat(index - receivedIndex.getAndSet(index)).isLessThanOrEqualTo(recordsPerSecond);
+            return index >= lastIndex;
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-catch-up-on-slow-links.md", withExceptions = AssertionError.class)
+    void interruptedSnapshotTransferDoesNotBoundTheLogOfTheFollower() {
+        appendLargeRecord(3_500_000);
+        int leaderId = cluster.waitForLeader();
+        RaftCatalog leader = cluster.getCatalog(leaderId);
+        leader.raiseCatchUpIndex(leader.read().getLogIndex());
+        cluster.getLink(leaderId, followerId).setBytesPerSecond(100_000);
+        Path receivedFile = CatalogFiles.inDataDirectory(cluster.getDataDirectory(followerId))
+                .getReceivedSnapshotFile();
+        cluster.startNodes(followerId);
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> Files.exists(receivedFile) || leader.getNode().getLeaderEpoch() == 0);
+        assertThat(receivedFile).exists();
+
+        cluster.getLink(leaderId, followerId).setPaused(true);
+
+        await().atMost(CatalogCluster.TIMEOUT)
+                .during(RaftSettings.REQUEST_TIMEOUT.multipliedBy(6))
+                .until(() -> {
+                    assertThat(leader.getCoordinatorProgress().get(followerId).lastTransactionId())
+                            .isEqualTo(Long.MAX_VALUE);
+                    return true;
+                });
     }
 
     private void appendLargeRecord(int byteCount) {
