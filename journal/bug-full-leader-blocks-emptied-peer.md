@@ -16,6 +16,7 @@ the peer again (`full_leader_with_damaged_snapshot.py`, by a model that tested t
 
 **Rejected on paper.** Sending without the save would leave a bound that is too low after a restart. Blocks that the follower's log lists could then be deleted.
 
-**Tests.** `CoordinatorProgressTest.boundIsRemovedDurablyWithoutWritingANewFile`, `StoredLogTest.snapshotThatCannotBeWrittenIsSentFromMemory`.
+**Tests.** `DiskStallTest.fullLeaderSendsASnapshotOfSeveralPartsToAnEmptiedFollower`,
+`CoordinatorProgressTest.boundIsRemovedDurablyWithoutWritingANewFile`, `StoredLogTest.snapshotThatCannotBeWrittenIsSentFromMemory`.
 
 **Cost.** While its snapshots fail, a coordinator keeps the encoded catalog in its heap, as it otherwise does only during the write.

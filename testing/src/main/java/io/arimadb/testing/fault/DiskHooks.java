@@ -51,7 +51,7 @@ final class DiskHooks implements AutoCloseable {
                 "-D" + FileChannelHook.CONTROL_PROPERTY + "=" + directory.resolve(node.getName()));
     }
 
-    /** {@code fault} is {@link FileChannelHook#FULL} or {@link FileChannelHook#STALLED}. */
+    /** {@code fault} is one of those of {@link FileChannelHook}. */
     ActiveFault startFault(List<ProcessNode> nodes, String fault) {
         setFault(nodes, fault, true);
         return () -> setFault(nodes, fault, false);

@@ -43,7 +43,7 @@ record RaftFiles(ProcessNode coordinator) {
                 .summaryStatistics();
     }
 
-    private List<Path> listFiles(String directory, String namePrefix) {
+    List<Path> listFiles(String directory, String namePrefix) {
         try {
             return MoreFiles.listFiles(coordinator
                             .getDataDirectory()

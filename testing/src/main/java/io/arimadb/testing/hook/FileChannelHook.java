@@ -16,13 +16,15 @@ public final class FileChannelHook {
     public static final String CONTROL_PROPERTY = "arimadb.diskControlPath";
     public static final String FULL = "FULL";
     public static final String STALLED = "STALLED";
+    /** A full disk that still accepts overwrites and the preallocated log. It refuses the temporary files that replace others. */
+    public static final String NO_NEW_FILES = "NO_NEW_FILES";
 
     private static final long POLL_INTERVAL_NANOS = 20_000_000;
 
     private FileChannelHook() {}
 
     public static void interceptWrite(@Nullable String path) throws IOException {
-        if (isActive(FULL, path)) {
+        if (isActive(FULL, path) || (path != null && path.endsWith(".tmp") && isActive(NO_NEW_FILES, path))) {
             throw new IOException("No space left on device");
         }
     }

@@ -6,20 +6,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.arimadb.cli.cluster.ClusterOptions;
 import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.cli.server.Health;
 import io.arimadb.common.DiskMonitor;
+import io.arimadb.rpc.MessageFile;
+import io.arimadb.rpc.proto.StoredDiskHistory;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.TestLaunchSettings;
 import io.arimadb.testing.hook.FileChannelHook;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A node whose fsync does not return must say so, and must not hold up the others. */
 class DiskStallTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
+    private static final MessageFile<StoredDiskHistory> HISTORY_FORMAT =
+            new MessageFile<>(0x41524448, Integer.MAX_VALUE, StoredDiskHistory.parser());
 
     private static DiskHooks disks;
     private static ProcessCluster cluster;
@@ -128,6 +137,37 @@ class DiskStallTest {
         }
 
         await().atMost(TIMEOUT).until(coordinator::isHealthy);
+    }
+
+    @Test
+    void fullLeaderSendsASnapshotOfSeveralPartsToAnEmptiedFollower() throws Exception {
+        int leaderId = waitForLeader(cluster);
+        int followerId = (leaderId + 1) % 3;
+        ProcessNode follower = cluster.getCoordinators().get(followerId);
+        runSql(
+                cluster,
+                leaderId,
+                IntStream.range(0, 1000)
+                        .mapToObj("c%060d float8"::formatted)
+                        .collect(Collectors.joining(", ", "CREATE TABLE wide (ts bigint, ", ")")));
+        follower.kill();
+        MoreFiles.deleteRecursively(
+                follower.getDataDirectory().resolve("catalog"), RecursiveDeleteOption.ALLOW_INSECURE);
+        ProcessNode leader = cluster.getCoordinators().get(leaderId);
+        Path historyFile = leader.getDataDirectory().resolve("catalog/disk-history");
+        await().atMost(TIMEOUT)
+                .until(() -> HISTORY_FORMAT.readMessage(historyFile).containsLogBounds(followerId));
+
+        try (var _ = disks.startFault(List.of(leader), FileChannelHook.NO_NEW_FILES)) {
+            follower.restart();
+
+            await().atMost(TIMEOUT).until(follower::isHealthy);
+            assertThat(runSql(cluster, followerId, "SELECT count(*) FROM wide")).containsExactly("0");
+            assertThat(new RaftFiles(follower).listFiles("sm", "snapshot.")).isNotEmpty();
+            assertThat(getHealth(leader)).contains("No space left");
+        }
+
+        await().atMost(TIMEOUT).until(leader::isHealthy);
     }
 
     private static String getHealth(ProcessNode node) {
