@@ -8,3 +8,8 @@ joins two words, and the symbol of a unit, may be absent from one name, so `Day-
 `day_ahead_price_mwh`. Test: `AmbiguousInputTest.refusesColumnWithOtherSymbols`.
 
 Cost: `A+` no longer matches `a`, which `A-` would match too. Such a load needs `--columns`.
+
+A model testing that fix found that `A＋`, `A⁺`, `aFRR ↑` and `NO1→SE3` still matched their opposites (`opposite_symbols_match_column`),
+because the list of symbols was mostly ASCII. Symbols are now compared in NFKC, every dash is a minus, arrows count as signs, and all
+non-ASCII mathematical and other symbols (Unicode's Sm and So) must not conflict. A `→` that joins two words may be absent, like a hyphen.
+Test: `ColumnNamesTest.distinguishesNamesByNonAsciiSymbols`. Cost: `aFRR ↑` no longer matches `afrr`, nor `Temp °C` `temp-c`.

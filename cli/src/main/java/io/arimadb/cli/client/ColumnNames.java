@@ -1,7 +1,5 @@
 package io.arimadb.cli.client;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.collect.Lists;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
@@ -11,11 +9,13 @@ import java.util.regex.Pattern;
 public final class ColumnNames {
     private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]");
     private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=\\p{N})[^\\p{L}\\p{M}\\p{N}]+(?=\\p{N})");
-    /** A plus or minus that joins two words, as in day-ahead, and so need not be a sign. */
+    /** A plus, minus or right arrow that joins two words, as in day-ahead, and so need not be a sign. */
     private static final Pattern CONJUNCTION =
-            Pattern.compile("(?<=[\\p{L}\\p{M}\\p{N}])[-+](?=[\\p{L}\\p{M}\\p{N}])|[ _][-+][ _]");
+            Pattern.compile("(?<=[\\p{L}\\p{M}\\p{N}])[-+→](?=[\\p{L}\\p{M}\\p{N}])|[ _][-+→][ _]");
 
-    private static final Pattern NON_SYMBOL = Pattern.compile("[^-+%<>\\p{Sc}]");
+    private static final Pattern MINUS = Pattern.compile("[−\\p{Pd}]");
+    private static final Pattern NON_SIGN = Pattern.compile("[^-+\\p{InArrows}]");
+    private static final Pattern NON_SYMBOL = Pattern.compile("[=|~]|[^-%\\p{Sc}\\p{Sm}\\p{So}]");
     private static final Pattern TIME_NAME = Pattern.compile("t|ts|.{0,12}(date|time|timestamp)(utc|gmt|local)?");
 
     private ColumnNames() {}
@@ -61,16 +61,22 @@ public final class ColumnNames {
     }
 
     private static String getSigns(String name) {
-        return CharMatcher.anyOf("-+")
-                .retainFrom(CONJUNCTION.matcher(normalizeMinus(name)).replaceAll(""));
+        return NON_SIGN.matcher(CONJUNCTION.matcher(normalizeSymbols(name)).replaceAll(""))
+                .replaceAll("");
     }
 
-    private static List<Character> getSymbols(String name) {
-        return Lists.charactersOf(NON_SYMBOL.matcher(normalizeMinus(name)).replaceAll(""));
+    private static List<Integer> getSymbols(String name) {
+        return NON_SYMBOL
+                .matcher(normalizeSymbols(name))
+                .replaceAll("")
+                .codePoints()
+                .boxed()
+                .toList();
     }
 
-    private static String normalizeMinus(String name) {
-        return CharMatcher.anyOf("−–").replaceFrom(name, '-');
+    /** Maps full-width, superscript and subscript symbols in {@code name} to their base forms, and dashes to the ASCII minus. */
+    private static String normalizeSymbols(String name) {
+        return MINUS.matcher(Normalizer.normalize(name, Normalizer.Form.NFKC)).replaceAll("-");
     }
 
     private static String normalizeName(String name) {

@@ -15,6 +15,41 @@ class ColumnNamesTest {
         assertThat(ColumnNames.findIndex(List.of("ts", name), otherName)).isEqualTo(-1);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "A＋, A－",
+        "A⁺, A⁻",
+        "A₊, A₋",
+        "A⁺, A",
+        "A‑, A",
+        "aFRR ↑, aFRR ↓",
+        "aFRR ↑, afrr",
+        "NO1←SE3, no1_se3",
+        "NO1→SE3, NO1←SE3",
+        "P ≤ 5, P ≥ 5",
+        "P ▲, P ▼",
+        "P 🔼, P 🔽"
+    })
+    void distinguishesNamesByNonAsciiSymbols(String name, String otherName) {
+        assertThat(ColumnNames.findIndex(List.of("ts", name), otherName)).isEqualTo(-1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "A＋, a+",
+        "A⁻, a-",
+        "Day‑ahead, day_ahead",
+        "Load — actual, load_actual",
+        "Temp (°C), temp_c",
+        "Temp (℃), temp",
+        "NO1→SE3, no1_se3",
+        "RH (％), rh (%)",
+        "Price (￥), price (¥)"
+    })
+    void matchesNamesWithEquivalentOrOmittedSymbols(String name, String otherName) {
+        assertThat(ColumnNames.findIndex(List.of("ts", name), otherName)).isEqualTo(1);
+    }
+
     @Test
     void matchesDecomposedName() {
         assertThat(ColumnNames.findIndex(
