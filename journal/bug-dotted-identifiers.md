@@ -49,12 +49,28 @@ by its column's name, which now exempts it (`acceptsLatitudeThatAloneSeparatesSe
 Failed attempt: one definition of a label, that of `SampledSeries`, for `MergedIdentifierCheck` too. That version accepted 29 and 420, but refused 54 more valid files.
 No single rule can replace the four checks, since their evidence differs: an option, the stored rows, two texts of one number, and the role of a column.
 
+That version (67187f5f) took quantized readings for labels if each feeder had its own level, since they recur and never collide (`disjoint_readings_hide_identifier`, found by
+a model testing it). A numeric column now counts as the other identifier only if it has no more values than the column with the final zero
+(`refusesIdentifierBesideDisjointReadings`, `refusesIdentifierBesideNearlyConstantReadings`). The comparison adds 2,302 generated files with such readings to the 5,524 above:
+
+| Version | 1.10 without 1.1, accepted (of 1,856) | Prices and readings, refused (of 3,998) |
+|---|---|---|
+| 0.5.1 | 883 | 281 |
+| 67187f5f | 853 | 284 |
+| Chosen | 598 | 290 |
+| Rejected: the same limit for texts and for all combinations of columns | 586 | 317 |
+| Rejected: that limit, or 1.5 values per row of a time | 637 | 292 |
+
+Every generated identifier file that 0.5.1 or 67187f5f refuses is still refused. Cost: six valid files that 67187f5f loads need `--column-type`. All have numbered series that report at
+40% of the times or fewer.
+
 ## Open
 
 1.10 is still stored as 1.1 if nothing in its load sets it apart from a reading, and 1.1 is absent at its times:
 
 - the file has one series, one time or few rows (`ReplacedSeriesTest.keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns`);
 - the file's series share few times, or only two columns together separate them;
+- another column looks like their identifier, such as a reading that is constant and distinct for each series at the sampled times;
 - or 1.1 is present, but a recurring column, such as a status, differs between the two at each shared time.
 
 Rows of 1.1 then join that series. A replacing load deletes its rows only if the files have identical ones, or with an option that says so. Refusing

@@ -79,6 +79,7 @@ final class FinalZeroCheck {
                         Stream.of(List.of(recurringSources.get(index)), recurringSources.subList(0, index + 1)));
         return series.isRedundant(source, dependentSources)
                 || Stream.concat(Stream.of(textSources), candidates)
+                        .filter(labels -> textSources.containsAll(labels) || series.hasLabelCardinality(labels, source))
                         .anyMatch(labels -> series.isRedundant(source, labels) && series.hasRecurringValues(labels));
     }
 }

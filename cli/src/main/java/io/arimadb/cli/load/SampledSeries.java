@@ -33,6 +33,16 @@ final class SampledSeries {
                 || countAvoidedCollisions(columns) > PLAUSIBLE_COLLISION_COUNT;
     }
 
+    /**
+     * Returns whether {@code labels} have no more tuples than {@code column} has values or, for several labels, about as many as a time has
+     * rows. Readings in disjoint ranges never collide within a time either, but have several values per series.
+     */
+    boolean hasLabelCardinality(List<Integer> labels, int column) {
+        long tupleCount = countTuples(rows, labels);
+        return tupleCount <= countTuples(rows, List.of(column))
+                || (labels.size() > 1 && KeySample.isRecurring(groups, tupleCount));
+    }
+
     /** Returns whether the values of {@code column} recur too often to differ by chance among the rows of every time. */
     boolean identifiesSeries(int column) {
         return countAvoidedCollisions(List.of(column)) > CONCLUSIVE_COLLISION_COUNT;

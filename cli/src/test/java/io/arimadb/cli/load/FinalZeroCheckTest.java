@@ -60,6 +60,37 @@ class FinalZeroCheckTest {
                 .hasSize(Files.readAllLines(file).size() - 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 0.3})
+    void refusesIdentifierBesideDisjointReadings(double reportProbability, @TempDir Path directory) throws Exception {
+        Path file = writeReadings(
+                directory,
+                "feeder,load",
+                reportProbability,
+                (time, series) -> "1.%d,%d".formatted(10 + series, 10 * series + time % 3));
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+        assertThat(LoadedFile.loadWithAdvice(file).rows()).anyMatch(row -> row.contains("|1.10|"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1, 0.3})
+    void acceptsDisjointReadingsOfNumberedMeters(double reportProbability, @TempDir Path directory) throws Exception {
+        Path file = writeReadings(
+                directory,
+                "meter,load",
+                reportProbability,
+                (time, series) -> "%d,%d.%d".formatted(100 + series, series, 10 + time % 3));
+        assertThat(loadIntoNewTable(file).rows())
+                .hasSize(Files.readAllLines(file).size() - 1);
+    }
+
+    @Test
+    void refusesIdentifierBesideNearlyConstantReadings(@TempDir Path directory) throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("data.csv"), "ts,feeder,load\n1,1.10,4\n1,1.11,12\n2,1.10,4\n2,1.11,13");
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+    }
+
     /** Writes 48 times of 30 series. {@code labelFunction} receives the indexes of the time and the series. */
     private static Path writeReadings(
             Path directory,
