@@ -7,7 +7,9 @@ import java.util.regex.Pattern;
 
 /** Matches the column names that users type and that files and tables hold. */
 public final class ColumnNames {
-    private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]");
+    /** Includes variation selectors, such as U+FE0F after an emoji: these marks select only a glyph. */
+    private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]|\\p{InVariationSelectors}");
+
     private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=\\p{N})[^\\p{L}\\p{M}\\p{N}]+(?=\\p{N})");
     /** A plus, minus or right arrow that joins two words, as in day-ahead, and so need not be a sign. */
     private static final Pattern CONJUNCTION =

@@ -37,6 +37,7 @@ class ColumnNamesTest {
     @ParameterizedTest
     @CsvSource({
         "A＋, a+",
+        "Power ⚡\uFE0F, power",
         "A⁻, a-",
         "Day‑ahead, day_ahead",
         "Load — actual, load_actual",
