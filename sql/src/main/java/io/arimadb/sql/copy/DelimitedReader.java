@@ -104,7 +104,7 @@ abstract class DelimitedReader extends CopyReader {
         return new String(fieldBytes, fieldStart, fieldEnd - fieldStart, UTF_8);
     }
 
-    final boolean isAtEndMarker() {
+    private boolean isAtEndMarker() {
         int markerEnd = position + 2;
         return bytes[position] == '\\'
                 && markerEnd <= length

@@ -29,17 +29,19 @@ final class TextReader extends DelimitedReader {
     boolean readField(int fieldIndex) {
         int start = position;
         boolean hasEscapes = false;
+        boolean containsEndMarker = false;
         while (skipPlainBytes((byte) '\\')) {
-            if (isAtEndMarker()) {
-                throw createFormatError(
-                        "the end marker \\. is not alone on its line; write a backslash in a value as \\\\");
-            }
+            containsEndMarker |= position + 1 < length && bytes[position + 1] == '.';
             hasEscapes = true;
             position = Math.min(position + 2, length);
             embeddedLineCount += bytes[position - 1] == '\n' ? 1 : 0;
         }
         if (isNullMarker(bytes, start, position)) {
             return false;
+        }
+        if (containsEndMarker) {
+            throw createFormatError(
+                    "the end marker \\. is not alone on its line; write a backslash in a value as \\\\");
         }
         if (hasEscapes) {
             byte[] decoded = BackslashEscapes.decodeEscapes(bytes, start, position, false);

@@ -113,6 +113,21 @@ class CopyFormatTest {
         assertThat(loadRows("CSV", "1,2,a\\.\n")).containsExactly(List.of(1L, 2.0, "a\\."));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"1\t2\ta\\.b\n", "1\t2\ta\\. \n", "1\t2\\.\ta\n", "1\t2\t\\.\n"})
+    void refusesEndMarkerInsideALine(String data) {
+        assertSqlError("22P04", () -> loadRows("", data)).hasMessageContaining("not alone on its line");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NULL '\\.'", "NULL 'a\\.'", "NULL '\\.a'", "CSV NULL '\\.'"})
+    void roundTripsNullStringThatContainsTheEndMarker(String options) {
+        List<List<Object>> rows =
+                List.of(Arrays.asList(1L, null, null), List.of(2L, 2.0, "\\."), Arrays.asList(3L, 3.0, null));
+
+        assertThat(loadRows(options, writeRows(options, rows))).isEqualTo(rows);
+    }
+
     @Test
     void refusesMalformedRows() {
         assertSqlError("22P04", () -> loadRows("CSV", "1,2\n"))
