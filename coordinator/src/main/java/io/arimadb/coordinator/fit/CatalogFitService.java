@@ -49,6 +49,7 @@ public final class CatalogFitService implements FitService {
     private final DriverClient driver;
     private final DriverHost host;
     private final Function<String, TableSnapshot> tableReader;
+    private final Function<FitRow, TableSnapshot> fittedTableReader;
 
     /**
      * Registers the driver as a leader service.
@@ -68,19 +69,25 @@ public final class CatalogFitService implements FitService {
         host = new DriverHost(catalog, driver, seriesSourceFactory, waitTimeout, crashHistory);
         tableReader =
                 tableName -> catalog.read(state -> state.findTable(tableName)).getTable(tableName);
+        fittedTableReader = fit -> tableReader.apply(fit.request().series().tableName());
         catalog.addLeaderService(host);
     }
 
-    private CatalogFitService(CatalogFitService service, Function<String, TableSnapshot> tableReader) {
+    private CatalogFitService(
+            CatalogFitService service,
+            Function<String, TableSnapshot> tableReader,
+            Function<FitRow, TableSnapshot> fittedTableReader) {
         catalog = service.catalog;
         driver = service.driver;
         host = service.host;
         this.tableReader = tableReader;
+        this.fittedTableReader = fittedTableReader;
     }
 
     @Override
-    public FitService withTables(Function<String, TableSnapshot> newTableReader) {
-        return new CatalogFitService(this, newTableReader);
+    public FitService withTables(
+            Function<String, TableSnapshot> newTableReader, Function<FitRow, TableSnapshot> newFittedTableReader) {
+        return new CatalogFitService(this, newTableReader, newFittedTableReader);
     }
 
     public BindableService getRpcService() {
@@ -322,7 +329,7 @@ public final class CatalogFitService implements FitService {
     }
 
     private TableSnapshot getSourceTable(FitRow fit) {
-        TableSnapshot table = tableReader.apply(fit.request().series().tableName());
+        TableSnapshot table = fittedTableReader.apply(fit);
         if (catalog.getLocalState().getSearch(fit.searchId()).definition().getTableId() != table.id()) {
             throw new ArimadbException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,

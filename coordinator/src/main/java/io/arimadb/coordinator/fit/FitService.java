@@ -25,7 +25,14 @@ public interface FitService {
      * Returns this service with analyses that read the snapshots of {@code tableReader}, not the current ones. It receives a
      * table's name, and its caller keeps the table's blocks pinned. A search always reads the current snapshot.
      */
-    FitService withTables(Function<String, TableSnapshot> tableReader);
+    default FitService withTables(Function<String, TableSnapshot> tableReader) {
+        return withTables(
+                tableReader, fit -> tableReader.apply(fit.request().series().tableName()));
+    }
+
+    /** Like {@link #withTables(Function)}, but an analysis of a fit reads the snapshot of {@code fittedTableReader}. */
+    FitService withTables(
+            Function<String, TableSnapshot> tableReader, Function<FitRow, TableSnapshot> fittedTableReader);
 
     /** Validates the request, pins the table's snapshot and returns the search id. */
     long submitSearch(SearchRequest request);

@@ -157,7 +157,8 @@ final class ForecastFunctions {
                                 fromNewestRows,
                                 varianceMode,
                                 scope.getContext()::sendWarning));
-        ForecastWarnings.findWarning(scope.getTables(), scope.getFits().getCompleteFit(fitId), forecast, fromNewestRows)
+        FitRow fit = scope.getFits().getCompleteFit(fitId);
+        ForecastWarnings.findWarning(scope.getTablesForFit(fit), fit, forecast, fromNewestRows)
                 .ifPresent(scope.getContext()::sendWarning);
         return forecast;
     }

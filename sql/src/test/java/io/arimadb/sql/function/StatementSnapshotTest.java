@@ -43,6 +43,21 @@ class StatementSnapshotTest extends SqlTestBase {
     }
 
     @Test
+    void forecastOfANestedFitStartsAfterTheFittedRows() throws Exception {
+        assertThat(queryWithNestedFit("""
+                SELECT early.time::bigint >= fit.row_count, early.time = late.time
+                FROM fit, arima_forecast((SELECT fit_id FROM fit), 1, from_newest_rows => true) early,
+                    arima_forecast((SELECT fit_id FROM fit), %s, from_newest_rows => true) late""".formatted(DELAYED_ONE))).containsExactly("t|t");
+    }
+
+    @Test
+    void residualsOfANestedFitCoverTheFittedRows() throws Exception {
+        assertThat(queryWithNestedFit("""
+                SELECT fit.row_count - residuals.row_count
+                FROM fit, arima_residuals((SELECT fit_id FROM fit), 'u') residuals""")).containsExactly("0");
+    }
+
+    @Test
     void gapsOmitRowsThatAreDeletedDuringTheStatement() throws Exception {
         assertThat(queryDuringWrites(
                         "SELECT (SELECT count(*) FROM t) + coalesce(sum(missing_count), 0) FROM arima_gaps('t', 'value', time_from => %s)"
@@ -111,6 +126,14 @@ class StatementSnapshotTest extends SqlTestBase {
                 WITH w AS (SELECT 1 + (random() * 99)::int AS n), derived AS (TABLE w), fixed AS (SELECT 1 AS n)
                 SELECT count(*) FROM
                 """ + from.replace(":fit", fitId));
+    }
+
+    /** Defines the common table {@code fit}, whose search reads rows that were appended after the statement's snapshot. */
+    private List<String> queryWithNestedFit(String query) throws Exception {
+        return queryDuringWrites(
+                "WITH fit AS (SELECT * FROM arima_fit('t', 'value', '(1,0,0)', time_from => (SELECT min(ts) FROM t) * %s)) %s"
+                        .formatted(DELAYED_ONE, query),
+                "INSERT INTO t SELECT max(ts) + 1, random() FROM t");
     }
 
     private List<String> queryDuringWrites(String query, String write) throws Exception {

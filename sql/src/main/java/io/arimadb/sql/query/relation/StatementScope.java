@@ -2,6 +2,8 @@ package io.arimadb.sql.query.relation;
 
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.FitService;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
@@ -11,7 +13,9 @@ import io.arimadb.sql.type.PgType;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,7 @@ public final class StatementScope implements AutoCloseable {
     private final Instant startTime = Instant.now();
     private final List<MemoryBudget.Reservation> reservations = new ArrayList<>();
     private final Set<PgType> timeTypes = EnumSet.noneOf(PgType.class);
+    private final Map<Long, ReadView> laterViewsBySearchId = new HashMap<>();
     private @Nullable ReadView tables;
     private boolean pinsAllTables;
 
@@ -40,13 +45,20 @@ public final class StatementScope implements AutoCloseable {
         return coordinator;
     }
 
-    /** Returns the service whose analyses read {@link #getTables}. */
+    /** Returns the service whose analyses read {@link #getTables}, or {@link #getTablesForFit} if they have a fit. */
     public FitService getFits() {
-        return coordinator.getFits().withTables(tableName -> {
-            // This confirms and pins the table.
-            var _ = getTables().getTable(tableName);
-            return getTables().findUnconfirmedTable(tableName).orElseThrow();
-        });
+        return coordinator
+                .getFits()
+                .withTables(
+                        tableName -> pinTable(getTables(), tableName),
+                        fit -> pinTable(
+                                getTablesForFit(fit), fit.request().series().tableName()));
+    }
+
+    private static TableSnapshot pinTable(ReadView view, String tableName) {
+        // This confirms and pins the table.
+        var _ = view.getTable(tableName);
+        return view.findUnconfirmedTable(tableName).orElseThrow();
     }
 
     public QueryContext getContext() {
@@ -64,6 +76,34 @@ public final class StatementScope implements AutoCloseable {
             pinRequestedTables();
         }
         return tables;
+    }
+
+    /**
+     * Returns the statement's snapshot, unless {@code fit} has read a later version of its table. The result is then a snapshot
+     * that includes that version, and the same one in each call.
+     */
+    public ReadView getTablesForFit(FitRow fit) {
+        String tableName = fit.request().series().tableName();
+        long fittedTableId = coordinator
+                .getCatalog()
+                .getLocalState()
+                .getSearch(fit.searchId())
+                .definition()
+                .getTableId();
+        boolean precedesFit = getTables()
+                .findUnconfirmedTable(tableName)
+                .filter(table -> table.id() == fittedTableId && table.version() < fit.snapshotVersion())
+                .isPresent();
+        return precedesFit
+                ? laterViewsBySearchId.computeIfAbsent(fit.searchId(), _ -> openCommittedView())
+                : getTables();
+    }
+
+    /** Opens a view of the rows that are committed now, even if the session's transaction holds an earlier snapshot. */
+    private ReadView openCommittedView() {
+        try (Transaction reader = coordinator.getTables().begin(context.getUserIdentity())) {
+            return reader.openView();
+        }
     }
 
     /** Makes the snapshot, whenever it is taken, keep the blocks of all tables. */
@@ -117,6 +157,8 @@ public final class StatementScope implements AutoCloseable {
     @Override
     public void close() {
         reservations.forEach(MemoryBudget.Reservation::close);
+        laterViewsBySearchId.values().forEach(ReadView::close);
+        laterViewsBySearchId.clear();
         if (tables != null) {
             tables.close();
             tables = null;
