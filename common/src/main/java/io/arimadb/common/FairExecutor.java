@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * at once, and there is one thread more, so that a short task need not wait for another key's long task to end.
  */
 public final class FairExecutor implements AutoCloseable {
-    private static final ScopedValue<CompletableFuture<?>> CURRENT_FUTURE = ScopedValue.newInstance();
+    private static final ScopedValue<Task<?>> CURRENT_TASK = ScopedValue.newInstance();
 
     private final Map<Object, TaskQueue> queues = new HashMap<>();
     private final List<Thread> threads = new ArrayList<>();
@@ -85,17 +85,22 @@ public final class FairExecutor implements AutoCloseable {
         }
     }
 
+    /** Returns the queue key of the current task. A thread of no executor is its own key. */
+    static Object getCurrentQueueKey() {
+        return CURRENT_TASK.isBound() ? CURRENT_TASK.get().queue.key : Thread.currentThread();
+    }
+
     /**
      * Runs a part of the current task, and interrupts it once the task's future is canceled. {@code computation} must use no channel,
      * which an interruption would close. On a thread of no executor, it simply runs.
      */
     public static void runCancelably(Runnable computation) {
-        if (!CURRENT_FUTURE.isBound()) {
+        if (!CURRENT_TASK.isBound()) {
             computation.run();
             return;
         }
         FutureTask<?> part = new FutureTask<>(Executors.callable(computation));
-        var _ = CURRENT_FUTURE.get().whenComplete((_, _) -> part.cancel(true));
+        var _ = CURRENT_TASK.get().future.whenComplete((_, _) -> part.cancel(true));
         part.run();
         // A FutureTask delivers its interrupt before run returns, so none reaches a later task.
         var _ = Thread.interrupted();
@@ -183,7 +188,7 @@ public final class FairExecutor implements AutoCloseable {
                 return;
             }
             try {
-                future.complete(ScopedValue.where(CURRENT_FUTURE, future).call(callable::call));
+                future.complete(ScopedValue.where(CURRENT_TASK, this).call(callable::call));
             } catch (Throwable e) {
                 future.completeExceptionally(e);
             }

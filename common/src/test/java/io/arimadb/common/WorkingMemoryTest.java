@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WorkingMemoryTest {
@@ -28,6 +30,31 @@ class WorkingMemoryTest {
 
         assertThat(small).isOne();
         assertThat(Blocking.await(queued)).isEqualTo(2);
+    }
+
+    @Test
+    void callsWithinQuotasCompleteAndNeverExceedTheCapacityTogether() {
+        WorkingMemory memory = new WorkingMemory(100 * MIB);
+        AtomicInteger usedMib = new AtomicInteger();
+        try (FairExecutor executor = new FairExecutor("test", 8)) {
+            List<Integer> observedMib =
+                    TaskGroup.mapConcurrently(IntStream.range(0, 2000).boxed().toList(), index -> {
+                        int callMib = 1 + index % 47;
+                        Supplier<Integer> computation = () -> memory.callWithBytes(
+                                callMib * MIB,
+                                () -> memory.callWithBytes(callMib * MIB, () -> {
+                                    usedMib.addAndGet(2 * callMib);
+                                    Blocking.sleep(Duration.ofNanos(100_000));
+                                    return usedMib.getAndAdd(-2 * callMib);
+                                }));
+                        return executor.call(
+                                index % 3,
+                                () -> index % 5 == 0 ? computation.get() : memory.callWithinQuota(computation));
+                    });
+
+            assertThat(observedMib).hasSize(2000).allMatch(mib -> mib <= 100);
+        }
+        assertThat(memory.callWithBytes(100 * MIB, () -> "released")).isEqualTo("released");
     }
 
     @Test

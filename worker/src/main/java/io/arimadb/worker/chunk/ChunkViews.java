@@ -16,6 +16,7 @@ import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.DrawInputs;
 import io.arimadb.rpc.proto.RowSelection;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Derives the rows that a fit sees of a whole chunk. They depend on nothing but it and the {@link RowSelection}. */
 final class ChunkViews {
@@ -33,14 +34,23 @@ final class ChunkViews {
         if (isSelected
                 && options.hasPlacement()
                 && whole.callWithKeys(GridMessages.toSelection(options.getPlacement())::keepsAllRows)) {
-            return whole.callWithKeys(keys -> fillGaps(
-                    pool,
-                    keys,
-                    values -> whole.getValues().readValues(0, keys.getRowCount(), values),
-                    statistics,
-                    options));
+            return callWithinDrawQuota(
+                    options,
+                    () -> whole.callWithKeys(keys -> fillGaps(
+                            pool,
+                            keys,
+                            values -> whole.getValues().readValues(0, keys.getRowCount(), values),
+                            statistics,
+                            options)));
         }
-        return whole.callWithReadings(readings -> selectRows(pool, readings, statistics, isSelected, options));
+        return callWithinDrawQuota(
+                options,
+                () -> whole.callWithReadings(readings -> selectRows(pool, readings, statistics, isSelected, options)));
+    }
+
+    /** Draws can hold their working memory for many seconds, so those of one user must not take all of it. */
+    private static ChunkContents callWithinDrawQuota(RowSelection options, Supplier<ChunkContents> derivation) {
+        return options.hasDrawInputs() ? WorkingMemory.PROCESS.callWithinQuota(derivation) : derivation.get();
     }
 
     private static ChunkContents selectRows(
