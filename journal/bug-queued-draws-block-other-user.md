@@ -11,8 +11,12 @@ Three such grants nearly filled the FIFO semaphore, a fourth waited at its head,
 **Fix.** A drawn view runs in `WorkingMemory.callWithinQuota`: those of one user hold at most half of the capacity, or run one at a time, and the others queue outside the common semaphore.
 Their bytes still count in the total, so the heap bound is the same. The quota is acquired before the total, and a holder of the total waits for neither, so there is no cycle.
 The quota is per user, since with one for all draws a short series with gaps would still queue behind the long one.
-In the case, the searches then took 0.1 to 1.0 s. With gaps in the short series they took at most 2 s, with heaps of 256 MiB, 512 MiB and 1 GiB.
+In the case, the searches then took 0.1 to 1.0 s. With gaps in the short series they took at most 2 s, with heaps of 512 MiB and 1 GiB. With 256 MiB the long search is refused.
 
 **Tests.** `ChunkViewsTest.drawsThatQueueForAMatrixLeaveWorkingMemoryToAnotherUser`, `WorkingMemoryTest.callsWithinQuotasCompleteAndNeverExceedTheCapacityTogether`.
+
+**Open.** A request for more than the running draws leave free still waits for them at the head of the common queue, and later requests wait behind it.
+That takes a large chunk with many gaps, or the draws of several users, on a small heap. Letting later requests overtake could starve it, and was not tried.
+`WorkingMemoryTest.callThatFitsDoesNotWaitBehindOneThatWaitsForALongComputation` is expected to fail.
 
 **Cost.** Where the heap rather than the core count limits them, about half as many chunks of one user are drawn at once: one instead of three in the case. The effect on the search's duration was not measured.

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkingMemoryTest {
     private static final long MIB = 1 << 20;
@@ -55,6 +56,26 @@ class WorkingMemoryTest {
             assertThat(observedMib).hasSize(2000).allMatch(mib -> mib <= 100);
         }
         assertThat(memory.callWithBytes(100 * MIB, () -> "released")).isEqualTo("released");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-queued-draws-block-other-user.md", withExceptions = AssertionError.class)
+    void callThatFitsDoesNotWaitBehindOneThatWaitsForALongComputation() {
+        WorkingMemory memory = new WorkingMemory(100 * MIB);
+
+        boolean isSmallCallDone = memory.callWithinQuota(() -> memory.callWithBytes(40 * MIB, () -> {
+            var _ = completesWithoutQueueing(memory, 70 * MIB);
+            return completesWithoutQueueing(memory, 10 * MIB);
+        }));
+
+        assertThat(isSmallCallDone).isTrue();
+    }
+
+    private static boolean completesWithoutQueueing(WorkingMemory memory, long byteCount) {
+        FutureTask<Integer> call = new FutureTask<>(() -> memory.callWithBytes(byteCount, () -> 0));
+        Thread thread = Thread.ofPlatform().start(call);
+        await().atMost(Duration.ofMinutes(2)).until(() -> call.isDone() || thread.getState() == Thread.State.WAITING);
+        return call.isDone();
     }
 
     @Test
