@@ -94,14 +94,48 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
      * The residuals are linear in those values, whose precision matrix is thus banded. The rows before the last lag keep their values.
      *
      * @param noise gives a standard normal value for each index of {@code missingRows}
+     * @return the logarithm of that matrix's determinant
      */
-    void redrawValues(double[] values, int count, int[] missingRows, IntToDoubleFunction noise) {
+    double redrawValues(double[] values, int count, int[] missingRows, IntToDoubleFunction noise) {
         int[] firstColumns = findFirstColumns(missingRows);
-        double[] steps = ProfileCholesky.callWithPrecisionMatrix(
-                firstColumns, precision -> drawSteps(values, count, missingRows, noise, firstColumns, precision));
-        for (int i = 0; i < steps.length; i++) {
-            values[missingRows[i]] += steps[i];
+        return ProfileCholesky.callWithPrecisionMatrix(firstColumns, precision -> {
+            double[] steps = drawSteps(values, count, missingRows, noise, firstColumns, precision);
+            for (int i = 0; i < steps.length; i++) {
+                values[missingRows[i]] += steps[i];
+            }
+            return precision.computeLogDeterminant();
+        });
+    }
+
+    /**
+     * Returns -2 times the log-likelihood of the readings from {@code firstRow} up to {@code count}, given the earlier values. The missing
+     * values are integrated out, and a term that depends only on the number of readings is omitted.
+     *
+     * @param firstRow at least the last lag
+     */
+    double computeDeviance(double[] values, int firstRow, int count, int[] missingRows) {
+        int offset = firstRow - getMaxLag();
+        double[] means = Arrays.copyOfRange(values, offset, count);
+        int[] rows = Arrays.stream(missingRows)
+                .filter(row -> row >= firstRow)
+                .map(row -> row - offset)
+                .toArray();
+        double logDeterminant = redrawValues(means, means.length, rows, _ -> 0);
+        double[] residuals = computeResiduals(means, getMaxLag(), means.length);
+        double sumOfSquares = WindowSums.sumProducts(residuals, 0, 0, residuals.length);
+        return (residuals.length - rows.length) * StrictMath.log(sumOfSquares) + logDeterminant;
+    }
+
+    private double[] computeResiduals(double[] values, int start, int end) {
+        double[] residuals = new double[end - start];
+        Arrays.fill(residuals, -intercept);
+        for (int i = 0; i < lags.length; i++) {
+            int offset = start - lags[i];
+            for (int row = 0; row < residuals.length; row++) {
+                residuals[row] += weights[i] * values[offset + row];
+            }
         }
+        return residuals;
     }
 
     /** Returns what {@link #redrawValues} adds to each missing value. {@code precision} is a zero matrix with the profile {@code firstColumns}. */
@@ -122,6 +156,7 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
         }
         int[] distances = listNonzeroIndexes(weightProducts);
         double offset = intercept * WindowSums.sumRange(weights, 0, weights.length);
+        double[] lastResiduals = computeResiduals(values, Math.max(maxLag, count - maxLag), count);
         double[] steps = new double[missingRows.length];
         for (int i = 0, toeplitzEnd = 0; i < steps.length; i++) {
             Blocking.checkInterrupted();
@@ -132,7 +167,7 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
             int residualCount = count - row;
             steps[i] = residualCount > maxLag
                     ? offset - filterSymmetrically(values, row, weightProducts, distances)
-                    : -computeLastGradient(values, count, row);
+                    : -computeLastGradient(lastResiduals, residualCount);
             if (firstColumns[i] == i) {
                 toeplitzEnd = findToeplitzEnd(missingRows, i, count);
                 if (toeplitzEnd > i) {
@@ -170,15 +205,11 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
         return sum;
     }
 
-    /** Returns half the derivative of the sum of squares by the value at {@code row}, some of whose residuals are past the end. */
-    private double computeLastGradient(double[] values, int count, int row) {
+    /** Returns half the derivative of the sum of squares by a value that enters only the last {@code residualCount} residuals. */
+    private double computeLastGradient(double[] lastResiduals, int residualCount) {
         double gradient = 0;
-        for (int k = 0; k < lags.length && row + lags[k] < count; k++) {
-            double residual = -intercept;
-            for (int i = 0; i < lags.length; i++) {
-                residual += weights[i] * values[row + lags[k] - lags[i]];
-            }
-            gradient += weights[k] * residual;
+        for (int k = 0; k < lags.length && lags[k] < residualCount; k++) {
+            gradient += weights[k] * lastResiduals[lastResiduals.length - residualCount + lags[k]];
         }
         return gradient;
     }

@@ -72,6 +72,10 @@ final class ConditionalDraw {
     private static final int MIN_SLOW_ROOT_ITERATION_COUNT = 3;
     private static final int MAX_SLOW_ROOT_ITERATION_COUNT = 240;
 
+    /** With a fixed root, the other weights converge quickly. Even, since each iteration reverses the rows. */
+    private static final int ITERATIONS_PER_ROOT = 2;
+
+    private final Seasons seasons;
     private final int period;
 
     /** The first {@link #rowCount} elements are the current rows, scaled and centered. */
@@ -84,8 +88,9 @@ final class ConditionalDraw {
     private int[] missingRows = {};
     private long[] seeds = {};
 
-    ConditionalDraw(int period) {
-        this.period = period;
+    ConditionalDraw(GapFill fill) {
+        seasons = fill.seasons();
+        period = fill.getPeriod();
     }
 
     /**
@@ -188,7 +193,7 @@ final class ConditionalDraw {
         }
         double contraction = isDirect ? 0 : getContraction();
         double deviation = 0;
-        double[] weights = {1};
+        Autoregression model = new Autoregression(new int[] {0}, new double[] {1}, 0, 0);
         for (double bias = 1; bias > BIAS_TOLERANCE && iteration < MAX_ITERATION_COUNT; ) {
             if (drawsHead) {
                 reverseRows();
@@ -196,20 +201,27 @@ final class ConditionalDraw {
                 reverseRows();
                 baseline.rejectOutliers(values);
             }
-            Autoregression model = fitAndDraw(lags, differenceCount, isDirect, iteration++);
+            model = fitAndDraw(lags, differenceCount, isDirect, iteration++);
             double nextDeviation = model.deviation();
-            weights = model.weights();
             baseline.rejectOutliers(values);
             // Under a strong season, the line's error is many times the deviation, which then keeps falling.
             bias = contraction * Math.max(bias, nextDeviation > 0 ? deviation / nextDeviation - 1 : 0);
             deviation = nextDeviation;
         }
+        if (lags.length < COMMON_LAG_COUNT) {
+            return;
+        }
+        double[] firstWeights = estimateFirstWeights(model, differenceCount);
+        boolean hasSlowRoot =
+                computeSpread(firstWeights) > MIN_SLOW_ROOT_SPREAD && computeGapsPerRow() <= MAX_SLOW_ROOT_GAPS_PER_ROW;
+        if (hasSlowRoot && redrawWithRealRoot(baseline, model, firstWeights, differenceCount, iteration)) {
+            return;
+        }
         if (period > 1 || rowCount < MIN_LONG_MEMORY_ROW_COUNT) {
             return;
         }
-        double tailWeight = Arrays.stream(weights).skip(FIRST_TAIL_LAG).sum();
-        if (computeSpread(Arrays.copyOf(weights, COMMON_LAG_COUNT)) > MIN_SLOW_ROOT_SPREAD
-                && computeGapsPerRow() <= MAX_SLOW_ROOT_GAPS_PER_ROW) {
+        double tailWeight = Arrays.stream(model.weights()).skip(FIRST_TAIL_LAG).sum();
+        if (hasSlowRoot) {
             redrawWithSlowRoot(baseline, lags, differenceCount, iteration);
         } else if (Math.abs(tailWeight) > MIN_TAIL_WEIGHT) {
             redrawWithLongMemory(
@@ -219,6 +231,69 @@ final class ConditionalDraw {
                     iteration,
                     tailWeight < 0 ? SPECTRAL_ZERO_CONTRACTION : getContraction());
         }
+    }
+
+    /** Returns the weights of the first {@link #COMMON_LAG_COUNT} lags. They spread only in a model with as many lags after each season. */
+    private double[] estimateFirstWeights(Autoregression model, int differenceCount) {
+        if (period == 1 || Ints.contains(model.lags(), period + COMMON_LAG_COUNT - 1)) {
+            return Arrays.copyOf(model.weights(), COMMON_LAG_COUNT);
+        }
+        if (differenceCount > 0) {
+            computeDifferences(differenceCount);
+        }
+        int[] lags = limitLags(seasons.listLags(COMMON_LAG_COUNT - 1, COMMON_LAG_COUNT));
+        return Arrays.copyOf(fitDifferences(lags, differenceCount, false).weights(), COMMON_LAG_COUNT);
+    }
+
+    /**
+     * Draws under the {@link RealRootModel} whose root maximizes the likelihood of the readings. The alternation alone would need hundreds
+     * of iterations to reach it. Restores the values and returns false if {@code alternative} has the lower AIC.
+     */
+    private boolean redrawWithRealRoot(
+            GapBaseline baseline,
+            Autoregression alternative,
+            double[] firstWeights,
+            int differenceCount,
+            int firstIteration) {
+        RealRootModel model = RealRootModel.create(
+                limitLags(seasons.listLags(RealRootModel.LAGS_PER_SEASON - 1, RealRootModel.LAGS_PER_SEASON)),
+                rowCount - missingRows.length);
+        int firstRow = Math.max(model.getMaxLag(), Ints.max(alternative.lags())) + differenceCount;
+        double maxDeviance = 2 * (alternative.lags().length - model.lags().length - 1)
+                + alternative
+                        .integrate(differenceCount, differenceCount == 0 ? 0 : computeDifferences(differenceCount))
+                        .computeDeviance(values, firstRow, rowCount, missingRows);
+        double[] initialValues = Arrays.copyOf(values, rowCount);
+        double sign = WindowSums.sumProducts(firstWeights, 1, RealRootModel.LAGS_PER_SEASON - 1, COMMON_LAG_COUNT - 1);
+        // All candidates get the same noise, so that the deviance is smooth in the root.
+        double root = RealRootModel.findRoot(
+                sign,
+                candidate -> alternateAtRoot(baseline, model, candidate, differenceCount, firstIteration)
+                        .computeDeviance(values, firstRow, rowCount, missingRows));
+        double deviance = alternateAtRoot(baseline, model, root, differenceCount, firstIteration + ITERATIONS_PER_ROOT)
+                .computeDeviance(values, firstRow, rowCount, missingRows);
+        if (deviance < maxDeviance) {
+            return true;
+        }
+        System.arraycopy(initialValues, 0, values, 0, rowCount);
+        return false;
+    }
+
+    /** Alternates fitting and drawing in both directions of time, which reaches the first rows too. Returns the model of the final values. */
+    private Autoregression alternateAtRoot(
+            GapBaseline baseline, RealRootModel model, double root, int differenceCount, int firstIteration) {
+        for (int i = 0; i < ITERATIONS_PER_ROOT; i++) {
+            reverseRows();
+            redrawValues(fitAtRoot(model, root, differenceCount), firstIteration + i);
+        }
+        baseline.rejectOutliers(values);
+        return fitAtRoot(model, root, differenceCount);
+    }
+
+    private Autoregression fitAtRoot(RealRootModel model, double root, int differenceCount) {
+        double center = differenceCount == 0 ? 0 : computeDifferences(differenceCount);
+        return model.fitWeights(differenceCount == 0 ? values : differences, rowCount - differenceCount, root, buffer)
+                .integrate(differenceCount, center);
     }
 
     /**
@@ -316,15 +391,20 @@ final class ConditionalDraw {
 
     /** Returns the model of the differences. */
     private Autoregression fitAndDraw(int[] lags, int differenceCount, boolean isDirect, int iteration) {
+        double center = differenceCount == 0 ? 0 : computeDifferences(differenceCount);
+        Autoregression model = fitDifferences(lags, differenceCount, isDirect);
+        redrawValues(model.integrate(differenceCount, center), iteration);
+        return model;
+    }
+
+    /** Requires current {@link #differences} unless {@code differenceCount} is 0. */
+    private Autoregression fitDifferences(int[] lags, int differenceCount, boolean isDirect) {
         int maxLag = lags[lags.length - 1];
         int[] ranges = isDirect
                 ? listCompleteRanges(maxLag + differenceCount, differenceCount)
                 : new int[] {maxLag, rowCount - differenceCount};
-        double center = differenceCount == 0 ? 0 : computeDifferences(differenceCount);
         LaggedSums sums = LaggedSums.compute(differenceCount == 0 ? values : differences, lags, ranges, buffer);
-        Autoregression model = Autoregression.fit(sums, lags);
-        redrawValues(model.integrate(differenceCount, center), iteration);
-        return model;
+        return Autoregression.fit(sums, lags);
     }
 
     private int chooseDifferenceCount() {

@@ -47,9 +47,6 @@ public final class GapSampler {
     /** A season gets more than {@link #LAGS_PER_SEASON} only while the window has this many readings for each lag. */
     private static final int MIN_READINGS_PER_LAG = 16;
 
-    private static final int MAX_SEASON_COUNT = 8;
-    private static final int MAX_SEASON_COUNT_OF_SEVERAL_PERIODS = 2;
-    private static final int MAX_SEASONS_LENGTH = 1024;
     private static final int MIN_MARGIN_READING_COUNT = 256;
     private static final int MARGINS_PER_WINDOW = 16;
 
@@ -73,10 +70,10 @@ public final class GapSampler {
      * @param candidates with a descending number of lags for each season
      */
     private record Lags(List<int[]> candidates) {
-        static Lags create(List<Integer> periods, int shortLagCount) {
+        static Lags create(Seasons seasons, int shortLagCount) {
             return new Lags(IntStream.iterate(shortLagCount + 1, count -> count >= LAGS_PER_SEASON, count -> count - 1)
-                    .limit(periods.isEmpty() ? 1 : shortLagCount)
-                    .mapToObj(count -> listLags(periods, shortLagCount, count))
+                    .limit(seasons.periods().isEmpty() ? 1 : shortLagCount)
+                    .mapToObj(count -> seasons.listLags(shortLagCount, count))
                     .toList());
         }
 
@@ -141,8 +138,8 @@ public final class GapSampler {
     public GapSampler(TimeGrid grid, GapFill fill) {
         this.grid = grid;
         this.fill = fill;
-        lags = Lags.create(fill.seasons().periods(), SHORT_LAG_COUNT);
-        denseLags = Lags.create(fill.seasons().periods(), DENSE_SHORT_LAG_COUNT);
+        lags = Lags.create(fill.seasons(), SHORT_LAG_COUNT);
+        denseLags = Lags.create(fill.seasons(), DENSE_SHORT_LAG_COUNT);
         marginReadingCount =
                 Math.max(MIN_MARGIN_READING_COUNT, IntMath.ceilingPowerOfTwo(Ints.max(lags.candidates.getLast())));
         windowLength = MARGINS_PER_WINDOW * marginReadingCount;
@@ -183,7 +180,7 @@ public final class GapSampler {
         Reading previous = layout.getPrevious();
         boolean startsSection = previous == null || !areInOneSection(previous.key(), keys.getKey(0));
         Lines lines = createLines(layout, values, shifts);
-        ConditionalDraw draw = new ConditionalDraw(fill.getPeriod());
+        ConditionalDraw draw = new ConditionalDraw(fill);
         double[] drawn = new double[layout.getFilledCount()];
         int usedCount = 0;
         for (Window window : listWindows(keys)) {
@@ -210,7 +207,7 @@ public final class GapSampler {
     public Readings drawEdgeWindows(Readings readings, List<Integer> boundaries, List<BreakShift> shifts) {
         GapLayout layout = new GapLayout(KeyRuns.of(readings), grid, fill, null);
         Lines lines = createLines(layout, Arrays.copyOf(readings.values(), layout.getRowCount()), shifts);
-        ConditionalDraw draw = new ConditionalDraw(fill.getPeriod());
+        ConditionalDraw draw = new ConditionalDraw(fill);
         LongStream.Builder keys = LongStream.builder();
         DoubleStream.Builder values = DoubleStream.builder();
         for (Window window : listWindows(layout.getKeys())) {
@@ -358,22 +355,5 @@ public final class GapSampler {
                 fill.getPeriod() == 1 ? new GapJumps(lines.breakSeeds) : findPlainJumps(lines, window, range));
         int firstIndex = rows.countMissingBefore(marginRowCount);
         return Arrays.copyOfRange(drawn, firstIndex, firstIndex + lines.countMissing(window));
-    }
-
-    /** Returns the first lags, and those that follow each sum of whole seasons, where a seasonal model has its weights. */
-    private static int[] listLags(List<Integer> periods, int shortLagCount, int lagsPerSeason) {
-        List<Integer> seasonLags = List.of(0);
-        for (int period : periods) {
-            int maxCount = periods.size() == 1 ? MAX_SEASON_COUNT : MAX_SEASON_COUNT_OF_SEVERAL_PERIODS;
-            int seasonCount = Math.clamp(MAX_SEASONS_LENGTH / period, 1, maxCount);
-            seasonLags = seasonLags.stream()
-                    .flatMap(lag -> IntStream.rangeClosed(0, seasonCount).mapToObj(count -> lag + count * period))
-                    .toList();
-        }
-        return seasonLags.stream()
-                .flatMapToInt(lag -> IntStream.range(lag, lag + (lag == 0 ? shortLagCount + 1 : lagsPerSeason)))
-                .distinct()
-                .sorted()
-                .toArray();
     }
 }

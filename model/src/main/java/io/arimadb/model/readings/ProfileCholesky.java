@@ -116,6 +116,16 @@ final class ProfileCholesky {
         }
     }
 
+    /** Requires the factorization. Omits the unknowns that depend on earlier ones. */
+    double computeLogDeterminant() {
+        double sum = 0;
+        for (int row = 0; row < firstColumns.length; row++) {
+            double reciprocal = entries[rowOffsets[row] + row];
+            sum -= reciprocal == 0 ? 0 : 2 * StrictMath.log(reciprocal);
+        }
+        return sum;
+    }
+
     /** Multiplies {@code vector} by the inverse of {@code L}, in place. */
     void solveLower(double[] vector) {
         for (int row = 0; row < vector.length; row++) {

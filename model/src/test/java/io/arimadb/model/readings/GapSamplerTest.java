@@ -226,6 +226,25 @@ class GapSamplerTest {
         assertSeasonalOrderUnbiased(0.95);
     }
 
+    /** Single fits scatter by up to 4.5 standard errors, so each {@code seedCount} keeps the noise of the mean below 0.4. */
+    @ParameterizedTest
+    @CsvSource({"48, 0.9, 0.1, 50", "48, -0.9, 0.1, 50", "1, 0.95, 0.1, 200", "1, 0.98, 0.01, 60"})
+    void gapsDoNotBiasASlowRealMaRoot(int period, double ma, double missingShare, int seedCount) {
+        assertUnbiased(
+                Order.parse(period == 1 ? "(0,1,1)" : "(0,0,1)(0,1,0)[48]"),
+                false,
+                seedCount,
+                1,
+                seed -> period == 1
+                        ? TestSeries.integrateValues(TestSeries.simulateArma(ROW_COUNT, seed, List.of(), List.of(ma)))
+                        : generateSeasonalWalk(ma, seed),
+                seed -> {
+                    double[] uniform =
+                            new SplittableRandom(-seed).doubles(ROW_COUNT).toArray();
+                    return row -> uniform[row] < missingShare;
+                });
+    }
+
     @ParameterizedTest
     @CsvSource({"0.75", "-0.75"})
     void gapsDoNotBiasTheMaTermOfASeasonalOrder(double ma) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.IntPredicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +111,23 @@ class DrawnReadingsTest {
                 var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);
             assertSequentialFits(session, readings, "(1,1,0); (1,0,0)(0,1,0)[336]");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1024, 1 << 14})
+    void fitsMatchTheSequentialFitWithASlowMaRoot(int chunkRows) throws Exception {
+        Random random = new Random(8);
+        double[] walk =
+                DoubleStream.generate(random::nextGaussian).limit(40_001).toArray();
+        Arrays.setAll(walk, row -> walk[row] + (row < 12 ? 0 : walk[row - 12]));
+        Readings readings = selectReadings(40_000, _ -> random.nextInt(10) > 0);
+        Arrays.setAll(
+                readings.values(), i -> walk[(int) readings.keys()[i] + 1] + 0.95 * walk[(int) readings.keys()[i]]);
+        try (var cluster = ProcessCluster.start(1, 2, chunkRows);
+                var session = new SearchSession(cluster.connect(), "readings")) {
+            session.loadShuffled(readings, 1);
+            assertSequentialFits(session, readings, "(0,0,1)(0,1,0)[12]");
         }
     }
 
