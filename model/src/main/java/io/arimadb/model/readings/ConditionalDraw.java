@@ -61,6 +61,9 @@ final class ConditionalDraw {
     /** The weights of an MA root of 0.8 spread over that many of those lags, at any frequency. Those of load spread over 3 to 9. */
     private static final double MIN_SLOW_ROOT_SPREAD = 8;
 
+    /** A draw with fewer lags after each season biases a slow root, and so lowers the spread. */
+    private static final double MIN_TRUNCATED_SLOW_ROOT_SPREAD = 6;
+
     /** With denser gaps, an iteration is slow and even the most iterations remove little bias. */
     private static final double MAX_SLOW_ROOT_GAPS_PER_ROW = 0.15;
 
@@ -73,7 +76,7 @@ final class ConditionalDraw {
     private static final int MAX_SLOW_ROOT_ITERATION_COUNT = 240;
 
     /** With a fixed root, the other weights converge quickly. Even, since each iteration reverses the rows. */
-    private static final int ITERATIONS_PER_ROOT = 2;
+    private static final int ITERATIONS_PER_ROOT = 4;
 
     private final Seasons seasons;
     private final int period;
@@ -212,8 +215,9 @@ final class ConditionalDraw {
             return;
         }
         double[] firstWeights = estimateFirstWeights(model, differenceCount);
+        double minSpread = isTruncated(model) ? MIN_TRUNCATED_SLOW_ROOT_SPREAD : MIN_SLOW_ROOT_SPREAD;
         boolean hasSlowRoot =
-                computeSpread(firstWeights) > MIN_SLOW_ROOT_SPREAD && computeGapsPerRow() <= MAX_SLOW_ROOT_GAPS_PER_ROW;
+                computeSpread(firstWeights) > minSpread && computeGapsPerRow() <= MAX_SLOW_ROOT_GAPS_PER_ROW;
         if (hasSlowRoot && redrawWithRealRoot(baseline, model, firstWeights, differenceCount, iteration)) {
             return;
         }
@@ -233,9 +237,14 @@ final class ConditionalDraw {
         }
     }
 
-    /** Returns the weights of the first {@link #COMMON_LAG_COUNT} lags. They spread only in a model with as many lags after each season. */
+    /** Returns whether {@code model} has fewer than {@link #COMMON_LAG_COUNT} lags after a season. */
+    private boolean isTruncated(Autoregression model) {
+        return period > 1 && !Ints.contains(model.lags(), period + COMMON_LAG_COUNT - 1);
+    }
+
+    /** Returns the weights of the first {@link #COMMON_LAG_COUNT} lags. Those of a truncated model do not spread, so a longer one is fitted. */
     private double[] estimateFirstWeights(Autoregression model, int differenceCount) {
-        if (period == 1 || Ints.contains(model.lags(), period + COMMON_LAG_COUNT - 1)) {
+        if (!isTruncated(model)) {
             return Arrays.copyOf(model.weights(), COMMON_LAG_COUNT);
         }
         if (differenceCount > 0) {

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * @param filterLength the number of terms at which the inverse of the MA factor is truncated
  */
 record RealRootModel(int[] lags, int filterLength) {
-    static final int LAGS_PER_SEASON = 5;
+    static final int LAGS_PER_SEASON = 7;
 
     private static final int MAX_FILTER_LENGTH = 256;
     private static final int READINGS_PER_FILTER_TERM = 4;
@@ -20,8 +20,8 @@ record RealRootModel(int[] lags, int filterLength) {
     /** The candidates' distances from the unit circle descend geometrically, from 0.3 to 0.01. */
     private static final double MAX_DISTANCE = 0.3;
 
-    private static final double DISTANCE_RATIO = 0.734;
-    private static final int CANDIDATE_COUNT = 12;
+    private static final double DISTANCE_RATIO = 0.77;
+    private static final int CANDIDATE_COUNT = 14;
 
     static RealRootModel create(int[] lags, int readingCount) {
         return new RealRootModel(lags, Math.min(MAX_FILTER_LENGTH, readingCount / READINGS_PER_FILTER_TERM));
