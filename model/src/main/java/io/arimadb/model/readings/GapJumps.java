@@ -107,7 +107,8 @@ final class GapJumps {
                     && lastRow >= 0
                     && nextRow < rows.rowCount()) {
                 LevelShift shift = new LevelShift(lastRow, nextRow, decision == Decision.SHIFT_AT_END);
-                if (shift.appearsAtEqualPhases(rows, period, rows.getValue(nextRow) - rows.getValue(lastRow))) {
+                if (shift.isAbsentFromAdjacentSeasons(rows, period)
+                        || shift.appearsAtEqualPhases(rows, period, rows.getValue(nextRow) - rows.getValue(lastRow))) {
                     return Optional.of(shift);
                 }
             }

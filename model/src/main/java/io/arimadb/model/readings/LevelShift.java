@@ -59,12 +59,28 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
     boolean appearsAtEqualPhases(GappedRows rows, int period, double jump) {
         int distance = Math.ceilDiv(nextRow - lastRow + BLOCK_LENGTH, period) * period;
         return IntStream.range(Math.max(0, nextRow - distance), Math.min(lastRow + 1, rows.rowCount() - distance))
-                        .filter(row -> Arrays.binarySearch(rows.missingRows(), row) < 0
-                                && Arrays.binarySearch(rows.missingRows(), row + distance) < 0)
+                        .filter(row -> isReading(rows, row) && isReading(rows, row + distance))
                         .mapToDouble(row -> (rows.getValue(row + distance) - rows.getValue(row)) / jump)
                         .average()
                         .orElse(1)
                 > 0.5;
+    }
+
+    /** Returns whether an adjacent season has readings at the phases of both rows, and no such season repeats half of the step. */
+    boolean isAbsentFromAdjacentSeasons(GappedRows rows, int period) {
+        int distance = Math.ceilDiv(nextRow - lastRow, period) * period;
+        double step = rows.getValue(nextRow) - rows.getValue(lastRow);
+        return IntStream.of(-distance, distance)
+                        .filter(offset -> isReading(rows, lastRow + offset) && isReading(rows, nextRow + offset))
+                        .mapToDouble(
+                                offset -> (rows.getValue(nextRow + offset) - rows.getValue(lastRow + offset)) / step)
+                        .max()
+                        .orElse(1)
+                < 0.5;
+    }
+
+    private static boolean isReading(GappedRows rows, int row) {
+        return row >= 0 && row < rows.rowCount() && Arrays.binarySearch(rows.missingRows(), row) < 0;
     }
 
     /** Returns the root mean square of the differences at {@code distance} that do not overlap the one from {@code first}. */

@@ -219,6 +219,22 @@ class GapRobustnessTest {
         }
     }
 
+    /** The level returns within half a season, so most readings of equal phase do not differ. */
+    @ParameterizedTest
+    @CsvSource({"2016, 9600, 576", "672, 9600, 288", "2016, 1000, 576", "2016, 18600, 576"})
+    void seasonalOrderKeepsTheJumpsOfATemporaryShift(int period, int start, int length) {
+        String order = "(0,1,0)(1,0,0)[" + period + "]";
+        double[] values = simulateArma(20_000, 1, List.of(0.5), List.of(0.3));
+        Arrays.setAll(values, row -> values[row] + (row >= start && row < start + length ? 100 : 0));
+        Arrays.fill(values, start - 12, start, Double.NaN);
+        Arrays.fill(values, start + length, start + length + 12, Double.NaN);
+
+        double[] filled = createSeries(values, Order.parse(order)).values();
+
+        assertThat(IntStream.range(1, filled.length).filter(row -> Math.abs(filled[row] - filled[row - 1]) > 80))
+                .hasSize(2);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"6000:0 3000 10:-1 1500 6000:0", "6000:0 1500 10:-1 3000 6000:0"})
     void strayReadingsBesideABreakDoNotChangeTheSeasonalShape(String layout) {

@@ -245,6 +245,18 @@ class GapSamplerTest {
                 });
     }
 
+    @Test
+    @ExpectedToFail(value = "journal/bug-drawn-value-bias.md", withExceptions = AssertionError.class)
+    void gapsDoNotBiasASeriesOfThreeSeasons() {
+        assertUnbiased(
+                Order.parse("(0,0,1)(0,1,0)[48]"),
+                false,
+                100,
+                1,
+                seed -> Arrays.copyOfRange(generateSeasonalWalk(0.5, seed), ROW_COUNT - 144, ROW_COUNT),
+                seed -> createRunMask(144, 1, seed));
+    }
+
     @ParameterizedTest
     @CsvSource({"0.75", "-0.75"})
     void gapsDoNotBiasTheMaTermOfASeasonalOrder(double ma) {
