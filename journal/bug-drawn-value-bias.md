@@ -1,6 +1,6 @@
 # Drawn runs moved coefficients by many standard errors
 
-Case `numerics_drawn_value_bias.py` (K10), found by a model that tested the numerics. **The bias of a plain order's MA root of up to 0.95 is fixed; that of most slower ones, that of a seasonal order's from 0.9, and the error on merged feeders are open.**
+Case `numerics_drawn_value_bias.py` (K10), found by a model that tested the numerics. **The bias of an MA root of up to 0.95 is fixed. That of most slower ones, of -0.95 with `d = 0`, of a slow seasonal factor and of a series of three seasons, and the error on merged feeders are open.**
 
 A cell has the shifts from the complete series' fit, in reported standard errors, over four to six patterns with 10% of 4 million rows missing. For
 the feeders, order (3,1,0), it is the first coefficient. The last row's standard errors include the draws' noise, which adds 4%.
@@ -67,11 +67,6 @@ Those seeds chose the factor of a quarter. The case's own now give 0.8 and -0.7;
 
 **Cost.** The draws of such a series take 10 to 20 microseconds a row with 9% missing singly, against 2 to 5. Few windows of feeders reach the threshold, but some of vic_elec do.
 
-**Open**, all with 9 to 10% missing singly:
-
-- A root of 0.98 is still off by about 10 standard errors, from 29. `denseGapsDoNotBiasAVerySlowPositiveMaRoot` is expected to fail.
-- Single fits of 0.9 and 0.95 scatter by 4 and 5 standard errors around the complete series'. Drawing from the mean of the later iterations' weights did not lower that.
-
 ## Seasonal orders
 
 Found by the model that fixed the previous section. The weights of an MA term repeat after each season, where the draws had only five lags. Enabling the spread's
@@ -93,7 +88,50 @@ must now also appear between readings of equal phase.
 
 **Cost.** Those draws take three to four times as long.
 
-**Open.** The bias from a root of 0.9 on. The spread's iterations on the longer lags are left to try. `gapsDoNotBiasASlowMaRootOfASeasonalOrder` is expected to fail.
+## Slow real roots
+
+A seasonal order's root of 0.9 was still off by 5 standard errors. A long autoregression has too many weights for a window, and a window of under 2,048 rows at an end of a series got no second draw.
+
+**Fix.** A window whose weights spread is drawn again under a `RealRootModel`: seven lags for each season, and one MA factor. Its root maximizes the likelihood of the readings, with the missing values
+integrated out, over 14 candidates with four iterations each. If the autoregression has the lower AIC, as with complex roots, the earlier draws apply.
+
+A cell has the mean shift and the scatter of single fits, in standard errors, with 10% of 10,000 rows missing singly. These seeds chose no constant.
+
+| Series | Seeds | Before | After |
+|---|---|---|---|
+| `(0,0,1)(0,1,0)[48]`, 0.9 | 60 | -5.1, 3.2 | -0.4, 2.6 |
+| The same, 0.95 | 60 | -13.9, 4.5 | -0.6, 3.0 |
+| `(0,0,1)(0,1,0)[336]`, 0.9 | 40 | -4.2, 2.1 | 0.0, 2.8 |
+| `(0,0,1)(0,1,1)[336]`, -0.9 and -0.6, 30,000 rows | 12 | 6.9, 2.6 | -1.6, 3.1 |
+| The same, 0.6 and -0.6 | 12 | 0.6, 1.0 | The same |
+| `(0,1,1)`, 0.9 | 120 | 0.2, 3.7 | 0.2, 2.5 |
+| `(0,1,1)`, 0.95 | 120 | -3.1, 5.5 | -0.7, 4.2 |
+| The same, 200,000 rows | 8 | -9.2, 6.5 | -2.6, 6.6 |
+| `(0,1,1)`, 0.98 | 120 | -12.2, 7.9 | -7.0, 5.6 |
+| `(0,0,1)`, -0.95 | 120 | 3.9, 6.1 | 4.8, 3.6 |
+
+| Failed attempt | Mean shift |
+|---|---|
+| The spread's iterations on the seasonal lags | -3.7 at 0.9 and -11.5 at 0.95. Up to four times as many gave -4.0 and -10.0 |
+| Searching the root with the other weights fitted to the current draw | -4.4 for `(0,1,1)` at 0.95: the search stalls on the ridge between them |
+| Candidates at equal distances of 0.04 | -6.0 there, because the likelihood is far from a parabola near 1 |
+| Treating the drawn values before the first residual as uncertain | -0.9 instead of 0.7 there, for a second way to assemble the matrix |
+
+**The scatter is mostly in the readings.** With 9% missing, the exact likelihood of `(0,1,1)`, maximized in SciPy, scatters by 1.8, 3.8 and 7.8 standard errors at 0.9, 0.95 and 0.98.
+So a mean of 20 seeds cannot show a bias of 1. On the 20 of `draw_bias_positive_ma`, that estimator is off by 0.4 and 1.5, and the draws by 1.2 and 0.7, so both fail the case.
+
+**Tests.** `GapSamplerTest.gapsDoNotBiasASlowRealMaRoot` and `DrawnReadingsTest.fitsMatchTheSequentialFitWithASlowMaRoot`.
+
+**Cost.** A seasonal order's draws of such a series take 50 to 85 microseconds a row instead of 10 to 25. A plain order's take two to four times as long with few gaps, and no longer with many.
+
+**Open**, all with 10% missing singly:
+
+- Reported standard errors omit that scatter.
+- A root of 0.98, probably because one window's readings cannot tell it from 0.96. `denseGapsDoNotBiasAVerySlowPositiveMaRoot` is expected to fail. One root for all windows is untried: each write would then change all draws.
+- A root of -0.95 with `d = 0`, as above.
+- A seasonal MA coefficient of -0.9 at period 336 is off by 2.5 at 30,000 rows. The draws reach back only three seasons.
+- Lags reach over a third of the readings at most, so a series of three seasons gets no seasonal lag. On 1,000 half hours of vic_elec, `(2,0,0)(0,1,0)[336]` is off by 8, with twice the variance.
+  No fix was tried. `gapsDoNotBiasASeriesOfThreeSeasons` is expected to fail.
 
 ## Jumps between feeders
 

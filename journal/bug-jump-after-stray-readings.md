@@ -45,6 +45,9 @@ A jump that is large enough still changes the ranks, as it does in the complete 
 | Shifting at shorter gaps | Not built. It would remove the jumps between feeders, which [moves coefficients further](bug-drawn-value-bias.md#jumps-between-feeders) than the draws do |
 | Steps in gaps of up to 1,024 for all orders | Not built. The readings do not show a step, and a random walk would get false ones |
 
+**Regression.** Case `temporary_shift_ranks_seasonal_first`, found by a model that tested this fix. A seasonal order overruled both jumps of a shift that lasted under half a season, since most
+readings of equal phase did not differ, and ranked first with a variance of 1.32 instead of 2.37. It now also keeps a step that the adjacent seasons lack: `seasonalOrderKeepsTheJumpsOfATemporaryShift`.
+
 **Tests.** `GapRobustnessTest.jumpInAShorterGapDoesNotDecideTheRanks` and `allOrdersKeepTheSameJumpsInOneStep`, and `DrawnReadingsTest.fitsMatchTheSequentialFitAcrossJumpsInShortGaps`.
 
 **Cost.** A seasonal order now loses the jumps that long runs hide, as a plain one does. On 200,000 rows of feeders with 10% missing in runs of 500, the variance ratio of `(2,1,0)(1,0,0)[48]` went from 1.01 to 0.96,
