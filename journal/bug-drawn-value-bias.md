@@ -118,9 +118,9 @@ A cell has the mean shift and the scatter of single fits, in standard errors, wi
 | Treating the drawn values before the first residual as uncertain | -0.9 instead of 0.7 there, for a second way to assemble the matrix |
 
 **The scatter is mostly in the readings.** With 9% missing, the exact likelihood of `(0,1,1)`, maximized in SciPy, scatters by 1.8, 3.8 and 7.8 standard errors at 0.9, 0.95 and 0.98.
-So a mean of 20 seeds cannot show a bias of 1. On the 20 of `draw_bias_positive_ma`, that estimator is off by 0.4 and 1.5, and the draws by 1.2 and 0.7, so both fail the case.
+So a mean of 20 seeds cannot show a bias of 1. On the 20 of `draw_bias_positive_ma`, that estimator is off by 0.4 and 1.5, and the draws by 1.1 and 0.7, so both fail the case. With 200 seeds, the draws are off by 0.5 and -0.2.
 
-**Tests.** `GapSamplerTest.gapsDoNotBiasASlowRealMaRoot` and `DrawnReadingsTest.fitsMatchTheSequentialFitWithASlowMaRoot`.
+**Tests.** `GapSamplerTest.gapsDoNotBiasASlowRealMaRoot` and `gapsDoNotBiasASlowMaRootOfASeasonalOrder`, and `DrawnReadingsTest.fitsMatchTheSequentialFitWithASlowMaRoot`.
 
 **Cost.** A seasonal order's draws of such a series take 50 to 85 microseconds a row instead of 10 to 25. A plain order's take two to four times as long with few gaps, and no longer with many.
 

@@ -220,7 +220,6 @@ class GapSamplerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-drawn-value-bias.md", withExceptions = AssertionError.class)
     void gapsDoNotBiasASlowMaRootOfASeasonalOrder() {
         assertSeasonalOrderUnbiased(0.9);
         assertSeasonalOrderUnbiased(0.95);
