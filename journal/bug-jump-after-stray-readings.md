@@ -48,6 +48,10 @@ A jump that is large enough still changes the ranks, as it does in the complete 
 **Regression.** Case `temporary_shift_ranks_seasonal_first`, found by a model that tested this fix. A seasonal order overruled both jumps of a shift that lasted under half a season, since most
 readings of equal phase did not differ, and ranked first with a variance of 1.32 instead of 2.37. It now also keeps a step that the adjacent seasons lack: `seasonalOrderKeepsTheJumpsOfATemporaryShift`.
 
+The same model found `spike_after_gap_spreads_in_seasonal_order`. After 200 missing readings, one with their sum moved an AR coefficient from 0.01 to 0.99. The gap's own line hid the spike
+from a plain order's window, as it had in earlier releases, and seasonal orders now inherited that. `GapBaseline.isSpike` compares it with single steps instead, for all orders. With only the median steps
+beside the gap, which can be 0, a coarsely rounded series lost 4% of its variance, so the root mean square step counts too: `spikeBesideALongGapGetsNoAutocorrelation`.
+
 **Tests.** `GapRobustnessTest.jumpInAShorterGapDoesNotDecideTheRanks` and `allOrdersKeepTheSameJumpsInOneStep`, and `DrawnReadingsTest.fitsMatchTheSequentialFitAcrossJumpsInShortGaps`.
 
 **Cost.** A seasonal order now loses the jumps that long runs hide, as a plain one does. On 200,000 rows of feeders with 10% missing in runs of 500, the variance ratio of `(2,1,0)(1,0,0)[48]` went from 1.01 to 0.96,

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The values that the neighboring readings suggest for each gap, without a model. Draws start from this baseline, and return to it
@@ -20,6 +21,9 @@ final class GapBaseline {
 
     /** A jump is this many times the rises of the same length in all rows, and the steps on either side. */
     private static final double MIN_JUMP_RATIO = 6;
+
+    /** Also the shortest span of a gap that is tested for a spike. {@link #containsJump} finds those beside shorter ones. */
+    private static final int MAX_SPIKE_LENGTH = 16;
 
     private static final int SIDE_STEP_COUNT = 7;
     private static final int DRIFT_SAMPLE_COUNT = 63;
@@ -62,9 +66,10 @@ final class GapBaseline {
             end = isMissing.nextClearBit(start);
             if (start == 0 || end == rowCount) {
                 continueReading(start == 0 ? end : start - 1, start, end, values);
-            } else if (containsJump(start - 1, end, jumps.getDecision(rows, end))) {
-                boolean isQuieterBefore = measureNearestStep(start - 1, -1) <= measureNearestStep(end, 1);
-                continueReading(isQuieterBefore ? start - 1 : end, start, end, values);
+            } else if (isSpike(end, start - 1)
+                    || isSpike(start - 1, end)
+                    || containsJump(start - 1, end, jumps.getDecision(rows, end))) {
+                continueReading(isQuieterBefore(start - 1, end) ? start - 1 : end, start, end, values);
                 continue;
             } else if (period > 1) {
                 addSeasonalShape(start - 1, end, values);
@@ -128,19 +133,50 @@ final class GapBaseline {
                 ? jump > MIN_JUMP_RATIO * getRise(span)
                         && jump > MIN_JUMP_RATIO * span * Math.max(measureSteps(before, -1), measureSteps(after, 1))
                 : decision == GapJumps.Decision.BASELINE_STEP;
-        if (!isStep) {
-            return false;
-        }
-        // The draws reproduce a jump that recurs in each season.
+        return isStep && !recursInAdjacentSeason(before, span);
+    }
+
+    /**
+     * Returns whether the readings jump across a gap from {@code otherRow} to {@code row}, and return just beyond it. The jump is compared
+     * with single steps, because the line of a long gap dominates the rises over its own span.
+     */
+    private boolean isSpike(int row, int otherRow) {
+        int span = Math.abs(row - otherRow);
+        int direction = Integer.signum(row - otherRow);
+        double jump = Math.abs(measureRise(otherRow, row - otherRow));
+        return span >= MAX_SPIKE_LENGTH
+                && jump > MIN_JUMP_RATIO * getRise(1)
+                && jump
+                        > MIN_JUMP_RATIO
+                                * MAX_SPIKE_LENGTH
+                                * Math.max(measureSteps(otherRow, -direction), measureSteps(row, direction))
+                && IntStream.rangeClosed(1, MAX_SPIKE_LENGTH)
+                        .map(distance -> row + direction * distance)
+                        .filter(next -> next >= 0 && next < rowCount)
+                        .anyMatch(next -> MIN_JUMP_RATIO * Math.abs(measureRise(otherRow, next - otherRow)) < jump)
+                && !recursInAdjacentSeason(Math.min(row, otherRow), span);
+    }
+
+    /** If a second spike is near, each side returns to the level of the other, and the nearest steps decide. */
+    private boolean isQuieterBefore(int before, int after) {
+        boolean isSpikeAfter = isSpike(after, before);
+        return isSpikeAfter == isSpike(before, after)
+                ? measureNearestStep(before, -1) <= measureNearestStep(after, 1)
+                : isSpikeAfter;
+    }
+
+    /** The draws reproduce a jump that recurs in each season. */
+    private boolean recursInAdjacentSeason(int before, int span) {
+        double rise = measureRise(before, span);
         int distance = Math.ceilDiv(span, period) * period;
         for (int start : period > 1 ? new int[] {before - distance, before + distance} : new int[0]) {
             if (start >= 0
                     && start + span < rowCount
-                    && Math.abs(measureRise(start, span) - measureRise(before, span)) < jump / 2) {
-                return false;
+                    && Math.abs(measureRise(start, span) - rise) < Math.abs(rise) / 2) {
+                return true;
             }
         }
-        return true;
+        return false;
     }
 
     private double measureRise(int row, int span) {

@@ -219,6 +219,26 @@ class GapRobustnessTest {
         }
     }
 
+    /** A meter reports the sum of the missing readings beside their gap. */
+    @ParameterizedTest
+    @CsvSource({"200, 0", "600, 0", "1500, 0", "200, -201"})
+    void spikeBesideALongGapGetsNoAutocorrelation(int gapLength, int spikeOffset) {
+        String orders = "(1,0,0); (1,0,0)(1,0,0)[48]; (1,0,0)(1,0,0)[336]";
+        double[] values = generateLoad(20_000, 1);
+        values[10_000 + spikeOffset] +=
+                Arrays.stream(values, 10_000 - gapLength, 10_000).sum();
+        List<Fit> expected = fitOrders(values, orders);
+        Arrays.fill(values, 10_000 - gapLength, 10_000, Double.NaN);
+
+        List<Fit> actual = fitOrders(values, orders);
+
+        for (int i = 0; i < actual.size(); i++) {
+            assertThat(actual.get(i).model.getArCoefficients(0))
+                    .as("AR coefficients of %s", actual.get(i).model.order())
+                    .containsExactly(expected.get(i).model.getArCoefficients(0), within(0.02));
+        }
+    }
+
     /** The level returns within half a season, so most readings of equal phase do not differ. */
     @ParameterizedTest
     @CsvSource({"2016, 9600, 576", "672, 9600, 288", "2016, 1000, 576", "2016, 18600, 576"})
