@@ -4,12 +4,15 @@ Case `madlib_false_conflict_and_row_id`, found by a model testing the MADlib fun
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A retention DELETE that reported `DELETE 0` failed a running `madlib.arima_train` with `40001`, and made forecasts warn that the table had changed | Its commit recorded its range as changed | A DELETE that is its own transaction, and whose range no block has rows in, commits nothing |
+| A retention DELETE that reported `DELETE 0` failed a running `madlib.arima_train` with `40001`, and made forecasts warn that the table had changed | Its commit recorded its range as changed | The change log marks a deleted range that no block can match, and those two checks skip it |
 | `SELECT *` of a `(0,1,0)` model table returned the hidden `_row_id` | The table had no other column | It gets empty `ar_params` and `ar_std_errors` |
 
-An empty DELETE within BEGIN, or of a gap within a block, still counts as a write. Filtering the ranges in the catalog would cover the first, but a replay of an older log could then accept a commit that was refused.
+Conflict checks ignore the mark, so every log replays with the same outcomes, and a snapshot without it is only conservative.
+A DELETE of a gap within a block still counts as a change. Marked ranges also count towards the change log's 4,096 entries.
 
-**Tests.** `FittedRowsTest.repeatedRetentionDeleteKeepsTheSnapshotVersion` and the one before it.
+**Failed attempt.** c03f122a committed nothing for such a DELETE if it was its own transaction. That missed a DELETE within BEGIN,
+and broke the set-up of six fault cases, which fill the log with such statements. Omitting the ranges from the change log was
+rejected: a replay of an older log could then accept a commit that was refused.
 
-**Appends.** Once analyses read their statement's snapshot, 4 of 30 calls beside one-row appends failed with `40001`: that snapshot preceded the search's. The residuals now read one taken
-right after the submission (`madlibSucceedsWhileRowsAreAppended`). So later commits no longer matter, even more than the 4,096 that the change log holds.
+**Tests.** `FittedRowsTest.deleteOfNoRowsKeepsTheFitCurrent` and `madlibModelWithoutCoefficientsHidesItsKey`,
+`CatalogStateMachineTest.deletionOutsideAllBlocksChangesNoRowsButConflicts`, and `ManifestHistoryTest`, which checks that no changed row is skipped.

@@ -5,6 +5,7 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.pcollections.PVector;
 import org.pcollections.TreePVector;
 
@@ -20,12 +21,19 @@ public record ChangeLog(long baseVersion, PVector<Entry> entries) {
     /** More ranges are coarsened, so that scattered corrections do not displace the whole log. */
     private static final int MAX_ADDED_COUNT = 1024;
 
-    /** One range that {@code version} changed. */
-    public record Entry(long version, KeyRange range) {}
+    /**
+     * One range that {@code version} changed.
+     *
+     * @param hasNoRows whether it is a deleted range that no block could match. Snapshots of earlier releases lack this
+     *     flag, so it may differ between replicas, and no command's outcome may depend on it.
+     */
+    public record Entry(long version, KeyRange range, boolean hasNoRows) {}
 
-    ChangeLog addRanges(long version, List<KeyRange> ranges) {
+    /** {@code rowKeys} covers every row that was written or deleted in {@code ranges}. */
+    ChangeLog addRanges(long version, List<KeyRange> ranges, KeyRangeSet rowKeys) {
         PVector<Entry> extended = entries.plusAll(Lists.transform(
-                new KeyRangeSet(ranges).coarsen(MAX_ADDED_COUNT).ranges(), range -> new Entry(version, range)));
+                new KeyRangeSet(ranges).coarsen(MAX_ADDED_COUNT).ranges(),
+                range -> new Entry(version, range, !rowKeys.overlaps(range))));
         boolean isFull = extended.size() > MAX_ENTRY_COUNT;
         return createTrimmed(
                 isFull ? extended.get(extended.size() - MAX_ENTRY_COUNT - 1).version() : baseVersion, extended);
@@ -39,13 +47,15 @@ public record ChangeLog(long baseVersion, PVector<Entry> entries) {
         return new ChangeLog(baseVersion, trimmed);
     }
 
-    KeyRangeSet getRangesChangedSince(long olderVersion) {
+    KeyRangeSet getRangesChangedSince(long olderVersion, Predicate<Entry> filter) {
         if (olderVersion < baseVersion) {
             return KeyRangeSet.ALL;
         }
         List<KeyRange> ranges = new ArrayList<>();
         for (int index = entries.size() - 1; index >= 0 && entries.get(index).version() > olderVersion; index--) {
-            ranges.add(entries.get(index).range());
+            if (filter.test(entries.get(index))) {
+                ranges.add(entries.get(index).range());
+            }
         }
         return new KeyRangeSet(ranges);
     }

@@ -47,7 +47,9 @@ public final class TableCodec {
                 .setChangeLogBaseVersion(table.changeLog().baseVersion())
                 .addAllAddedChanges(table.changeLog().entries().stream()
                         .filter(change -> change.version() > knownVersion)
-                        .map(change -> encodeRange(change.range(), new CommitOrder(change.version(), 0)))
+                        .map(change -> encodeRange(change.range(), new CommitOrder(change.version(), 0)).toBuilder()
+                                .setHasNoRows(change.hasNoRows())
+                                .build())
                         .toList())
                 .setId(table.id())
                 .setName(table.name())
@@ -90,7 +92,8 @@ public final class TableCodec {
 
     static List<ChangeLog.Entry> decodeChanges(StoredTable message) {
         return Lists.transform(
-                message.getAddedChangesList(), range -> new ChangeLog.Entry(range.getVersion(), decodeRange(range)));
+                message.getAddedChangesList(),
+                range -> new ChangeLog.Entry(range.getVersion(), decodeRange(range), range.getHasNoRows()));
     }
 
     private static void encodeTombstones(Tombstones known, Tombstones current, StoredTable.Builder message) {

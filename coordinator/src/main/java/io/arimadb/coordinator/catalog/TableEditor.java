@@ -189,7 +189,7 @@ final class TableEditor {
                 .flatMap(List::stream)
                 .map(BlockMessages::fromMessage)
                 .toList();
-        next.putTable(addBlocks(table, blocks, order).withChange(order.version(), ranges));
+        next.putTable(addBlocks(table, blocks, order).withChange(order.version(), ranges, KeyRangeSet.ALL));
     }
 
     private void deleteRange(TableSnapshot table, Tombstone tombstone) {
@@ -212,8 +212,10 @@ final class TableEditor {
     private void applyTombstones(String tableName) {
         List<Tombstone> added = pendingTombstones.removeAll(tableName);
         TableSnapshot table = requireNonNull(next.tables.get(tableName));
+        List<KeyRange> ranges = Lists.transform(added, Tombstone::range);
+        KeyRangeSet rowKeys = TombstoneSweeps.findVisibleKeys(table, new KeyRangeSet(ranges));
         table = retireBlocks(table, TombstoneSweeps.findEnclosedBlocks(table.getBlocks(), added), false)
-                .withChange(added.getFirst().commitOrder().version(), Lists.transform(added, Tombstone::range));
+                .withChange(added.getFirst().commitOrder().version(), ranges, rowKeys);
         next.putTable(dropSpentTombstones(
                 table.withManifest(table.blocksById(), table.tombstones().plus(added))));
     }

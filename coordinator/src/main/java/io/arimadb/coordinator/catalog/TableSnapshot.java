@@ -92,7 +92,14 @@ public record TableSnapshot(
      * keys if the change log does not reach back that far, or if {@code olderVersion} is newer than this snapshot.
      */
     public KeyRangeSet getRangesChangedSince(long olderVersion) {
-        return olderVersion > version ? KeyRangeSet.ALL : changeLog.getRangesChangedSince(olderVersion);
+        return olderVersion > version ? KeyRangeSet.ALL : changeLog.getRangesChangedSince(olderVersion, _ -> true);
+    }
+
+    /** Like {@link #getRangesChangedSince}, without the deleted ranges that no block could match. Not for conflict checks. */
+    public KeyRangeSet getRowRangesChangedSince(long olderVersion) {
+        return olderVersion > version
+                ? KeyRangeSet.ALL
+                : changeLog.getRangesChangedSince(olderVersion, entry -> !entry.hasNoRows());
     }
 
     /** Returns ranges that cover every row that differs from {@code other}, a snapshot of the same table. */
@@ -104,7 +111,7 @@ public record TableSnapshot(
         return new TableSnapshot(id, name, owner, schema, version, newBlocks, newTombstones, changeLog, grants);
     }
 
-    TableSnapshot withChange(long newVersion, List<KeyRange> ranges) {
+    TableSnapshot withChange(long newVersion, List<KeyRange> ranges, KeyRangeSet rowKeys) {
         return new TableSnapshot(
                 id,
                 name,
@@ -113,7 +120,7 @@ public record TableSnapshot(
                 newVersion,
                 blocksById,
                 tombstones,
-                changeLog.addRanges(newVersion, ranges),
+                changeLog.addRanges(newVersion, ranges, rowKeys),
                 grants);
     }
 

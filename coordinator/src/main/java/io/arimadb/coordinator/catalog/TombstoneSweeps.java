@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.Tombstone;
 import io.arimadb.storage.Tombstones;
 import java.util.ArrayList;
@@ -47,6 +48,20 @@ final class TombstoneSweeps {
                 .toList());
         return tombstones.filter(
                 tombstone -> earliestBlocks.deletesAny(tombstone.range(), negateOrder(tombstone.commitOrder())));
+    }
+
+    /** Returns those of {@code keys} at which a block of {@code table} can have a visible row. */
+    static KeyRangeSet findVisibleKeys(TableSnapshot table, KeyRangeSet keys) {
+        // The index gives each key its latest block. A tombstone that applies to that block applies to all earlier
+        // ones.
+        Tombstones latestBlocks = Tombstones.of(table.getBlocks().stream()
+                .filter(block -> keys.overlaps(block.keyRange()))
+                .map(block -> new Tombstone(block.keyRange(), block.commitOrder()))
+                .toList());
+        return new KeyRangeSet(latestBlocks.asList().stream()
+                .flatMap(block -> keys.intersect(block.range()).stream()
+                        .filter(part -> !table.tombstones().deletesAll(part, block.commitOrder())))
+                .toList());
     }
 
     private static CommitOrder negateOrder(CommitOrder order) {

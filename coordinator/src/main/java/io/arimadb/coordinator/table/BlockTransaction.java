@@ -330,12 +330,6 @@ final class BlockTransaction implements Transaction {
             return OptionalLong.empty();
         }
         prepareCommit();
-        if (statements.getLast().hasDelete()
-                && !removals.findLastRemoval().orElseThrow().canRemoveRows()) {
-            // It counts as executed at its read, so the table's version and the fits of it stay current.
-            abort();
-            return OptionalLong.empty();
-        }
         CommitObserver observer = new CommitObserver(getTransactionId());
         try (var _ = catalog.addChangeListener(observer)) {
             catalog.execute(CatalogCommands.commitTransaction(getTransactionId(), user, statements));

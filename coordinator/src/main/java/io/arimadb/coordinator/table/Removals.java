@@ -25,10 +25,6 @@ final class Removals implements AutoCloseable {
 
     /** The statements from {@code startIndex} to before {@code endIndex} remove the rows of {@code table} that have {@code keys}. */
     record Removal(TableSnapshot table, KeyRangeSet keys, int startIndex, int endIndex) {
-        boolean canRemoveRows() {
-            return table.getBlocks().stream().anyMatch(block -> table.canHaveRows(block, keys));
-        }
-
         /** Returns a superset of the keys whose rows differ in {@code newTable}. */
         KeyRangeSet findChangedKeys(TableSnapshot newTable) {
             return new KeyRangeSet(newTable.getRangesChangedSince(table.version()).ranges().stream()

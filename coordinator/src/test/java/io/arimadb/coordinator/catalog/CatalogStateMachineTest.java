@@ -285,6 +285,23 @@ class CatalogStateMachineTest {
         assertThat(table.getRangesChangedSince(table.version()).ranges()).isEmpty();
     }
 
+    @Test
+    void deletionOutsideAllBlocksChangesNoRowsButConflicts() {
+        TableSnapshot before = getTable();
+        KeyRange range = new KeyRange(200, 299);
+        TableStatement deletion = TableStatements.deleteRange(before, range);
+        fixture.commitStatements(owner, deletion);
+
+        TableSnapshot decoded = CatalogCodec.decodeState(CatalogCodec.encodeState(catalog.read()))
+                .getTable("load");
+        assertThat(decoded.getRowRangesChangedSince(before.version())).isEqualTo(KeyRangeSet.EMPTY);
+        assertThat(decoded.getRangesChangedSince(before.version())).isEqualTo(KeyRangeSet.of(range));
+        assertRefused(
+                ErrorCode.SERIALIZATION_FAILURE,
+                "load",
+                () -> fixture.commitStatements(owner, TableStatements.withSnapshotVersion(deletion, before.version())));
+    }
+
     private TableSnapshot getTable() {
         return catalog.read().getTable("load");
     }

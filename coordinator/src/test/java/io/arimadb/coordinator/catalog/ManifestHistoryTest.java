@@ -97,8 +97,10 @@ class ManifestHistoryTest {
             state.getPinnedSnapshots().forEach((searchId, pinned) -> {
                 checkRows(state, pinned, expectedRowsBySearch.get(searchId));
                 KeyRangeSet changedKeys = table.getRangesChangedSince(pinned.version());
+                KeyRangeSet changedRowKeys = table.getRowRangesChangedSince(pinned.version());
                 assertThat(Sets.symmetricDifference(expectedRows, expectedRowsBySearch.get(searchId)))
-                        .allMatch(row -> changedKeys.contains(row.key()));
+                        .allMatch(row -> changedKeys.contains(row.key()))
+                        .allMatch(row -> changedRowKeys.contains(row.key()));
             });
         }
 

@@ -30,7 +30,7 @@ final class ForecastWarnings {
         }
         KeyRange fittedRange = fit.request().series().keyRange();
         if (!fromNewestRows
-                && table.getRangesChangedSince(fit.snapshotVersion()).overlaps(fittedRange)) {
+                && table.getRowRangesChangedSince(fit.snapshotVersion()).overlaps(fittedRange)) {
             return Optional.of(
                     "table \"%s\" has changed since fit_id %d, and the forecast continues the rows as they were; set from_newest_rows => true, or fit again"
                             .formatted(table.name(), fit.fitId()));

@@ -9,6 +9,7 @@ import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -109,18 +110,29 @@ class FittedRowsTest extends SqlTestBase {
         assertThat(queryRows("SELECT * FROM m")).containsExactly("{}|{}");
     }
 
-    /** A new version would fail a running madlib.arima_train, and make a forecast warn that the table has changed. */
-    @Test
-    void repeatedRetentionDeleteKeepsTheSnapshotVersion() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE FROM t WHERE ts < 100",
+                "BEGIN; DELETE FROM t WHERE ts < 100; COMMIT",
+                "DELETE FROM t WHERE ts IN (-5, 50, 900)"
+            })
+    void deleteOfNoRowsKeepsTheFitCurrent(String deleteSql) throws SQLException {
         execute("SELECT arima_generate('t', 500)");
         execute("DELETE FROM t WHERE ts < 100");
-        String sql = "SELECT snapshot_version FROM arima_fit('t', 'value', '(1,0,0)')";
-        String version = queryRows(sql).getFirst();
+        String forecastSql = "SELECT * FROM arima_forecast(%s, 1)"
+                .formatted(queryRows("SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)')")
+                        .getFirst());
 
-        execute("DELETE FROM t WHERE ts < 100");
+        try (Statement statement = connection.createStatement()) {
+            execute(deleteSql);
+            statement.execute(forecastSql);
+            assertThat((Throwable) statement.getWarnings()).isNull();
 
-        assertThat(queryRows(sql)).containsExactly(version);
-        execute("DELETE FROM t WHERE ts < 101");
+            execute("DELETE FROM t WHERE ts < 101");
+            statement.execute(forecastSql);
+            assertThat((Throwable) statement.getWarnings()).hasMessageContaining("has changed since");
+        }
         assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("399");
     }
 
