@@ -83,3 +83,11 @@ The model that made the previous fixes found both in its generated files.
   A series that ends in the hour now gets the first occurrence if only the second would leave a gap (`resolvesSeriesThatEndsInFirstOccurrence`).
   It needs a row at least 15 minutes before the hour: without that condition, `RepeatedHourPropertyTest` failed on jittered files of that hour alone.
   Cost: a series that lacks exactly the first occurrence and ends in the second has the same text, and is now an hour early.
+
+## Intervals of six hours or more
+
+A model testing the rule for long intervals found a six-hourly reading of the first occurrence stored an hour late (`six_hourly_reading_stored_late`).
+The rule needs four neighbors, and the 12 hours on each side hold at most three. A series whose neighbors are inconclusive now uses its four nearest times
+on each side, within 30 days (`resolvesLongIntervalAtEveryPhase`). They must fill half of the interval's times, since irregular whole hours can all be even
+(`keepsEndOfHourInSparseSeriesWithoutExactInterval`). A wider window for all series was rejected: its memory grows with the rows of dense series.
+Cost: one more read of such a file in each pass, and eight times in memory for each such series.

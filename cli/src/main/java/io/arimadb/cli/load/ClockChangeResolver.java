@@ -24,6 +24,7 @@ import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,9 @@ final class ClockChangeResolver {
 
     /** The rows within this duration of a clock change show the order and interval of their series. */
     private static final Duration NEIGHBOR_WINDOW = Duration.ofHours(12);
+
+    /** The nearest rows of a sparse series are within this duration, which covers four weekly readings. */
+    private static final Duration NEAREST_ROW_WINDOW = Duration.ofDays(30);
 
     private final SourceFile file;
     private final KeyParser parser;
@@ -115,10 +119,21 @@ final class ClockChangeResolver {
         int defaultDirection = findDefaultDirection(hours.values());
         Supplier<ListMultimap<SeriesChange, TimedRow>> neighbors =
                 Suppliers.memoize(() -> readNeighbors(rows, hours.keySet()));
+        Supplier<ListMultimap<SeriesChange, TimedRow>> nearestRows = Suppliers.memoize(() -> readNearestRows(
+                rows,
+                hours.entrySet().stream()
+                        .filter(entry -> entry.getValue()
+                                .needsNearestRows(neighbors.get().get(entry.getKey())))
+                        .map(Map.Entry::getKey)
+                        .collect(toSet())));
         hours.forEach((change, hour) -> {
             List<DeferredRow> group = requireNonNull(groups.get(change));
-            Set<TimedRow> firstRows =
-                    findFirstRows(hour, group, () -> neighbors.get().get(change), defaultDirection);
+            Set<TimedRow> firstRows = findFirstRows(
+                    hour,
+                    group,
+                    () -> neighbors.get().get(change),
+                    () -> nearestRows.get().get(change),
+                    defaultDirection);
             for (DeferredRow row : group) {
                 ZoneOffset offset = firstRows.contains(toTimedRow(row))
                         ? change.transition.getOffsetBefore()
@@ -154,7 +169,11 @@ final class ClockChangeResolver {
 
     /** Returns the rows of the first occurrence. Throws unless the file determines them or has the hour only once. */
     private Set<TimedRow> findFirstRows(
-            RepeatedHour hour, List<DeferredRow> rows, Supplier<List<TimedRow>> neighbors, int defaultDirection) {
+            RepeatedHour hour,
+            List<DeferredRow> rows,
+            Supplier<List<TimedRow>> neighbors,
+            Supplier<List<TimedRow>> nearestRows,
+            int defaultDirection) {
         for (DeferredRow row : rows) {
             int rowCount = hour.countRowsAtTime(toTimedRow(row));
             if (rowCount > 2) {
@@ -162,7 +181,7 @@ final class ClockChangeResolver {
             }
         }
         Optional<Set<TimedRow>> firstRows =
-                hour.resolveByLongInterval(neighbors).or(hour::resolveByNotation);
+                hour.resolveByLongInterval(neighbors, nearestRows).or(hour::resolveByNotation);
         if (firstRows.isPresent()) {
             return firstRows.get();
         }
@@ -200,17 +219,50 @@ final class ClockChangeResolver {
                         .formatted(zone, reason));
     }
 
-    /** Returns the rows near {@code changes}. Reads the file again, unless {@code rows} holds a whole day of periods. */
     private ListMultimap<SeriesChange, TimedRow> readNeighbors(List<DeferredRow> rows, Set<SeriesChange> changes) {
         ListMultimap<SeriesChange, TimedRow> neighbors = ArrayListMultimap.create();
+        scanNeighbors(rows, changes, NEIGHBOR_WINDOW, neighbors::put);
+        return neighbors;
+    }
+
+    /** Returns the rows of at most {@code MIN_SPARSE_NEIGHBOR_COUNT} distinct times on each side of each of {@code changes}. */
+    private ListMultimap<SeriesChange, TimedRow> readNearestRows(List<DeferredRow> rows, Set<SeriesChange> changes) {
+        ListMultimap<SeriesChange, TimedRow> nearestRows = ArrayListMultimap.create();
+        scanNeighbors(rows, changes, NEAREST_ROW_WINDOW, (change, row) -> {
+            if (changes.contains(change)) {
+                addNearestRow(
+                        nearestRows.get(change), row, DateTimes.toEpochMicros(change.transition.getDateTimeAfter()));
+            }
+        });
+        return nearestRows;
+    }
+
+    private static void addNearestRow(List<TimedRow> nearestRows, TimedRow newRow, long changeTime) {
+        if (nearestRows.stream().noneMatch(row -> row.time() == newRow.time())) {
+            nearestRows.add(newRow);
+            nearestRows.stream()
+                    .filter(row -> (row.time() < changeTime) == (newRow.time() < changeTime))
+                    .sorted(Comparator.comparingLong(row -> Math.abs(row.time() - changeTime)))
+                    .skip(RepeatedHour.MIN_SPARSE_NEIGHBOR_COUNT)
+                    .findFirst()
+                    .ifPresent(nearestRows::remove);
+        }
+    }
+
+    /** Passes on the rows within {@code window} of {@code changes}. Reads the file again, unless {@code rows} holds a whole day of periods. */
+    private void scanNeighbors(
+            List<DeferredRow> rows,
+            Set<SeriesChange> changes,
+            Duration window,
+            BiConsumer<SeriesChange, TimedRow> consumer) {
         RangeMap<Instant, ZoneOffsetTransition> windows = TreeRangeMap.create();
         changes.stream()
                 .map(SeriesChange::transition)
                 .distinct()
                 .forEach(transition -> windows.put(
                         Range.closed(
-                                transition.getInstant().minus(NEIGHBOR_WINDOW),
-                                transition.getInstant().plus(NEIGHBOR_WINDOW)),
+                                transition.getInstant().minus(window),
+                                transition.getInstant().plus(window)),
                         transition));
         BiConsumer<Row, Instant> collector = (row, instant) -> {
             ZoneOffsetTransition transition = windows.get(instant);
@@ -219,7 +271,7 @@ final class ClockChangeResolver {
             }
             LocalDateTime time = LocalDateTime.ofInstant(instant, zone);
             if (time.isBefore(transition.getDateTimeAfter()) || time.isAfter(transition.getDateTimeBefore())) {
-                neighbors.put(
+                consumer.accept(
                         new SeriesChange(seriesFunction.apply(row), transition),
                         new TimedRow(row.number(), DateTimes.toEpochMicros(time), false, List.of()));
             }
@@ -230,7 +282,6 @@ final class ClockChangeResolver {
             rows.forEach(row ->
                     collector.accept(row.row(), row.localTime().atZone(zone).toInstant()));
         }
-        return neighbors;
     }
 
     private void scanInstants(BiConsumer<Row, Instant> consumer) {

@@ -35,7 +35,7 @@ final class RepeatedHour {
     private static final int MIN_NEIGHBOR_COUNT = 16;
 
     /** This many suffice if they are too far apart to be the rows of several series at one scheduled time. */
-    private static final int MIN_SPARSE_NEIGHBOR_COUNT = 4;
+    static final int MIN_SPARSE_NEIGHBOR_COUNT = 4;
 
     private final List<TimedRow> rows;
     private final Map<Long, List<TimedRow>> rowsByTime;
@@ -157,26 +157,60 @@ final class RepeatedHour {
     /**
      * Resolves a single reading, which may be resent, if its first occurrence continues an exact interval on both sides. That
      * interval must exceed the clock shift, so another reading at {@code endTime} follows the hour.
+     *
+     * @param nearestRows the nearest rows on each side, for an interval that leaves too few {@code neighbors}
      */
-    Optional<Set<TimedRow>> resolveByLongInterval(Supplier<List<TimedRow>> neighbors) {
-        TimedRow firstRow = sortRowsByTime().getFirst();
-        if (!rows.stream()
-                .allMatch(row -> !row.hasSuffix
-                        && (row.time == firstRow.time || row.time == endTime)
-                        && row.cells.equals(getRowsAtTime(row).getFirst().cells))) {
+    Optional<Set<TimedRow>> resolveByLongInterval(
+            Supplier<List<TimedRow>> neighbors, Supplier<List<TimedRow>> nearestRows) {
+        if (!hasSingleReading()) {
             return Optional.empty();
         }
-        long[] offsets = mergeNeighbors(neighbors.get()).stream()
-                .filter(row -> row.time != firstRow.time)
-                .mapToLong(row -> row.time - firstRow.time + (row.time >= endTime ? clockShift : 0))
+        boolean usesNearestRows = needsNearestRows(neighbors.get());
+        long[] offsets = computeOffsets(usesNearestRows ? nearestRows.get() : neighbors.get());
+        long interval = computeCommonInterval(offsets);
+        // Distant irregular times may share a short interval by coincidence, so at least half of its times must have a
+        // row.
+        boolean continuesInterval = surroundsReading(offsets)
+                && interval > clockShift
+                && (!usesNearestRows || offsets[offsets.length - 1] - offsets[0] <= 2 * interval * offsets.length);
+        return continuesInterval
+                ? Optional.of(Set.copyOf(getRowsAtTime(sortRowsByTime().getFirst())))
+                : Optional.empty();
+    }
+
+    /** Returns whether {@code neighbors} can neither confirm nor exclude a long interval through a single reading. */
+    boolean needsNearestRows(List<TimedRow> neighbors) {
+        long[] offsets = computeOffsets(neighbors);
+        return hasSingleReading()
+                && !surroundsReading(offsets)
+                && (offsets.length == 0 || computeCommonInterval(offsets) > clockShift);
+    }
+
+    private boolean hasSingleReading() {
+        long firstTime = sortRowsByTime().getFirst().time;
+        return rows.stream()
+                .allMatch(row -> !row.hasSuffix
+                        && (row.time == firstTime || row.time == endTime)
+                        && row.cells.equals(getRowsAtTime(row).getFirst().cells));
+    }
+
+    /** Returns the sorted, distinct durations from the first occurrence of the hour's earliest time to the other rows. */
+    private long[] computeOffsets(List<TimedRow> neighbors) {
+        long firstTime = sortRowsByTime().getFirst().time;
+        return mergeNeighbors(neighbors).stream()
+                .filter(row -> row.time != firstTime)
+                .mapToLong(row -> row.time - firstTime + (row.time >= endTime ? clockShift : 0))
                 .distinct()
                 .sorted()
                 .toArray();
-        boolean continuesInterval = offsets.length >= MIN_SPARSE_NEIGHBOR_COUNT
-                && offsets[0] < 0
-                && offsets[offsets.length - 1] > 0
-                && LongStream.of(offsets).map(Math::abs).reduce(0, LongMath::gcd) > clockShift;
-        return continuesInterval ? Optional.of(Set.copyOf(getRowsAtTime(firstRow))) : Optional.empty();
+    }
+
+    private static long computeCommonInterval(long[] offsets) {
+        return LongStream.of(offsets).map(Math::abs).reduce(0, LongMath::gcd);
+    }
+
+    private static boolean surroundsReading(long[] offsets) {
+        return offsets.length >= MIN_SPARSE_NEIGHBOR_COUNT && offsets[0] < 0 && offsets[offsets.length - 1] > 0;
     }
 
     /**

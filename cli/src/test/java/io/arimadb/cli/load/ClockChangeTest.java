@@ -465,6 +465,38 @@ class ClockChangeTest {
         loadIntoNewTable(writeTimes("2024-11-", times), NEW_YORK).assertIsSeries(firstTime, stepMinutes, 5);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6, 8, 12, 24, 168})
+    void resolvesLongIntervalAtEveryPhase(int stepHours) throws Exception {
+        for (int phaseMinutes = 0; phaseMinutes <= 120; phaseMinutes += 30) {
+            for (int precedingCount : List.of(1, 6, 10)) {
+                LocalDateTime start = LocalDateTime.parse("2024-11-03T05:00")
+                        .plusMinutes(phaseMinutes)
+                        .minusHours((long) precedingCount * stepHours);
+                List<String> lines = new ArrayList<>();
+                for (long index = 0; index < 12; index++) {
+                    Instant time = start.plusHours(index * stepHours)
+                            .atZone(ZoneId.of("UTC"))
+                            .toInstant();
+                    lines.add(LocalDateTime.ofInstant(time, ZoneId.of("America/New_York")) + "," + index);
+                }
+                for (List<String> orderedLines : List.of(lines, lines.reversed())) {
+                    loadIntoNewTable(writeFile("time,v", orderedLines), NEW_YORK)
+                            .assertIsSeries(start.toString(), 60 * stepHours, lines.size());
+                }
+            }
+        }
+    }
+
+    /** In the second series, all distances from the first occurrence are even numbers of hours by coincidence. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"01_02:00 02_02:00 03_02:00 04_02:00 05_02:00", "01_08:00 02_04:00 03_02:00 04_09:00 06_15:00"})
+    void keepsEndOfHourInSparseSeriesWithoutExactInterval(String times) throws Exception {
+        assertThat(loadIntoNewTable(writeTimes("2024-11-", times), NEW_YORK).rows())
+                .contains("2024-11-03 07:00:00+00|2");
+    }
+
     @Test
     void resolvesSingleIntervalEndThatPrecedesSecondOccurrence() throws Exception {
         Path file = writeTimes(
