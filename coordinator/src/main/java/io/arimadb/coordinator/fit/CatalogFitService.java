@@ -267,7 +267,7 @@ public final class CatalogFitService implements FitService {
     public boolean hasChangedRows(long fitId) {
         FitRow fit = getCompleteFit(fitId);
         return getSourceTable(fit)
-                .getRangesChangedSince(fit.snapshotVersion())
+                .getRowRangesChangedSince(fit.snapshotVersion())
                 .overlaps(new KeyRange(fit.request().series().keyRange().firstKey(), getRangeEnd(fit)));
     }
 
