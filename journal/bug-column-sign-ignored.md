@@ -13,3 +13,6 @@ A model testing that fix found that `A＋`, `A⁺`, `aFRR ↑` and `NO1→SE3` s
 because the list of symbols was mostly ASCII. Symbols are now compared in NFKC, every dash is a minus, arrows count as signs, and all
 non-ASCII mathematical and other symbols (Unicode's Sm and So) must not conflict. A `→` that joins two words may be absent, like a hyphen.
 Test: `ColumnNamesTest.distinguishesNamesByNonAsciiSymbols`. Cost: `aFRR ↑` no longer matches `afrr`, nor `Temp °C` `temp-c`.
+
+A model testing that found that NFKC maps `₨`, `℉` and `㎿` to letters, which were then dropped, so `Price (₨)` replaced `Price ($)` (`unit_symbols_match_column`).
+Each symbol is now selected first, and compared with its letters. The same test covers it.

@@ -67,13 +67,17 @@ public final class ColumnNames {
                 .replaceAll("");
     }
 
-    private static List<Integer> getSymbols(String name) {
-        return NON_SYMBOL
-                .matcher(normalizeSymbols(name))
-                .replaceAll("")
-                .codePoints()
-                .boxed()
+    /** Normalizes each symbol separately, because NFKC maps some, such as ℉, to letters. */
+    private static List<String> getSymbols(String name) {
+        return name.codePoints()
+                .mapToObj(Character::toString)
+                .filter(character -> isSymbol(character) || isSymbol(normalizeSymbols(character)))
+                .map(ColumnNames::normalizeSymbols)
                 .toList();
+    }
+
+    private static boolean isSymbol(String character) {
+        return !NON_SYMBOL.matcher(character).find();
     }
 
     /** Maps full-width, superscript and subscript symbols in {@code name} to their base forms, and dashes to the ASCII minus. */

@@ -28,6 +28,9 @@ class ColumnNamesTest {
         "NO1→SE3, NO1←SE3",
         "P ≤ 5, P ≥ 5",
         "P ▲, P ▼",
+        "Price ($), Price (₨)",
+        "Temp (℃), Temp (℉)",
+        "P (㎾), P (㎿)",
         "P 🔼, P 🔽"
     })
     void distinguishesNamesByNonAsciiSymbols(String name, String otherName) {
