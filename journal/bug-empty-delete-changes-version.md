@@ -7,6 +7,7 @@ Case `madlib_false_conflict_and_row_id`, found by a model testing the MADlib fun
 | A retention DELETE that reported `DELETE 0` failed a running `madlib.arima_train` with `40001`, and made forecasts warn that the table had changed | Its commit recorded its range as changed | The change log marks a deleted range that no block can match, and those two checks skip it |
 | `SELECT *` of a `(0,1,0)` model table returned the hidden `_row_id` | The table had no other column | It gets empty `ar_params` and `ar_std_errors` |
 
+The mark raises the catalog to format version 7, and backups to 6.
 Conflict checks ignore the mark, so every log replays with the same outcomes, and a snapshot without it is only conservative.
 A DELETE of a gap within a block still counts as a change. Marked ranges also count towards the change log's 4,096 entries.
 

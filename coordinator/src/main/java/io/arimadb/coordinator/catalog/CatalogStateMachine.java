@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /** The catalog's transition function. It is pure: the next state depends only on the state and the log entry. */
 public final class CatalogStateMachine {
     /** Increase this whenever a record could be applied differently, such as when a command is added. */
-    public static final int FORMAT_VERSION = 6;
+    public static final int FORMAT_VERSION = 7;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogStateMachine.class);
 
