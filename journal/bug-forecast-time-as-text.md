@@ -37,7 +37,8 @@ So does comparing four or eight digits with a column that merges integer and cal
 
 The first version of this fix read all calls of a statement in one common type, so a `timestamptz` forecast moved the skipped hour of a `timestamp` one. It also failed `time::time`,
 sorted `string_agg(DISTINCT time)` as text and stored `coalesce(time, '5')` as text. A model testing it found these (`forecast_time_uses_other_call_type`, `forecast_time_cast_to_time`,
-`forecast_time_still_text`). Test: `eachForecastKeepsItsOwnTimeType`.
+`forecast_time_still_text`). Test: `eachForecastKeepsItsOwnTimeType`. With a type for each call, a USING column was converted, and no longer matched its own side in GROUP BY
+(`forecast_join_using_time_grouping`, found by another model). It now keeps that side's type. Test: `groupsByTheTimeOnWhichTwoForecastsAreJoined`.
 
 Release 0.5.1 translated such a query once more for each time type, and ran the text translation if the one for the real type had failed. Any use as text then made all comparisons
 textual, without an error. Three versions guessed which text constants to read as times: every bare parameter, then constant operands of comparisons, then also their parts

@@ -23,6 +23,6 @@ the oid instead unless the target column is text. The name of a window function'
 `columnTypeChoosesBetweenTheOidAndTheNameOfAnObject` in `AssignmentTest`, and `DifferentialQueryTest.showsTheNameOfAnObjectFromAWindowFunction`. Cost: such an INSERT or DELETE is planned twice.
 
 A number that is cast, as in `23::regtype`, becomes its name at once, so assigning it to an integer column failed with 22P02 (`oid_cast_not_assigned`, found by a model testing
-the last fix). Clients use that value as text, so it stays a name, and a cast to an integer or oid looks it up again. Test: `AssignmentTest.assignsANumberThatIsCastToRegtype`.
+the last fix). Clients use that value as text, so it stays a name, and a cast to an integer or oid looks it up again. A first version missed `-`, the name of oid 0 (`zero_oid_cast_not_assigned`). Test: `AssignmentTest.assignsANumberThatIsCastToRegtype`.
 
 `regproc` still checks no name, and `format_type` prints no modifier, since no column has one.

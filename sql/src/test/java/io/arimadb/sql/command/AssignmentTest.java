@@ -98,9 +98,9 @@ class AssignmentTest extends SqlTestBase {
 
     @Test
     void assignsANumberThatIsCastToRegtype() throws SQLException {
-        execute("CREATE TABLE t (type_id bigint); INSERT INTO t VALUES (23::regtype)");
+        execute("CREATE TABLE t (type_id bigint); INSERT INTO t VALUES (23::regtype), (0::regtype), (0::regclass)");
 
-        assertThat(queryRows("TABLE t")).containsExactly("23");
+        assertThat(queryRows("TABLE t")).containsExactlyInAnyOrder("23", "0", "0");
     }
 
     @Test

@@ -171,6 +171,14 @@ class ModelFunctionsTest extends SqlTestBase {
     }
 
     @Test
+    void groupsByTheTimeOnWhichTwoForecastsAreJoined() throws SQLException {
+        forecastTimeKeepsItsOrderBesideAnyOtherUse("""
+                SELECT f.time
+                FROM f JOIN arima_forecast((SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)', time_to => 998))) USING (time)
+                GROUP BY time ORDER BY 1 LIMIT 1""", "999");
+    }
+
+    @Test
     void refusesToStoreAForecastTimeThatIsMergedWithText() {
         assertSqlError("0A000", () -> execute("""
                 CREATE TABLE u AS SELECT step, coalesce(time, '5')

@@ -122,7 +122,10 @@ final class CastTranslator {
         }
         String oidAlias = SqlType.OBJECT_NAMES.inverse().get(source);
         if (oidAlias != null && (target.isInteger() || target.pgType() == PgType.OID)) {
-            return Expr.createTyped("%scast_%s(%s)".formatted(PgCatalog.PREFIX, oidAlias, value.sql()), target);
+            // The name of oid 0 is a hyphen.
+            return Expr.createTyped(
+                    "%scast_%s(regexp_replace(%s, '^-$', '0'))".formatted(PgCatalog.PREFIX, oidAlias, value.sql()),
+                    target);
         }
         if (source.isString()) {
             return parseValue(value, target);

@@ -257,7 +257,11 @@ public final class FromTranslator {
             Expr leftKey = getKey(left, keyName);
             Expr rightKey = getKey(right, keyName);
             conditions.add(Comparisons.compareValues(leftKey, "=", rightKey).sql());
-            List<Expr> keys = Coercions.unifyValues(List.of(leftKey, rightKey), "JOIN");
+            // A converted time text would no longer match its own column in GROUP BY or DISTINCT.
+            boolean keepsTypes =
+                    leftKey.type().isTimeText() && rightKey.type().isTimeText() && !joinType.equals("FULL");
+            List<Expr> keys =
+                    keepsTypes ? List.of(leftKey, rightKey) : Coercions.unifyValues(List.of(leftKey, rightKey), "JOIN");
             columns.add(new Query.Column(
                     keyName,
                     switch (joinType) {
