@@ -76,3 +76,6 @@ Every generated identifier file that 0.5.1 or 67187f5f refuses is still refused.
 Rows of 1.1 then join that series. A replacing load deletes its rows only if the files have identical ones, or with an option that says so. Refusing
 these files would refuse a reading such as 12.50 in every ordinary file of two numeric columns. The second load cannot detect the merge either, since the table
 holds the same bytes after 1.10 as after 1.1.
+
+A model testing the rule for numeric labels found that it refuses a tariff of 0.10 beside numbered meters if a meter's number changes within the file
+(`changing_numeric_ids_refuse_prices`, `FinalZeroCheckTest.acceptsTariffBesideExchangedMeter`). 4731dcf7 loaded that file. The rule stays, since readings hid merged series without it.

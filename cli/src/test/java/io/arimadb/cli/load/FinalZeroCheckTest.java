@@ -4,6 +4,7 @@ import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arimadb.cli.client.InvalidInputException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FinalZeroCheckTest {
     @Test
@@ -89,6 +91,25 @@ class FinalZeroCheckTest {
         Path file = Files.writeString(
                 directory.resolve("data.csv"), "ts,feeder,load\n1,1.10,4\n1,1.11,12\n2,1.10,4\n2,1.11,13");
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = AssertionError.class)
+    void refusesIdentifierBesideConstantReadings(@TempDir Path directory) throws Exception {
+        Path file = writeReadings(
+                directory, "feeder,capacity", 1, (_, series) -> "1.%d,%d".formatted(10 + series, 100 + series));
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = InvalidInputException.class)
+    void acceptsTariffBesideExchangedMeter(@TempDir Path directory) throws Exception {
+        Path file = writeReadings(
+                directory,
+                "meter,tariff",
+                1,
+                (time, series) -> "%d,0.%d".formatted(series == 0 && time > 24 ? 150 : 100 + series, 10 + series));
+        assertThat(loadIntoNewTable(file).rows()).hasSize(48 * 30);
     }
 
     /** Writes 48 times of 30 series. {@code labelFunction} receives the indexes of the time and the series. */
