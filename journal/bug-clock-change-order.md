@@ -80,9 +80,9 @@ The model that made the previous fixes found both in its generated files.
 - In `01:15 02:00 01:45*`, 45-minute interval ends with a suffix, `02:00` was stored an hour late. One step forward and one back gave the hour no direction, so
   `resolveByNotation` ignored the order. It now also accepts an order that gives an exact interval (`resolvesIntervalEndBeforeOnlySuffixedRow`).
 - An export taken during the first occurrence, such as `00:00 00:30 01:00 01:30`, got the default, so its last rows were an hour late and collided with the next export's.
-  A series that ends in the hour now gets the first occurrence if only the second would leave a gap (`resolvesSeriesThatEndsInFirstOccurrence`).
-  It needs a row at least 15 minutes before the hour: without that condition, `RepeatedHourPropertyTest` failed on jittered files of that hour alone.
-  Cost: a series that lacks exactly the first occurrence and ends in the second has the same text, and is now an hour early.
+  A series that ends in the hour is now refused if only the second occurrence would leave a gap (`refusesSeriesThatEndsInHourUnlessItHasOffsets`), and it has a row at least
+  15 minutes before the hour. Failed attempt: 2d89d987 took the first occurrence instead. A model testing it showed that a source with that hour only once then got other instants in
+  a day's file than in a week's, so `--replace` kept superseded rows (`replace_duplicates_final_repeated_hour`). Cost: such a file needs offsets; in Santiago, that is a calendar day's.
 
 ## Intervals of six hours or more
 

@@ -199,11 +199,8 @@ final class ClockChangeResolver {
                                 rows.getFirst(),
                                 "and the rows of its series are not in order of time, or too few or irregular to determine the occurrence"));
         if (hour.endsBeforeClockChange(neighbors.get())) {
-            file.printNotice(
-                    parser.getClockColumn(),
-                    "a series ends in the hour that repeats when clocks go back in " + zone
-                            + ", and its last rows are read as the first occurrence");
-            return rows.stream().map(ClockChangeResolver::toTimedRow).collect(toSet());
+            throw createAmbiguityError(
+                    rows.getFirst(), "and its series ends within that hour, so either occurrence may be meant");
         }
         file.printNotice(
                 parser.getClockColumn(),

@@ -522,8 +522,10 @@ class ClockChangeTest {
 
     @ParameterizedTest
     @CsvSource({"00:00 01:00, 60", "00:00 00:30 01:00 01:30, 30", "00:00 00:15 00:30 00:45 01:00 01:15, 15"})
-    void resolvesSeriesThatEndsInFirstOccurrence(String times, int stepMinutes) throws Exception {
-        loadIntoNewTable(writeTimes("2024-11-03 ", times), NEW_YORK)
+    void refusesSeriesThatEndsInHourUnlessItHasOffsets(String times, int stepMinutes) throws Exception {
+        assertThatThrownBy(() -> loadIntoNewTable(writeTimes("2024-11-03 ", times), NEW_YORK))
+                .hasMessageContainingAll("ends within that hour", "UTC offsets");
+        loadIntoNewTable(writeTimes("2024-11-03 ", times.replaceAll("01:..", "$0:00-04:00")), NEW_YORK)
                 .assertIsSeries("2024-11-03T04:00", stepMinutes, times.split(" ", -1).length);
     }
 
