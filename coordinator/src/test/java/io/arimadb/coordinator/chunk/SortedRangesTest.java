@@ -3,13 +3,17 @@ package io.arimadb.coordinator.chunk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.SettableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.ChangeLog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.scheduler.Clock;
 import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.rpc.scheduler.SystemClock;
 import io.arimadb.storage.Column;
@@ -22,6 +26,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 import org.pcollections.TreePVector;
@@ -80,5 +85,38 @@ class SortedRangesTest {
         context.endStall();
         context.getRetryPolicy().listener().onFailure(FAILURE);
         assertThat(phases).last().isEqualTo("waiting for workers: " + FAILURE.getMessage());
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-search-waits-for-stalled-sort.md", withExceptions = AssertionError.class)
+    void stopsWaitingForAStalledSortWithinAMinuteWithTheDefaultTimeout() {
+        Clock clock = new VirtualClock();
+        SortedRanges.waitWhileAdvancing(
+                new Scheduler(clock, new Random(0), Runnable::run, RpcCalls::toException),
+                sortEnd,
+                new SeriesContext(
+                        context.getSnapshot(),
+                        UserIdentity.FIRST_ADMINISTRATOR,
+                        CoordinatorConfig.DEFAULT_FIT_WAIT_TIMEOUT,
+                        _ -> {}),
+                () -> 0);
+
+        assertThat(Duration.ofNanos(clock.getNanos())).isLessThan(Duration.ofMinutes(1));
+    }
+
+    /** Advances by the delay of each timer when the timer starts. */
+    private static final class VirtualClock implements Clock {
+        private long nanos;
+
+        @Override
+        public synchronized long getNanos() {
+            return nanos;
+        }
+
+        @Override
+        public synchronized ListenableFuture<?> startTimer(long delayNanos) {
+            nanos += delayNanos;
+            return Futures.immediateVoidFuture();
+        }
     }
 }
