@@ -34,7 +34,7 @@ public final class CatalogRestore {
         if (!state.tables.isEmpty() || state.searches.lastSearchId() > 0) {
             throw new ArimadbException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "a restore needs a cluster that has no table and has never run a search; this one has table count %d and last search_id %d"
+                    "a restore needs a cluster that has no table and has never run a search; this one has table count %d and last search_id %d (recover advances it, because the lost commits may have had searches); restore into a new cluster"
                             .formatted(state.tables.size(), state.searches.lastSearchId()));
         }
     }

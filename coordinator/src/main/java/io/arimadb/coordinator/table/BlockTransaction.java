@@ -426,6 +426,7 @@ final class BlockTransaction implements Transaction {
 
     private CatalogState readSnapshot(Function<CatalogState, ?> selector) {
         checkUsable();
+        Blocking.checkInterrupted();
         CatalogState state = catalog.read(selector);
         state.checkUserExists(user);
         return snapshot != null ? snapshot.state() : state;
@@ -519,7 +520,11 @@ final class BlockTransaction implements Transaction {
     }
 
     private PendingRows getOwnedRows(String tableName) {
-        CatalogState state = previewStatements();
+        // Replaying the statements of other tables would make a DROP of many tables cubic in their count.
+        List<TableStatement> tableStatements = statements.stream()
+                .filter(statement -> statement.getTableName().equals(tableName))
+                .toList();
+        CatalogState state = readSnapshot().previewStatements(user, tableStatements);
         state.checkOwner(user, state.getTable(tableName));
         return openPendingRows(state.getTable(tableName));
     }

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,17 @@ class RecoveredIdsTest {
 
             assertThat(second.lastSearchId()).isGreaterThan(first.lastSearchId() + 1000);
             assertThat(second.lastFitId()).isGreaterThan(first.lastFitId() + 100_000);
+        }
+    }
+
+    @Test
+    void refusalOfARestoreNamesTheRecovery() {
+        try (InMemoryCatalog catalog = new InMemoryCatalog(1)) {
+            CatalogRestore.checkRestorable(catalog.read(), UserIdentity.FIRST_ADMINISTRATOR);
+            CatalogState recovered = recoverCatalog(catalog.read(), FIRST_MICROS);
+
+            assertThatThrownBy(() -> CatalogRestore.checkRestorable(recovered, UserIdentity.FIRST_ADMINISTRATOR))
+                    .hasMessageContainingAll("recover", "new cluster");
         }
     }
 

@@ -10,6 +10,7 @@ import static io.arimadb.coordinator.table.TestTables.getBlockIds;
 import static io.arimadb.coordinator.table.TestTables.readRows;
 import static io.arimadb.coordinator.table.TestTables.runTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -51,6 +52,33 @@ class TransactionTest {
     @AfterAll
     static void stopCluster() throws IOException {
         cluster.close();
+    }
+
+    @Test
+    void dropDoesNotReplayTheStatementsOfOtherTables() {
+        String firstTable = createTable(cluster, createRows(LongStream.of(1), 1));
+        String secondTable = createTable(cluster, createRows(LongStream.of(1), 1));
+        try (Transaction transaction = cluster.begin()) {
+            transaction.dropTable(firstTable);
+            // Any replay of the first statement now throws.
+            runTransaction(cluster, other -> other.dropTable(firstTable));
+            transaction.dropTable(secondTable);
+
+            assertThatThrownBy(transaction::commit).hasMessageContaining(firstTable);
+        }
+        assertThat(readRows(cluster, secondTable)).hasSize(1);
+    }
+
+    @Test
+    void interruptCancelsDropAndTruncate() {
+        String table = createTable(cluster, createRows(LongStream.of(1), 1));
+        try (Transaction transaction = cluster.begin()) {
+            Thread.currentThread().interrupt();
+            assertFailure(ErrorCode.QUERY_CANCELED, () -> transaction.truncateTable(table));
+            assertFailure(ErrorCode.QUERY_CANCELED, () -> transaction.dropTable(table));
+        } finally {
+            var _ = Thread.interrupted();
+        }
     }
 
     @Test
