@@ -9,3 +9,5 @@
 **Fix.** A DROP replays only the statements of its own table. A conflict on another table is thus reported by a later statement or by the commit. Each read of the catalog by a statement checks for cancellation. `DROP TABLE IF EXISTS` and `TRUNCATE` of many tables still replay all statements, so they stay slow.
 
 **Tests.** `TransactionTest.dropDoesNotReplayTheStatementsOfOtherTables` and `interruptCancelsDropAndTruncate`.
+
+**Still open.** The case still fails. On a machine with a load of about 90, the statement is now canceled after 62.9 s by its timeout of 60 s, but does not finish. The remaining cost has not been profiled and has no test. A suspect is the catalog record that `SnapshotPins` writes for each dropped table.
