@@ -2,14 +2,22 @@ package io.arimadb.sql.function;
 
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import io.arimadb.coordinator.Coordinator;
+import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.FitService;
+import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.relation.StatementScope;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A function and its arguments read the same rows as the rest of their statement. */
 class StatementSnapshotTest extends SqlTestBase {
@@ -24,6 +33,7 @@ class StatementSnapshotTest extends SqlTestBase {
     private static final String DELAYED_ONE =
             "(SELECT 1 FROM pg_sleep(1) result WHERE result::text IS DISTINCT FROM 'x')";
 
+    private final Coordinator coordinator = EmbeddedCluster.getShared().getCoordinator();
     private String fitId;
 
     @BeforeEach
@@ -58,6 +68,45 @@ class StatementSnapshotTest extends SqlTestBase {
     }
 
     @Test
+    void snapshotOfANestedFitIsPinnedBeforeItsFirstRead() throws SQLException {
+        Catalog catalog = coordinator.getCatalog();
+        try (Transaction transaction = beginTransaction();
+                StatementScope scope = openScope(transaction)) {
+            long lastTransactionId = catalog.read().getLastTransactionId();
+            scope.pinAllTables();
+            awaitPinAfter(lastTransactionId);
+            execute("INSERT INTO t VALUES (500, 0.5)");
+            FitRow fit = fitCurrentRows();
+            lastTransactionId = catalog.read().getLastTransactionId();
+
+            assertThat(scope.getTablesForFit(fit)).isNotSameAs(scope.getTables());
+            awaitPinAfter(lastTransactionId);
+        }
+    }
+
+    @Test
+    void nestedFitIsAnalyzedOnATableRecreatedAfterTheSnapshot() throws SQLException {
+        assertAnalysisReadsTableCreatedAfterSnapshot();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bug-nested-fit-on-new-table.md")
+    void nestedFitIsAnalyzedOnATableAbsentFromTheSnapshot() throws SQLException {
+        execute("DROP TABLE t");
+        assertAnalysisReadsTableCreatedAfterSnapshot();
+    }
+
+    @Test
+    void forecastWarnsOfATableRecreatedInItsOwnTransaction() throws SQLException {
+        execute("BEGIN; DROP TABLE t; CREATE TABLE t (ts bigint, value float8)");
+        try (var statement = connection.createStatement()) {
+            statement.execute("SELECT * FROM arima_forecast(%s, 1)".formatted(fitId));
+
+            assertThat((Throwable) statement.getWarnings()).hasMessageContaining("has been replaced");
+        }
+    }
+
+    @Test
     void gapsOmitRowsThatAreDeletedDuringTheStatement() throws Exception {
         assertThat(queryDuringWrites(
                         "SELECT (SELECT count(*) FROM t) + coalesce(sum(missing_count), 0) FROM arima_gaps('t', 'value', time_from => %s)"
@@ -78,7 +127,6 @@ class StatementSnapshotTest extends SqlTestBase {
 
     @Test
     void analysisReadsASnapshotWhoseTableIsDropped() throws SQLException {
-        Coordinator coordinator = EmbeddedCluster.getShared().getCoordinator();
         FitService fits =
                 coordinator.getFits().withTables(coordinator.getCatalog().read()::getTable);
         var expected = fits.computeResidualCorrelogram(UserIdentity.FIRST_ADMINISTRATOR, Long.parseLong(fitId), 3);
@@ -119,6 +167,53 @@ class StatementSnapshotTest extends SqlTestBase {
             })
     void acceptsAVolatileCommonTableThatIsEvaluatedOnce(String from) throws SQLException {
         assertThat(queryWithVolatileCommonTable(from)).containsExactly("1");
+    }
+
+    private void assertAnalysisReadsTableCreatedAfterSnapshot() throws SQLException {
+        try (Transaction transaction = beginTransaction();
+                StatementScope scope = openScope(transaction)) {
+            execute("DROP TABLE IF EXISTS t");
+            execute("SELECT arima_generate('t', 600, ar => '{0.3}')");
+            long newFitId = fitCurrentRows().fitId();
+
+            assertThat(scope.getFits().computeResidualCorrelogram(UserIdentity.FIRST_ADMINISTRATOR, newFitId, 3))
+                    .isEqualTo(coordinator
+                            .getFits()
+                            .computeResidualCorrelogram(UserIdentity.FIRST_ADMINISTRATOR, newFitId, 3));
+        }
+    }
+
+    private FitRow fitCurrentRows() throws SQLException {
+        String newFitId = queryRows("SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)')")
+                .getFirst();
+        return coordinator.getFits().getCompleteFit(Long.parseLong(newFitId));
+    }
+
+    private Transaction beginTransaction() {
+        return coordinator.getTables().begin(UserIdentity.FIRST_ADMINISTRATOR);
+    }
+
+    /** Returns a scope that has already taken its snapshot in {@code transaction}. */
+    private StatementScope openScope(Transaction transaction) {
+        QueryContext context = Reflection.newProxy(QueryContext.class, (_, method, _) -> switch (method.getName()) {
+            case "getTransaction" -> transaction;
+            case "getUserIdentity" -> UserIdentity.FIRST_ADMINISTRATOR;
+            default -> throw new UnsupportedOperationException(method.getName());
+        });
+        StatementScope scope = new StatementScope(coordinator, context);
+        var _ = scope.getTables();
+        return scope;
+    }
+
+    /** Waits until a reader pins table {@code t} in a transaction whose id exceeds {@code lastTransactionId}. */
+    private void awaitPinAfter(long lastTransactionId) {
+        Catalog catalog = coordinator.getCatalog();
+        long tableId = catalog.read().getTable("t").id();
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(catalog.read().getOpenTransactions())
+                        .anyMatch(pin -> pin.id() > lastTransactionId
+                                && !pin.isCompaction()
+                                && pin.pinnedTableIds().contains(tableId)));
     }
 
     private List<String> queryWithVolatileCommonTable(String from) throws SQLException {

@@ -79,8 +79,8 @@ public final class StatementScope implements AutoCloseable {
     }
 
     /**
-     * Returns the statement's snapshot, unless {@code fit} has read a later version of its table. The result is then a snapshot
-     * that includes that version, and the same one in each call.
+     * Returns the statement's snapshot, unless {@code fit} has read a later version of its table, or a replacement. The result is
+     * then a snapshot that includes that version, and the same one in each call.
      */
     public ReadView getTablesForFit(FitRow fit) {
         String tableName = fit.request().series().tableName();
@@ -92,11 +92,19 @@ public final class StatementScope implements AutoCloseable {
                 .getTableId();
         boolean precedesFit = getTables()
                 .findUnconfirmedTable(tableName)
-                .filter(table -> table.id() == fittedTableId && table.version() < fit.snapshotVersion())
+                .filter(table -> table.id() != TableSnapshot.UNCOMMITTED_ID)
+                // Table ids increase in commit order.
+                .filter(table -> table.id() < fittedTableId
+                        || (table.id() == fittedTableId && table.version() < fit.snapshotVersion()))
                 .isPresent();
-        return precedesFit
-                ? laterViewsBySearchId.computeIfAbsent(fit.searchId(), _ -> openCommittedView())
-                : getTables();
+        if (!precedesFit) {
+            return getTables();
+        }
+        ReadView laterView = laterViewsBySearchId.computeIfAbsent(fit.searchId(), _ -> openCommittedView());
+        if (pinsAllTables) {
+            laterView.pinAllTables();
+        }
+        return laterView;
     }
 
     /** Opens a view of the rows that are committed now, even if the session's transaction holds an earlier snapshot. */
@@ -106,7 +114,7 @@ public final class StatementScope implements AutoCloseable {
         }
     }
 
-    /** Makes the snapshot, whenever it is taken, keep the blocks of all tables. */
+    /** Makes the snapshot, whenever it is taken, and the later snapshots of fits keep the blocks of all tables. */
     public void pinAllTables() {
         pinsAllTables = true;
         pinRequestedTables();
