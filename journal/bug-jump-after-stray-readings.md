@@ -52,6 +52,10 @@ The same model found `spike_after_gap_spreads_in_seasonal_order`. After 200 miss
 from a plain order's window, as it had in earlier releases, and seasonal orders now inherited that. `GapBaseline.isSpike` compares it with single steps instead, for all orders. With only the median steps
 beside the gap, which can be 0, a coarsely rounded series lost 4% of its variance, so the root mean square step counts too: `spikeBesideALongGapGetsNoAutocorrelation`.
 
+A model testing that rule found two regressions. In `draw_spike_flattens_seasonal_gap`, a zero after a missing day made that day constant, which doubled a seasonal order's variance. Such a gap
+now follows the rises of nearby seasons: `gapBesideASpikeKeepsItsSeasonalShape`. The other is **open**: in `draw_pulse_misclassified_as_spike`, a plain order takes the regular edges of an on/off load for spikes,
+which moves its variance by 3 to 4%. `edgesOfASquareWaveAreNoSpikes` is expected to fail. The rule stays, since its bug was worse. Left to try: require that few other steps are as large.
+
 **Tests.** `GapRobustnessTest.jumpInAShorterGapDoesNotDecideTheRanks` and `allOrdersKeepTheSameJumpsInOneStep`, and `DrawnReadingsTest.fitsMatchTheSequentialFitAcrossJumpsInShortGaps`.
 
 **Cost.** A seasonal order now loses the jumps that long runs hide, as a plain one does. On 200,000 rows of feeders with 10% missing in runs of 500, the variance ratio of `(2,1,0)(1,0,0)[48]` went from 1.01 to 0.96,

@@ -42,6 +42,11 @@ final class GapBaseline {
 
     private final double[] rises = new double[Integer.SIZE];
 
+    private interface SeasonalShape {
+        /** Returns the offset of {@code row} from the baseline that the readings {@code shift} rows later imply. */
+        double measureOffset(int row, int shift);
+    }
+
     /** The missing rows from {@code start}, one for each of {@code values}. */
     private record Gap(int start, double[] values) {
         int getEnd() {
@@ -66,13 +71,15 @@ final class GapBaseline {
             end = isMissing.nextClearBit(start);
             if (start == 0 || end == rowCount) {
                 continueReading(start == 0 ? end : start - 1, start, end, values);
-            } else if (isSpike(end, start - 1)
-                    || isSpike(start - 1, end)
-                    || containsJump(start - 1, end, jumps.getDecision(rows, end))) {
-                continueReading(isQuieterBefore(start - 1, end) ? start - 1 : end, start, end, values);
+            } else if (isSpike(end, start - 1) || isSpike(start - 1, end)) {
+                int quietRow = continueQuieterSide(start, end, values);
+                addSeasonalShape(start - 1, end, values, (row, shift) -> measureRise(quietRow + shift, row - quietRow));
                 continue;
-            } else if (period > 1) {
-                addSeasonalShape(start - 1, end, values);
+            } else if (containsJump(start - 1, end, jumps.getDecision(rows, end))) {
+                var _ = continueQuieterSide(start, end, values);
+                continue;
+            } else {
+                addSeasonalShapeToLine(start - 1, end, values);
             }
             gaps.add(new Gap(start, Arrays.copyOfRange(values, start, end)));
         }
@@ -106,6 +113,13 @@ final class GapBaseline {
                 }
             }
         }
+    }
+
+    /** Returns the row of the reading that is continued. */
+    private int continueQuieterSide(int start, int end, double[] values) {
+        int quietRow = isQuieterBefore(start - 1, end) ? start - 1 : end;
+        continueReading(quietRow, start, end, values);
+        return quietRow;
     }
 
     private void continueReading(int readingRow, int start, int end, double[] values) {
@@ -199,18 +213,27 @@ final class GapBaseline {
 
     /**
      * Bends a line as the readings of nearby seasons bend. If gaps recur regularly, so do the errors of straight lines, and the
-     * autoregression would reproduce them. The median ignores a spike in one season.
+     * autoregression would reproduce them.
      */
-    private void addSeasonalShape(int before, int after, double[] values) {
+    private void addSeasonalShapeToLine(int before, int after, double[] values) {
+        addSeasonalShape(before, after, values, (row, shift) -> {
+            double rise = lines[after + shift] - lines[before + shift];
+            return lines[row + shift] - lines[before + shift] - rise * (row - before) / (after - before);
+        });
+    }
+
+    /** Adds the median of {@code shape} over nearby seasons, which ignores a spike in one of them. */
+    private void addSeasonalShape(int before, int after, double[] values, SeasonalShape shape) {
+        if (period <= 1) {
+            return;
+        }
         double[] bends = new double[SHAPE_SAMPLE_COUNT];
         for (int row = before + 1; row < after; row++) {
             int count = 0;
             for (int attempt = 2; attempt <= 2 * MAX_SHAPE_SEASON_COUNT + 1 && count < bends.length; attempt++) {
                 int shift = attempt / 2 * (attempt % 2 == 0 ? -period : period);
                 if (isReading(before + shift) && isReading(row + shift) && isReading(after + shift)) {
-                    double rise = lines[after + shift] - lines[before + shift];
-                    bends[count++] =
-                            lines[row + shift] - lines[before + shift] - rise * (row - before) / (after - before);
+                    bends[count++] = shape.measureOffset(row, shift);
                 }
             }
             Arrays.fill(bends, count, bends.length, 0);

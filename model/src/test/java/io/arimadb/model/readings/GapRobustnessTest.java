@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A few missing or stray readings barely move a fit, its rank or its forecast. NaN marks a missing reading. */
 class GapRobustnessTest {
@@ -239,6 +240,40 @@ class GapRobustnessTest {
         }
     }
 
+    @Test
+    void gapBesideASpikeKeepsItsSeasonalShape() {
+        SplittableRandom random = new SplittableRandom(1);
+        double[] values = IntStream.range(0, 104 * 96)
+                .mapToDouble(row -> 500 - 100 * Math.cos(2 * Math.PI * row / 96) + 0.3 * random.nextGaussian())
+                .toArray();
+        values[21 * 96] = 0;
+        double[] gappedValues = values.clone();
+        Arrays.fill(gappedValues, 20 * 96, 21 * 96, Double.NaN);
+
+        assertThat(computeVarianceRatio(gappedValues, values, "(1,0,0)(0,1,1)[96]"))
+                .isCloseTo(1, within(0.02));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-jump-after-stray-readings.md", withExceptions = AssertionError.class)
+    void edgesOfASquareWaveAreNoSpikes() {
+        SplittableRandom random = new SplittableRandom(1);
+        double[] values = IntStream.range(0, 10_000)
+                .mapToDouble(row -> (row % 96 < 40 ? 100 : 0) + 0.1 * random.nextGaussian())
+                .toArray();
+        double meanRatio = IntStream.range(0, 30)
+                .mapToDouble(_ -> {
+                    double[] gappedValues = values.clone();
+                    random.ints(6, 20, 9830)
+                            .forEach(start -> Arrays.fill(gappedValues, start, start + 150, Double.NaN));
+                    return computeVarianceRatio(gappedValues, values, "(1,0,1)");
+                })
+                .average()
+                .orElseThrow();
+
+        assertThat(meanRatio).isCloseTo(1, within(0.02));
+    }
+
     /** The level returns within half a season, so most readings of equal phase do not differ. */
     @ParameterizedTest
     @CsvSource({"2016, 9600, 576", "672, 9600, 288", "2016, 1000, 576", "2016, 18600, 576"})
@@ -417,6 +452,11 @@ class GapRobustnessTest {
                                                     model, rows, series.plan().getDrawnRowCount())));
                 })
                 .toList();
+    }
+
+    private static double computeVarianceRatio(double[] gappedValues, double[] completeValues, String order) {
+        return fitOrders(gappedValues, order).getFirst().model.getResidualVariance()
+                / fitOrders(completeValues, order).getFirst().model.getResidualVariance();
     }
 
     private static Readings.Series createSeries(double[] values, Order order) {
