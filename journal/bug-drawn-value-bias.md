@@ -156,3 +156,9 @@ that keeping the jumps would lower the typical error, as the third attempt did, 
 
 The reported standard error assumes one variance. On the complete feeders, a sandwich estimate over blocks of 900 rows is 24 times as large, so a shift of 20 is within
 the coefficient's real uncertainty. Reporting that estimate would pass the coefficients' check, but is another statistic than R's, which the documents promise. No fix that meets the case is left to try.
+
+## A double MA root
+
+**Open.** Case `draw_bias_double_ma_root`, found by a model that tested the draws of slow real roots. With a double root of 0.8 and 9% missing, the second coefficient is off by 1.8 standard errors over 100 seeds,
+against 0.1 in 4731dcf7. From reading, `redrawWithRealRoot` wins against the 32-lag model and then skips the one with 128. Left to try: compare it with that one too.
+Those draws stay, since they remove biases of up to 14. `denseGapsDoNotBiasADoubleMaRoot` is expected to fail.

@@ -61,3 +61,7 @@ which moves its variance by 3 to 4%. `edgesOfASquareWaveAreNoSpikes` is expected
 **Cost.** A seasonal order now loses the jumps that long runs hide, as a plain one does. On 200,000 rows of feeders with 10% missing in runs of 500, the variance ratio of `(2,1,0)(1,0,0)[48]` went from 1.01 to 0.96,
 and its seasonal coefficient's mean shift from -2.9 to 2.9 standard errors. Conversely, a random walk gets no false step at a break: with runs of 1,500, the scatter of its MA coefficient fell from
 2.8 to 0.5 standard errors. `draw_version` is 3.
+
+**Open regression.** Case `draw_temporary_shift_smoothed`, found by a model that tested these fixes. With both jumps of a 400-row shift in gaps, a seasonal order has 0.79 of the complete series' variance,
+against 1.00 in 4731dcf7. From reading, the second jump inflates `computeOtherDeviation`, so the plain window misses the first, and its decision binds. No fix was tried.
+`seasonalOrderKeepsTwoNearbyJumpsInGaps` is expected to fail. The shared decision stays, since the wrong ranks were worse.

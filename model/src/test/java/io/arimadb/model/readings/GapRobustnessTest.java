@@ -274,6 +274,23 @@ class GapRobustnessTest {
         assertThat(meanRatio).isCloseTo(1, within(0.02));
     }
 
+    @Test
+    @ExpectedToFail(value = "journal/bug-jump-after-stray-readings.md", withExceptions = AssertionError.class)
+    void seasonalOrderKeepsTwoNearbyJumpsInGaps() {
+        double[] values = simulateArma(10_000, 1, List.of(0.6), List.of());
+        Arrays.setAll(
+                values,
+                row -> 0.3 * values[row]
+                        + 20 * Math.sin(2 * Math.PI * row / 48)
+                        + (row >= 5000 && row < 5400 ? 30 : 0));
+        double[] gappedValues = values.clone();
+        Arrays.fill(gappedValues, 4976, 5025, Double.NaN);
+        Arrays.fill(gappedValues, 5376, 5425, Double.NaN);
+
+        assertThat(computeVarianceRatio(gappedValues, values, "(1,0,0)(0,1,0)[48]"))
+                .isCloseTo(1, within(0.05));
+    }
+
     /** The level returns within half a season, so most readings of equal phase do not differ. */
     @ParameterizedTest
     @CsvSource({"2016, 9600, 576", "672, 9600, 288", "2016, 1000, 576", "2016, 18600, 576"})

@@ -220,6 +220,19 @@ class GapSamplerTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-drawn-value-bias.md", withExceptions = AssertionError.class)
+    void denseGapsDoNotBiasADoubleMaRoot() {
+        assertUnbiased(
+                Order.of(0, 1, 2),
+                false,
+                40,
+                1,
+                seed -> TestSeries.integrateValues(
+                        TestSeries.simulateArma(ROW_COUNT, seed, List.of(), List.of(1.6, 0.64))),
+                seed -> createRunMask(ROW_COUNT, 1, seed));
+    }
+
+    @Test
     void gapsDoNotBiasASlowMaRootOfASeasonalOrder() {
         assertSeasonalOrderUnbiased(0.9);
         assertSeasonalOrderUnbiased(0.95);
