@@ -22,3 +22,5 @@ a search, which can be submitted again.
 A worker that a search keeps ending is not recognized: the search fails at `--fit-wait-timeout`, and the worker restarts until then.
 Counting workers' deaths against a search would fail the searches that only ran beside it, so each cause is fixed instead: [the buffers of chunks](bug-chunk-views-exhaust-heap.md),
 [sent rows](bug-sent-rows-exhaust-heap.md), and [late rows and chunks beyond the heap](bug-overlays-exhaust-heap.md). No other is known.
+
+The case failed once on b6eb94d6, with six kills, on a heavily loaded machine. Four further runs passed. The cause is not known, and no test shows it.

@@ -14,3 +14,6 @@ The time at which a report reached the peer would not do: a paused process reads
 **Sibling.** A peer passes on the reports that it has, and an earlier one replaced a later one of the same witness. `WitnessReports` now keeps the later.
 
 **Tests.** `WitnessedCommitTest.peerSurveyCountsOnlyTheReportsToTheRestartedCoordinator` and `delayedReportDoesNotReplaceALaterOneOfTheSameWitness`.
+
+A model testing this fix measured a cost (`moved_workers_delay_admission`). With one coordinator down and all workers at new addresses, a lagging coordinator is admitted
+after 25 to 30 s instead of 10. The workers probably register again only after `WorkerMembership.JOIN_TIMEOUT`.
