@@ -3,7 +3,10 @@ package io.arimadb.coordinator.chunk;
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.Blocking;
@@ -15,6 +18,7 @@ import io.arimadb.rpc.proto.DropChunksRequest;
 import io.arimadb.rpc.proto.ListChunksRequest;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -32,6 +36,9 @@ public final class ChunkMaintenance implements AutoCloseable {
     private final GuardedTask round = new GuardedTask("chunk maintenance", this::runRound);
     private final Set<Integer> listedWorkerIds = new HashSet<>();
     private final ListMultimap<Integer, ChunkId> pendingDrops = ArrayListMultimap.create();
+    /** By worker, the tables of its dropped chunks. It may still cache their corrections. */
+    private final SetMultimap<Integer, Long> cachedTableIds = HashMultimap.create();
+
     private final ListenableFuture<?> firstInventory;
     private volatile boolean isClosed;
 
@@ -105,10 +112,20 @@ public final class ChunkMaintenance implements AutoCloseable {
         if (pendingDrops.putAll(registry.removeOutdatedChunks())) {
             removalListener.run();
         }
-        for (int workerId :
-                pendingDrops.keySet().stream().filter(workers::isLive).toList()) {
+        Set<Long> existingTableIds = registry.getCurrentTables().keySet();
+        workers.getLiveWorkers().forEach(worker -> sendDrops(worker.id(), existingTableIds));
+    }
+
+    private void sendDrops(int workerId, Set<Long> existingTableIds) {
+        List<ChunkId> chunkIds = pendingDrops.removeAll(workerId);
+        Set<Long> tableIds = cachedTableIds.get(workerId);
+        chunkIds.forEach(id -> tableIds.add(id.getTableId()));
+        Set<Long> droppedTableIds = Sets.difference(tableIds, existingTableIds).immutableCopy();
+        tableIds.removeAll(droppedTableIds);
+        if (!chunkIds.isEmpty() || !droppedTableIds.isEmpty()) {
             DropChunksRequest request = DropChunksRequest.newBuilder()
-                    .addAllIds(pendingDrops.removeAll(workerId))
+                    .addAllIds(chunkIds)
+                    .addAllDroppedTableIds(droppedTableIds)
                     .build();
             var _ = cluster.client().startCall(workerId, stub -> stub.dropChunks(request));
         }

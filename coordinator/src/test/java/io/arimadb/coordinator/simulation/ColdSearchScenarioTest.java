@@ -67,6 +67,24 @@ class ColdSearchScenarioTest {
         assertThat(cluster.blockContents).hasSameSizeAs(blocks);
     }
 
+    @Test
+    void workersLearnOfADroppedTableAfterItsChunksAreGone() {
+        waitForCompletion(startSearch(writes.drawLoad(true)));
+        long tableId = table.getSnapshot().id();
+        table.runTransaction(List.of(new SimulatedTable.Truncate()));
+        cluster.loop.runFor(Duration.ofMinutes(1));
+        assertThat(cluster.workers).allSatisfy(worker -> {
+            assertThat(worker.chunks.listChunks().getBuiltChunksList()).isEmpty();
+            assertThat(worker.chunks.droppedTableIds).isEmpty();
+        });
+
+        table.recreate();
+        cluster.loop.runFor(Duration.ofMinutes(1));
+
+        assertThat(cluster.workers)
+                .allSatisfy(worker -> assertThat(worker.chunks.droppedTableIds).containsExactly(tableId));
+    }
+
     private SimulatedSearch startSearch(SimulatedTable.Insert load) {
         table.runTransaction(List.of(load));
         SimulatedLeader leader = new SimulatedLeader(cluster, Integer.MAX_VALUE);

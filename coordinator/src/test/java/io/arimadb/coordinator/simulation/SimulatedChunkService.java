@@ -22,6 +22,7 @@ import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.rpc.proto.RelayRequest;
 import io.arimadb.rpc.proto.RelayResponse;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,6 +48,7 @@ final class SimulatedChunkService {
     int spareCapacity = Integer.MAX_VALUE;
 
     long builtChunkCount;
+    final List<Long> droppedTableIds = new ArrayList<>();
 
     /** In order of eviction. */
     private final SequencedMap<ChunkId, StoredChunk> chunksById = new LinkedHashMap<>();
@@ -148,6 +150,7 @@ final class SimulatedChunkService {
 
     Acknowledgement dropChunks(DropChunksRequest request) {
         request.getIdsList().forEach(chunksById::remove);
+        droppedTableIds.addAll(request.getDroppedTableIdsList());
         return Acknowledgement.getDefaultInstance();
     }
 

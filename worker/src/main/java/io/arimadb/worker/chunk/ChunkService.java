@@ -1,7 +1,6 @@
 package io.arimadb.worker.chunk;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
@@ -45,7 +44,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The worker's side of {@code chunks.proto}. */
@@ -220,8 +218,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             // Unlike an evicted chunk, a dropped one is not built here again.
             Set<ChunkId> ids = Set.copyOf(request.getIdsList());
             statistics.removeValues(key -> listSourceChunks(key).stream().anyMatch(ids::contains));
-            Set<Long> tableIds = ids.stream().map(ChunkId::getTableId).collect(Collectors.toSet());
-            overlayCache.removeTables(Sets.difference(tableIds, store.listTableIds()));
+            overlayCache.removeTables(Set.copyOf(request.getDroppedTableIdsList()));
             return Acknowledgement.getDefaultInstance();
         });
     }

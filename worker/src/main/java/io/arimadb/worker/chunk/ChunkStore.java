@@ -23,7 +23,6 @@ import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,10 +206,6 @@ public final class ChunkStore implements AutoCloseable {
             }
         });
         return inventory.build();
-    }
-
-    synchronized Set<Long> listTableIds() {
-        return entries.keySet().stream().map(view -> view.getId().getTableId()).collect(Collectors.toSet());
     }
 
     void dropChunks(Collection<ChunkId> ids) {

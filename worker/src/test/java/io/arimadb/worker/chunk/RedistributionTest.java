@@ -190,7 +190,7 @@ class RedistributionTest {
         assertThat(buildChunk(1, 6, Tombstones.EMPTY, 1, lateBlock)).isZero();
 
         buildChunk(1, 7, Tombstones.EMPTY, 0);
-        assertThat(buildChunk(1, 8, Tombstones.EMPTY, 1, lateBlock)).isPositive();
+        assertThat(buildChunk(1, 10, Tombstones.EMPTY, 1, lateBlock)).isPositive();
     }
 
     /** The block remains a source while it has rows of other chunks. */
@@ -218,7 +218,7 @@ class RedistributionTest {
     }
 
     @Test
-    void releasesTheOverlaysOfATableWithItsLastChunk() {
+    void releasesTheOverlaysOfADroppedTable() {
         BlockSource lateBlock = writeLateBlock(5);
         buildChunk(1, 5, Tombstones.EMPTY, 1, lateBlock);
         buildChunk(1, 6, Tombstones.EMPTY, 1, lateBlock);
@@ -226,8 +226,14 @@ class RedistributionTest {
         assertThat(buildChunk(1, 7, Tombstones.EMPTY, 1, lateBlock)).isZero();
 
         dropChunks(_ -> true);
+        assertThat(buildChunk(1, 8, Tombstones.EMPTY, 1, lateBlock)).isZero();
+        long tableId = chunkStores.getFirst().listChunks().getSpareChunks(0).getTableId();
+        dropChunks(_ -> true, tableId + 1);
+        assertThat(buildChunk(1, 9, Tombstones.EMPTY, 1, lateBlock)).isZero();
 
-        assertThat(buildChunk(1, 8, Tombstones.EMPTY, 1, lateBlock)).isPositive();
+        dropChunks(_ -> true, tableId);
+
+        assertThat(buildChunk(1, 10, Tombstones.EMPTY, 1, lateBlock)).isPositive();
     }
 
     @Test
@@ -300,8 +306,9 @@ class RedistributionTest {
         assertThat(ChunkBuilder.splitIntoBatches(chunks, 64, 32, 1 << 20)).hasSize(8);
     }
 
-    private void dropChunks(Predicate<ChunkId> filter) {
+    private void dropChunks(Predicate<ChunkId> filter, Long... droppedTableIds) {
         DropChunksRequest request = DropChunksRequest.newBuilder()
+                .addAllDroppedTableIds(List.of(droppedTableIds))
                 .addAllIds(chunkStores.getFirst().listChunks().getSpareChunksList().stream()
                         .filter(filter)
                         .toList())
