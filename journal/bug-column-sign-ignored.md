@@ -16,3 +16,6 @@ Test: `ColumnNamesTest.distinguishesNamesByNonAsciiSymbols`. Cost: `aFRR ↑` no
 
 A model testing that found that NFKC maps `₨`, `℉` and `㎿` to letters, which were then dropped, so `Price (₨)` replaced `Price ($)` (`unit_symbols_match_column`).
 Each symbol is now selected first, and compared with its letters. The same test covers it.
+
+A model testing the loader found that `‰` matched `%`, `″` matched `′`, and `$/€` matched `€/$` (`loader_punctuation_units_match`). Unicode classes `‰` and the primes as punctuation,
+and the order of symbols was ignored. They now count as symbols, and the order must agree. The same test covers it.

@@ -17,7 +17,7 @@ public final class ColumnNames {
 
     private static final Pattern MINUS = Pattern.compile("[−\\p{Pd}]");
     private static final Pattern NON_SIGN = Pattern.compile("[^-+\\p{InArrows}]");
-    private static final Pattern NON_SYMBOL = Pattern.compile("[=|~]|[^-%\\p{Sc}\\p{Sm}\\p{So}]");
+    private static final Pattern NON_SYMBOL = Pattern.compile("[=|~]|[^-%‰‱′″\\p{Sc}\\p{Sm}\\p{So}]");
     private static final Pattern TIME_NAME = Pattern.compile("t|ts|.{0,12}(date|time|timestamp)(utc|gmt|local)?");
 
     private ColumnNames() {}
@@ -51,8 +51,13 @@ public final class ColumnNames {
         return normalizeName(first).equals(normalizeName(second))
                 && splitBetweenDigits(first).equals(splitBetweenDigits(second))
                 && getSigns(first).equals(getSigns(second))
-                && (getSymbols(first).containsAll(getSymbols(second))
-                        || getSymbols(second).containsAll(getSymbols(first)));
+                && (includesSymbols(first, second) || includesSymbols(second, first));
+    }
+
+    /** Returns whether {@code name} has all symbols of {@code otherName}, in the same order. */
+    private static boolean includesSymbols(String name, String otherName) {
+        List<String> otherSymbols = getSymbols(otherName);
+        return getSymbols(name).stream().filter(otherSymbols::contains).toList().equals(otherSymbols);
     }
 
     private static List<String> splitBetweenDigits(String name) {
@@ -73,6 +78,7 @@ public final class ColumnNames {
                 .mapToObj(Character::toString)
                 .filter(character -> isSymbol(character) || isSymbol(normalizeSymbols(character)))
                 .map(ColumnNames::normalizeSymbols)
+                .distinct()
                 .toList();
     }
 

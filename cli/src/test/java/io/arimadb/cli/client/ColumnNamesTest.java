@@ -31,6 +31,10 @@ class ColumnNamesTest {
         "Price ($), Price (₨)",
         "Temp (℃), Temp (℉)",
         "P (㎾), P (㎿)",
+        "Salinity (%), Salinity (‰)",
+        "Salinity (‰), Salinity (‱)",
+        "Depth (′), Depth (″)",
+        "Rate ($/€), Rate (€/$)",
         "P 🔼, P 🔽"
     })
     void distinguishesNamesByNonAsciiSymbols(String name, String otherName) {

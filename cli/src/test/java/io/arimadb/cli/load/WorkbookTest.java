@@ -71,6 +71,22 @@ class WorkbookTest {
                 .containsExactly("2024-01-31 12:00:00|12:00|1.024|t", "2024-02-01 00:00:00|24:00|872|NULL");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "1.1000000000000001, 1.1",
+        "7.0000000000000007E-2, 0.07",
+        "1.0000000000000001E-5, 0.00001",
+        "1.10000000000000000002, 1.1",
+        "100.000000000000000001, 100",
+        "0.30000000000000004, 0.30000000000000004",
+        "1234567890123456789, 1234567890123456789"
+    })
+    void readsFractionsAsTheShortestDecimalOfTheirDouble(String storedText, String expectedText) throws Exception {
+        Path file = writeCells("<c r='A2'><v>1</v></c><c r='B2'><v>" + storedText + "</v></c>");
+
+        assertThat(loadIntoNewTable(file, "--column-type", "v=text").rows()).containsExactly("1|" + expectedText);
+    }
+
     @Test
     void requiresChoiceAmongSheets() throws Exception {
         Path file = writeWorkbook(workbook -> List.of("North", "South").forEach(name -> {

@@ -25,6 +25,9 @@ final class WorkbookCells {
     /** The first serial number after the year 9999. */
     private static final BigDecimal SERIAL_LIMIT = BigDecimal.valueOf(2_958_466);
 
+    /** Every decimal of at most this many digits survives a conversion to a double and back. */
+    private static final int DOUBLE_DIGIT_COUNT = 15;
+
     private WorkbookCells() {}
 
     /**
@@ -75,7 +78,20 @@ final class WorkbookCells {
             }
             return time.toLocalDate() + (hasTime || !isMidnight ? " " + time.toLocalTime() : "");
         }
-        return number.toString();
+        return shortenFraction(number).toString();
+    }
+
+    /** A cell holds a double, which Excel writes with up to 17 digits: 1.1 as 1.1000000000000001. Integers keep all digits. */
+    private static BigDecimal shortenFraction(BigDecimal number) {
+        double value = number.doubleValue();
+        if (number.precision() <= DOUBLE_DIGIT_COUNT
+                || number.stripTrailingZeros().scale() <= 0
+                || value == 0
+                || Double.isInfinite(value)) {
+            return number;
+        }
+        BigDecimal shortest = BigDecimal.valueOf(value).stripTrailingZeros();
+        return shortest.setScale(Math.max(0, shortest.scale()));
     }
 
     /** Formats elapsed time, as in [h]:mm, with hours that continue past 24. */
