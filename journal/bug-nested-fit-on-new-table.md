@@ -9,5 +9,6 @@ It now also does so if the snapshot's table has a lower id, since ids increase i
 
 Tests: `nestedFitIsAnalyzedOnATableRecreatedAfterTheSnapshot` and `forecastWarnsOfATableRecreatedInItsOwnTransaction` in `StatementSnapshotTest`.
 
-Open: the analysis still fails if the snapshot has no table of that name, and another session creates it before the fit (`nestedFitIsAnalyzedOnATableAbsentFromTheSnapshot`, expected to fail).
-No fix was tried. One must distinguish that table from one that the session's own transaction has dropped, for example by the snapshot's last table id, which `ReadView` does not expose.
+The analysis still failed with 42P01 if the snapshot had no table of that name, and another session created it before the fit. Release 0.5.1 had analyzed it.
+A later snapshot is now taken if the fitted table's id exceeds the snapshot's last table id. That distinguishes it from a table that the session's own transaction has dropped.
+Tests: `nestedFitIsAnalyzedOnATableAbsentFromTheSnapshot` and `tableDroppedInItsOwnTransactionKeepsTheSnapshot`.

@@ -131,6 +131,10 @@ public final class CatalogState {
                 blocks.getUncommittedBlocks(blockId.transactionId()).get(blockId));
     }
 
+    public long getLastTableId() {
+        return lastTableId;
+    }
+
     /** Returns all tables in name order. */
     public Collection<TableSnapshot> getTables() {
         return tables.values();

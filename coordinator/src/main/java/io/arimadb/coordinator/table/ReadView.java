@@ -17,6 +17,9 @@ public interface ReadView extends AutoCloseable {
         return getCatalogState().findTable(tableName);
     }
 
+    /** Returns the id that exactly the tables committed after this snapshot exceed. Does not wait for a confirmation. */
+    long getLastTableId();
+
     /** Returns the tables in order of name. */
     List<TableDescription> listTables();
 

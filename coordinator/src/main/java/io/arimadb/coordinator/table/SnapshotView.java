@@ -46,6 +46,11 @@ final class SnapshotView implements ReadView {
     }
 
     @Override
+    public long getLastTableId() {
+        return state.getLastTableId();
+    }
+
+    @Override
     public List<TableDescription> listTables() {
         return getCatalogState().getTables().stream()
                 .map(SnapshotView::describeTable)

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A function and its arguments read the same rows as the rest of their statement. */
 class StatementSnapshotTest extends SqlTestBase {
@@ -90,10 +89,21 @@ class StatementSnapshotTest extends SqlTestBase {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-nested-fit-on-new-table.md")
     void nestedFitIsAnalyzedOnATableAbsentFromTheSnapshot() throws SQLException {
         execute("DROP TABLE t");
         assertAnalysisReadsTableCreatedAfterSnapshot();
+    }
+
+    @Test
+    void tableDroppedInItsOwnTransactionKeepsTheSnapshot() {
+        try (Transaction transaction = beginTransaction()) {
+            transaction.dropTable("t");
+            try (StatementScope scope = openScope(transaction)) {
+                FitRow fit = coordinator.getFits().getCompleteFit(Long.parseLong(fitId));
+
+                assertThat(scope.getTablesForFit(fit)).isSameAs(scope.getTables());
+            }
+        }
     }
 
     @Test

@@ -148,6 +148,11 @@ class PushdownTest {
         }
 
         @Override
+        public long getLastTableId() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public List<TableDescription> listTables() {
             return List.of(TABLE);
         }

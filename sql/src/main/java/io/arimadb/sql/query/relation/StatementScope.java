@@ -79,7 +79,7 @@ public final class StatementScope implements AutoCloseable {
     }
 
     /**
-     * Returns the statement's snapshot, unless {@code fit} has read a later version of its table, or a replacement. The result is
+     * Returns the statement's snapshot, unless {@code fit} has read a later version of its table, or a later table. The result is
      * then a snapshot that includes that version, and the same one in each call.
      */
     public ReadView getTablesForFit(FitRow fit) {
@@ -92,11 +92,11 @@ public final class StatementScope implements AutoCloseable {
                 .getTableId();
         boolean precedesFit = getTables()
                 .findUnconfirmedTable(tableName)
-                .filter(table -> table.id() != TableSnapshot.UNCOMMITTED_ID)
                 // Table ids increase in commit order.
-                .filter(table -> table.id() < fittedTableId
-                        || (table.id() == fittedTableId && table.version() < fit.snapshotVersion()))
-                .isPresent();
+                .map(table -> table.id() != TableSnapshot.UNCOMMITTED_ID
+                        && (table.id() < fittedTableId
+                                || (table.id() == fittedTableId && table.version() < fit.snapshotVersion())))
+                .orElse(getTables().getLastTableId() < fittedTableId);
         if (!precedesFit) {
             return getTables();
         }
