@@ -6,8 +6,8 @@
 
 **Cause.** For each table, `BlockTransaction` replayed all earlier statements, and each replayed DROP scanned the open transactions, which include one pin for each dropped table. The loop had no explicit check for cancellation.
 
-**Fix.** A DROP replays only the statements of its own table. A conflict on another table is thus reported by a later statement or by the commit. Each read of the catalog by a statement checks for cancellation. `DROP TABLE IF EXISTS` and `TRUNCATE` of many tables still replay all statements, so they stay slow.
+**Fix.** DROP, TRUNCATE, CREATE, GRANT, a first write and the check of `IF EXISTS` replay only the statements of their own table. A conflict on another table is thus reported by a later query or by the commit. Each read of the catalog by a statement checks for cancellation. The removals of a transaction share one reader of `SnapshotPins`, which logs at most one record per round. It pins as of the first removal's state, and so can also retain blocks of the later tables that were retired since then.
 
-**Tests.** `TransactionTest.dropDoesNotReplayTheStatementsOfOtherTables` and `interruptCancelsDropAndTruncate`.
+**Failed attempt.** The first fix changed only the replay of a plain DROP. That took 0.4 s if it ended before its pins became due, after 1.5 s. On a machine with a load of about 90, it still exceeded its timeout of 60 s. A TRUNCATE of the 3,000 tables had not finished after 4 minutes, and each of six thread dumps was in the scan of the open transactions. It now takes 0.6 s, and `DROP TABLE IF EXISTS` 0.9 s.
 
-**Still open.** The case still fails. On a machine with a load of about 90, the statement is now canceled after 62.9 s by its timeout of 60 s, but does not finish. The remaining cost has not been profiled and has no test. A suspect is the catalog record that `SnapshotPins` writes for each dropped table.
+**Tests.** In `TransactionTest`: `dropDoesNotReplayTheStatementsOfOtherTables`, `truncateCreateAndGrantDoNotReplayTheStatementsOfOtherTables`, `removalsOfManyTablesShareTheirPins` and `interruptCancelsDropAndTruncate`.

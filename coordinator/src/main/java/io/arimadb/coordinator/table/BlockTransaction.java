@@ -132,7 +132,8 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void changeGrants(String tableName, Collection<Grant> grants, boolean isGranted) {
-        addCheckedStatement(TableStatements.changeGrants(previewStatements(), tableName, grants, isGranted));
+        addCheckedStatement(
+                TableStatements.changeGrants(previewTable(readSnapshot(), tableName), tableName, grants, isGranted));
     }
 
     @Override
@@ -203,6 +204,12 @@ final class BlockTransaction implements Transaction {
     }
 
     @Override
+    public synchronized boolean hasTable(String tableName) {
+        CatalogState committed = readSnapshot(state -> List.of(state.findUser(user), state.findTable(tableName)));
+        return previewTable(committed, tableName).findTable(tableName).isPresent();
+    }
+
+    @Override
     public synchronized boolean hasWritten(String tableName) {
         PendingRows pending = pendingByTable.get(tableName);
         return (pending != null && !pending.isEmpty())
@@ -223,8 +230,10 @@ final class BlockTransaction implements Transaction {
         viewCount++;
         pendingByTable.values().forEach(PendingRows::flush);
         // The view confirms each table that is read.
-        ReadView view =
-                createView(statements.isEmpty() ? readSnapshot(state -> state.findUser(user)) : previewStatements());
+        ReadView view = createView(
+                statements.isEmpty()
+                        ? readSnapshot(state -> state.findUser(user))
+                        : readSnapshot().previewStatements(user, statements));
         if (transactionId != null) {
             tables.getRegistrar().flushBlocks(transactionId);
         }
@@ -415,8 +424,13 @@ final class BlockTransaction implements Transaction {
                 (reader, request) -> tables.openScan(user, reader, request));
     }
 
-    private CatalogState previewStatements() {
-        return readSnapshot().previewStatements(user, statements);
+    /** Replays only the statements of {@code tableName}, so that a command on many tables does not replay all for each. */
+    private CatalogState previewTable(CatalogState committed, String tableName) {
+        return committed.previewStatements(
+                user,
+                statements.stream()
+                        .filter(statement -> statement.getTableName().equals(tableName))
+                        .toList());
     }
 
     /** Returns the committed state that a statement reads. */
@@ -499,7 +513,7 @@ final class BlockTransaction implements Transaction {
         memory.reserveStatements(statements, List.of(statement));
         statements.add(statement);
         try {
-            previewStatements();
+            previewTable(readSnapshot(), statement.getTableName());
         } catch (RuntimeException e) {
             statements.removeLast();
             throw e;
@@ -511,7 +525,7 @@ final class BlockTransaction implements Transaction {
         checkUsable();
         PendingRows pending = pendingByTable.get(tableName);
         if (pending == null || !pending.checkedPrivileges.contains(privilege)) {
-            CatalogState state = previewStatements();
+            CatalogState state = previewTable(readSnapshot(), tableName);
             state.checkPrivilege(user, state.getTable(tableName), privilege);
             pending = openPendingRows(state.getTable(tableName));
             pending.checkedPrivileges.add(privilege);
@@ -520,11 +534,7 @@ final class BlockTransaction implements Transaction {
     }
 
     private PendingRows getOwnedRows(String tableName) {
-        // Replaying the statements of other tables would make a DROP of many tables cubic in their count.
-        List<TableStatement> tableStatements = statements.stream()
-                .filter(statement -> statement.getTableName().equals(tableName))
-                .toList();
-        CatalogState state = readSnapshot().previewStatements(user, tableStatements);
+        CatalogState state = previewTable(readSnapshot(), tableName);
         state.checkOwner(user, state.getTable(tableName));
         return openPendingRows(state.getTable(tableName));
     }

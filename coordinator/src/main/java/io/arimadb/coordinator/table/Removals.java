@@ -96,15 +96,20 @@ final class Removals implements AutoCloseable {
         return hasLoggedConflict;
     }
 
-    /** A pin does not keep blocks that are written after it, so a later version can need its own. */
+    /**
+     * All tables share the reader of the oldest state, so that they share its catalog records. A pin does not keep blocks that
+     * are written after it, so a later version of a table can need its own reader.
+     */
     private void pinBlocks(CatalogState state, TableSnapshot table, KeyRangeSet keys) {
         TableSnapshot pinned = lastPinnedByTableId.get(table.id());
         if (pinned == null
                 || table.getBlocks().stream()
                         .anyMatch(block -> keys.overlaps(block.keyRange())
                                 && !pinned.blocksById().containsKey(block.id()))) {
-            readers.add(pins.openReader(state));
-            readers.getLast().addTable(table.id());
+            if (readers.isEmpty() || pinned != null) {
+                readers.add(pins.openReader(state));
+            }
+            (pinned == null ? readers.getFirst() : readers.getLast()).addTable(table.id());
             lastPinnedByTableId.put(table.id(), table);
         }
     }

@@ -71,6 +71,9 @@ public interface Transaction extends AutoCloseable {
     /** Adds a block that a worker has written to a target from {@link #reserveBlock}. An empty block is ignored. */
     void addBlock(String tableName, WrittenBlock block);
 
+    /** Returns whether a view that was opened now would have the table. */
+    boolean hasTable(String tableName);
+
     /** Returns whether this transaction has created the table or changed its rows. Makes no remote call. */
     boolean hasWritten(String tableName);
 

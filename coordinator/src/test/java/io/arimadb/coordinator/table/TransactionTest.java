@@ -15,9 +15,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multisets;
+import com.google.common.reflect.Reflection;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
+import io.arimadb.coordinator.catalog.Grant;
 import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.storage.BlockId;
@@ -33,9 +36,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,6 +73,58 @@ class TransactionTest {
             assertThatThrownBy(transaction::commit).hasMessageContaining(firstTable);
         }
         assertThat(readRows(cluster, secondTable)).hasSize(1);
+    }
+
+    @Test
+    void truncateCreateAndGrantDoNotReplayTheStatementsOfOtherTables() {
+        String firstTable = createTable(cluster, createRows(LongStream.of(1), 1));
+        String secondTable = createTable(cluster, createRows(LongStream.of(1), 1));
+        try (Transaction transaction = cluster.begin()) {
+            transaction.truncateTable(firstTable);
+            // Any replay of the first statement now throws.
+            runTransaction(cluster, other -> other.dropTable(firstTable));
+            transaction.truncateTable(secondTable);
+            transaction.changeGrants(secondTable, List.of(new Grant(Grant.PUBLIC, Privilege.INSERT)), true);
+            transaction.dropTable(secondTable);
+            assertThat(transaction.hasTable(secondTable)).isFalse();
+            transaction.createTable(
+                    secondTable, cluster.catalog.read().getTable(secondTable).schema());
+            assertThat(transaction.hasTable(secondTable)).isTrue();
+
+            assertThatThrownBy(transaction::commit).hasMessageContaining(firstTable);
+        }
+        assertThat(readRows(cluster, secondTable)).hasSize(1);
+    }
+
+    @Test
+    void removalsOfManyTablesShareTheirPins() {
+        List<String> tableNames = Stream.generate(() -> createTable(cluster, createRows(LongStream.of(1), 1)))
+                .limit(10)
+                .toList();
+        List<Long> tableIds = tableNames.stream()
+                .map(name -> cluster.catalog.read().getTable(name).id())
+                .toList();
+        // The first round of pins blocks until all tables are dropped, so there are at most two rounds.
+        CompletableFuture<Boolean> dropCompletion = new CompletableFuture<>();
+        AtomicInteger pinRecordCount = new AtomicInteger();
+        Catalog catalog = Reflection.newProxy(Catalog.class, (_, method, arguments) -> {
+            if (method.getName().equals("executeOrResolve")) {
+                dropCompletion.join();
+                pinRecordCount.incrementAndGet();
+            }
+            return method.invoke(cluster.catalog, arguments);
+        });
+        try (ReplicatedTables tables =
+                new ReplicatedTables(catalog, cluster.client, cluster.placement, cluster.budget)) {
+            try (Transaction transaction = tables.begin(UserIdentity.FIRST_ADMINISTRATOR)) {
+                tableNames.forEach(transaction::dropTable);
+                dropCompletion.complete(true);
+                waitUntil(() -> listPinnedTableIds().containsAll(tableIds));
+            }
+            waitUntil(() -> Collections.disjoint(listPinnedTableIds(), tableIds));
+        }
+
+        assertThat(pinRecordCount).hasValueBetween(1, 2);
     }
 
     @Test
@@ -317,5 +375,11 @@ class TransactionTest {
                     () -> Collections.disjoint(blockIds, cluster.catalog.read().getReleasableBlocks()));
         }
         waitUntil(() -> cluster.catalog.read().getReleasableBlocks().containsAll(blockIds));
+    }
+
+    private static List<Long> listPinnedTableIds() {
+        return cluster.catalog.read().getOpenTransactions().stream()
+                .flatMap(transaction -> transaction.pinnedTableIds().stream())
+                .toList();
     }
 }

@@ -144,7 +144,7 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
 
     public String dropTables(Statement.DropTables drop) {
         for (String tableName : drop.tableNames()) {
-            if (drop.ifExists() && !hasTable(tableName)) {
+            if (drop.ifExists() && !context.getTransaction().hasTable(tableName)) {
                 context.sendNotice("table \"%s\" does not exist, skipping".formatted(tableName));
             } else {
                 context.getTransaction().dropTable(tableName);
@@ -178,16 +178,10 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
     }
 
     private boolean shouldSkipCreation(String tableName, boolean ifNotExists) {
-        boolean shouldSkip = ifNotExists && hasTable(tableName);
+        boolean shouldSkip = ifNotExists && context.getTransaction().hasTable(tableName);
         if (shouldSkip) {
             context.sendNotice("relation \"%s\" already exists, skipping".formatted(tableName));
         }
         return shouldSkip;
-    }
-
-    private boolean hasTable(String tableName) {
-        try (ReadView view = context.getTransaction().openView()) {
-            return view.findTable(tableName).isPresent();
-        }
     }
 }
