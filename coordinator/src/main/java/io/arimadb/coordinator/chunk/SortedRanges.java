@@ -45,9 +45,16 @@ public final class SortedRanges {
     /** The first batch of a cold worker can take several seconds. */
     private static final Duration STALL_REPORT_DELAY = Duration.ofSeconds(10);
 
+    /** A search holds its capacity in the queue while it waits, and can build its chunks without the sort. */
+    static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
+    /** After a stall, searches do not wait for the table's sorts for this long, unless one of them succeeds. */
+    static final Duration STALL_RETENTION = Duration.ofMinutes(5);
+
     private final Function<TableSnapshot, ListenableFuture<?>> sortStarter;
     private final Map<Long, Sort> sortsByTableId = new ConcurrentHashMap<>();
     private final Map<Long, RunningSort> runningSortsByTableId = new ConcurrentHashMap<>();
+    private final Map<Long, Long> stallExpiryNanosByTableId = new ConcurrentHashMap<>();
     private final AtomicInteger openSeriesCount = new AtomicInteger();
 
     /**
@@ -85,6 +92,7 @@ public final class SortedRanges {
 
     public void addSort(Sort sort) {
         sortsByTableId.put(sort.base.id(), sort);
+        stallExpiryNanosByTableId.remove(sort.base.id());
     }
 
     public void removeSort(Sort sort) {
@@ -102,7 +110,7 @@ public final class SortedRanges {
     }
 
     /**
-     * Waits until the table's ranges are sorted, if they can be within the timeout of {@code context}.
+     * Waits until the table's ranges are sorted, unless the sort stalls, or an earlier search has seen it stall.
      *
      * @param progressListener receives, at each poll, the sort's base and all its blocks so far
      */
@@ -111,7 +119,8 @@ public final class SortedRanges {
             Scheduler scheduler,
             BiConsumer<TableSnapshot, Map<KeyRange, WrittenBlock>> progressListener) {
         long tableId = context.getSnapshot().id();
-        waitWhileAdvancing(scheduler, sortStarter.apply(context.getSnapshot()), context, () -> {
+        ListenableFuture<?> sortEnd = sortStarter.apply(context.getSnapshot());
+        IntSupplier progress = () -> {
             RunningSort running = runningSortsByTableId.get(tableId);
             if (running == null) {
                 return 0;
@@ -119,7 +128,15 @@ public final class SortedRanges {
             Map<KeyRange, WrittenBlock> blocks = running.blocks.get();
             progressListener.accept(running.base, blocks);
             return blocks.size();
-        });
+        };
+        Clock clock = scheduler.getClock();
+        stallExpiryNanosByTableId.values().removeIf(expiryNanos -> clock.getNanos() - expiryNanos >= 0);
+        if (!stallExpiryNanosByTableId.containsKey(tableId)) {
+            waitWhileAdvancing(scheduler, sortEnd, context, progress);
+            if (!sortEnd.isDone()) {
+                stallExpiryNanosByTableId.put(tableId, clock.getNanos() + STALL_RETENTION.toNanos());
+            }
+        }
         Sort sort = sortsByTableId.get(tableId);
         if (sort != null) {
             context.addBytesRedistributed(sort.unclaimedBytes.getAndSet(0));
@@ -127,9 +144,9 @@ public final class SortedRanges {
     }
 
     /**
-     * Returns when {@code sortEnd} is done, or {@code progress} has not changed for the timeout of {@code context}. A search
-     * that left a running sort would start a second exchange beside it. The time since the last progress counts towards
-     * the timeout of the builds that follow.
+     * Returns when {@code sortEnd} is done, or {@code progress} has not changed for {@link #STALL_TIMEOUT} or the timeout of
+     * {@code context}. A search that left an advancing sort would start a second exchange beside it. The time since the last
+     * progress counts towards the timeout of the builds that follow.
      */
     static void waitWhileAdvancing(
             Scheduler scheduler, ListenableFuture<?> sortEnd, SeriesContext context, IntSupplier progress) {
@@ -137,11 +154,12 @@ public final class SortedRanges {
         RetryPolicy policy = context.getRetryPolicy();
         Duration reportDelay =
                 Comparators.min(STALL_REPORT_DELAY, policy.timeout().dividedBy(2));
+        Duration stallTimeout = Comparators.min(STALL_TIMEOUT, policy.timeout());
         int sortedCount = progress.getAsInt();
         long progressNanos = clock.getNanos();
         boolean isReported = false;
         Duration stall = Duration.ZERO;
-        while (!sortEnd.isDone() && stall.compareTo(policy.timeout()) < 0) {
+        while (!sortEnd.isDone() && stall.compareTo(stallTimeout) < 0) {
             scheduler.await(scheduler.startTimeout(sortEnd, Comparators.min(POLL_INTERVAL, reportDelay)));
             int latestCount = progress.getAsInt();
             long nowNanos = clock.getNanos();

@@ -13,20 +13,23 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.rpc.scheduler.Clock;
 import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.rpc.scheduler.SystemClock;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.Tombstones;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 import org.pcollections.TreePVector;
@@ -42,19 +45,15 @@ class SortedRangesTest {
     private final AtomicInteger sortedCount = new AtomicInteger();
     private final List<String> phases = new ArrayList<>();
     private final SeriesContext context = new SeriesContext(
-            new TableSnapshot(
-                    1,
-                    "load",
-                    "admin",
-                    new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0),
-                    1,
-                    TreePMap.empty(),
-                    Tombstones.EMPTY,
-                    new ChangeLog(0, TreePVector.empty()),
-                    TreePSet.empty()),
-            UserIdentity.FIRST_ADMINISTRATOR,
-            TIMEOUT,
-            phase -> phases.add(phase.getDescription()));
+            createSnapshot(1), UserIdentity.FIRST_ADMINISTRATOR, TIMEOUT, phase -> phases.add(phase.getDescription()));
+    private final Clock virtualClock = new VirtualClock();
+    private final Scheduler virtualScheduler =
+            new Scheduler(virtualClock, new Random(0), Runnable::run, RpcCalls::toException);
+    private final List<Long> requestedTableIds = new ArrayList<>();
+    private final SortedRanges sortedRanges = new SortedRanges(table -> {
+        requestedTableIds.add(table.id());
+        return sortEnd;
+    });
 
     @Test
     void waitsBeyondTheTimeoutForASortThatAdvances() {
@@ -88,7 +87,6 @@ class SortedRangesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-search-waits-for-stalled-sort.md", withExceptions = AssertionError.class)
     void stopsWaitingForAStalledSortWithinAMinuteWithTheDefaultTimeout() {
         Clock clock = new VirtualClock();
         SortedRanges.waitWhileAdvancing(
@@ -102,6 +100,67 @@ class SortedRangesTest {
                 () -> 0);
 
         assertThat(Duration.ofNanos(clock.getNanos())).isLessThan(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void laterSearchRequestsAStalledSortButDoesNotWaitForIt() {
+        assertThat(measureWait(1)).isEqualTo(SortedRanges.STALL_TIMEOUT);
+
+        sortedRanges.trackProgress(new SortedRanges.RunningSort(createSnapshot(1), Map::of));
+        assertThat(measureWait(1)).isZero();
+        assertThat(requestedTableIds).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void stallOfOneTableDoesNotEndTheWaitForAnother() {
+        measureWait(1);
+        assertThat(measureWait(2)).isEqualTo(SortedRanges.STALL_TIMEOUT);
+    }
+
+    @Test
+    void searchWaitsAgainAfterASortOfTheTableHasSucceeded() {
+        measureWait(1);
+        sortedRanges.addSort(new SortedRanges.Sort(
+                createSnapshot(1),
+                Map.of(new KeyRange(0, 1), WrittenBlock.getDefaultInstance()),
+                List.of(),
+                _ -> true,
+                new AtomicLong()));
+        assertThat(measureWait(1)).isEqualTo(SortedRanges.STALL_TIMEOUT);
+    }
+
+    @Test
+    void searchWaitsAgainAfterTheStallHasExpired() {
+        measureWait(1);
+        virtualScheduler.await(virtualClock.startTimer(SortedRanges.STALL_RETENTION.toNanos()));
+        assertThat(measureWait(1)).isEqualTo(SortedRanges.STALL_TIMEOUT);
+    }
+
+    /** Returns the virtual time that a search of {@code tableId} waits for a sort that never advances. */
+    private Duration measureWait(long tableId) {
+        long startNanos = virtualClock.getNanos();
+        sortedRanges.sortRanges(
+                new SeriesContext(
+                        createSnapshot(tableId),
+                        UserIdentity.FIRST_ADMINISTRATOR,
+                        CoordinatorConfig.DEFAULT_FIT_WAIT_TIMEOUT,
+                        _ -> {}),
+                virtualScheduler,
+                (_, _) -> {});
+        return Duration.ofNanos(virtualClock.getNanos() - startNanos);
+    }
+
+    private static TableSnapshot createSnapshot(long tableId) {
+        return new TableSnapshot(
+                tableId,
+                "load",
+                "admin",
+                new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0),
+                1,
+                TreePMap.empty(),
+                Tombstones.EMPTY,
+                new ChangeLog(0, TreePVector.empty()),
+                TreePSet.empty());
     }
 
     /** Advances by the delay of each timer when the timer starts. */
