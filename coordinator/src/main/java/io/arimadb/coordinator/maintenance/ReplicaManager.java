@@ -28,6 +28,7 @@ final class ReplicaManager {
     private final FileSweeper sweeper;
     private final ReplicaRepairer repairer;
     private final GracePeriod<Integer> downWorkers;
+    private final GracePeriod<Integer> disconnectedWorkers;
     private final GracePeriod<Integer> drainingWorkers;
     /** For each draining worker, the transactions that were open when it started draining, and may have written to it. */
     private final Map<Integer, Set<OpenTransaction>> earlierTransactions = new HashMap<>();
@@ -40,6 +41,7 @@ final class ReplicaManager {
         sweeper = new FileSweeper(context, tracker, epoch);
         repairer = new ReplicaRepairer(context, tracker, epoch);
         downWorkers = new GracePeriod<>(context.ticker(), FAILURE_GRACE_PERIOD);
+        disconnectedWorkers = new GracePeriod<>(context.ticker(), FAILURE_GRACE_PERIOD);
         drainingWorkers = new GracePeriod<>(context.ticker(), FAILURE_GRACE_PERIOD);
     }
 
@@ -51,12 +53,14 @@ final class ReplicaManager {
         // A worker that sends heartbeats but cannot be listed is replaced like one that is down.
         ReplicaView view = tracker.createView();
         Set<Integer> failedWorkerIds = downWorkers.updateKeys(listWorkerIds(worker -> !view.hasInventory(worker.id())));
-        removeDrainedWorkers(view, failedWorkerIds);
+        removeDrainedWorkers(view);
         return repairer.repairReplicas(failedWorkerIds);
     }
 
     /** The catalog refuses a commit that names a removed worker, so earlier transactions get a grace period to finish. */
-    private void removeDrainedWorkers(ReplicaView view, Set<Integer> failedWorkerIds) {
+    private void removeDrainedWorkers(ReplicaView view) {
+        // A failed worker that sends heartbeats again may have copies that no listing has shown yet.
+        Set<Integer> disconnectedIds = disconnectedWorkers.updateKeys(listWorkerIds(worker -> !worker.live()));
         List<Integer> drainingIds = listWorkerIds(WorkerStatus::draining);
         CatalogState state = context.catalog().getLocalState();
         Set<Integer> overdueIds = drainingWorkers.updateKeys(drainingIds);
@@ -68,7 +72,7 @@ final class ReplicaManager {
                     !overdueIds.contains(workerId) && !Collections.disjoint(writers, state.getOpenTransactions());
             if (!awaitsWriters
                     && state.getAllReplicas().values().stream().noneMatch(replicas -> replicas.contains(workerId))
-                    && (failedWorkerIds.contains(workerId) || !canHaveRequiredCopy(view, workerId))) {
+                    && (disconnectedIds.contains(workerId) || !canHaveRequiredCopy(view, workerId))) {
                 context.catalog().executeAsLeader(epoch, CatalogCommands.removeWorker(workerId));
                 LOGGER.info("Worker {} is decommissioned and can be stopped", workerId);
             }

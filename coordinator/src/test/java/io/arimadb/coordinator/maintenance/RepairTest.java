@@ -152,6 +152,27 @@ class RepairTest extends MaintenanceTestBase {
     }
 
     @Test
+    void decommissioningWaitsForTheListingOfAFailedWorkerThatHasReturned() throws IOException {
+        BlockId blockId = createSurplusCopyOnStoppedFirstWorker();
+        cluster.addWorker();
+        cluster.addWorker();
+        cluster.stopWorker(2);
+        cluster.stopWorker(3);
+        cluster.setPaused(1, true);
+        cluster.startWorker(1);
+
+        decommissionWorker(1);
+        manager.runRound();
+
+        assertThat(cluster.membership.getStatus(1)).isPresent();
+        cluster.setPaused(1, false);
+        runRoundsUntil(() -> cluster.membership.getStatus(1).isEmpty());
+        assertThat(getReplicas(blockId)).contains(4, 5);
+        cluster.stopWorker(1);
+        assertKeys(List.of(1L, 2L));
+    }
+
+    @Test
     void decommissioningGivesOpenTransactionsAGracePeriodAndMovesTheirBlocks() throws IOException {
         startCluster(1, 1);
         insertKeys(1, 1);
