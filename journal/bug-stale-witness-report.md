@@ -8,12 +8,9 @@ commit were down. The two elected a leader, and the commit was lost.
 **Cause.** The peer with the latest log [surveys the workers](bug-old-disk-within-witness-lag.md). It counted a worker without an answer if that worker had
 ever reported to its process, which admits workers at new addresses. A peer that was only paused had such reports from before the commit.
 
-**Fix.** Only reports to the restarted coordinator count, since they follow every commit that its disk can have lost. It names those workers in its request.
+**First fix.** Only reports to the restarted coordinator counted. [Those can be outdated too](bug-delayed-registration.md), so now no report counts.
 The time at which a report reached the peer would not do: a paused process reads old heartbeats from its sockets.
 
 **Sibling.** A peer passes on the reports that it has, and an earlier one replaced a later one of the same witness. `WitnessReports` now keeps the later.
 
-**Tests.** `WitnessedCommitTest.peerSurveyCountsOnlyTheReportsToTheRestartedCoordinator` and `delayedReportDoesNotReplaceALaterOneOfTheSameWitness`.
-
-A model testing this fix measured a cost (`moved_workers_delay_admission`). With one coordinator down and all workers at new addresses, a lagging coordinator is admitted
-after 25 to 30 s instead of 10. The workers probably register again only after `WorkerMembership.JOIN_TIMEOUT`.
+**Tests.** `WitnessedCommitTest.surveyCountsNoWorkerThatHasOnlyReported` and `delayedReportDoesNotReplaceALaterOneOfTheSameWitness`.

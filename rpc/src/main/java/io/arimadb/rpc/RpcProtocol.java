@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RpcProtocol {
     /** Increase this with every release that changes a message or its meaning. Releases up to 0.4.0 send none. */
-    static final String VERSION = "2";
+    static final String VERSION = "3";
 
     static final Metadata.Key<String> VERSION_KEY = createKey("arimadb-protocol-version");
     /** Absent while the caller does not know its cluster. */

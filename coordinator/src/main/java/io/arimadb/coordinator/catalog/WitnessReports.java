@@ -6,7 +6,6 @@ import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.proto.CatalogPosition;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -17,7 +16,7 @@ import java.util.function.Supplier;
 public final class WitnessReports {
     private final Supplier<CatalogState> localState;
     private final Map<String, CatalogPosition> positionsByWitness = new ConcurrentHashMap<>();
-    private final Set<String> reportingDiskIds = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> addressesByDiskId = new ConcurrentHashMap<>();
 
     public WitnessReports(Supplier<CatalogState> localState) {
         this.localState = localState;
@@ -49,13 +48,13 @@ public final class WitnessReports {
     @CanIgnoreReturnValue
     public Optional<CatalogPosition> reportWorkerPosition(String address, String diskId, CatalogPosition position) {
         Optional<CatalogPosition> newPosition = reportPosition("the worker at " + address, position);
-        reportingDiskIds.add(diskId);
+        addressesByDiskId.put(diskId, address);
         return newPosition;
     }
 
-    /** Returns the disk ids of the workers that have reported their positions to this process, from whichever address. */
-    public Set<String> getReportingDiskIds() {
-        return Set.copyOf(reportingDiskIds);
+    /** Returns the address that each worker has last reported, by disk id. The catalog gets a new one only once there is a leader. */
+    public Map<String, String> getReportedAddresses() {
+        return Map.copyOf(addressesByDiskId);
     }
 
     /** Returns the open reports about one cluster, by witness. */

@@ -6,8 +6,8 @@ import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.config.CoordinatorConfig;
+import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.NodeIdCheck;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.WorkerIdCheck;
@@ -46,9 +46,8 @@ final class PeerClient implements AutoCloseable {
                 .withDeadlineAfter(timeout);
     }
 
-    WitnessServiceGrpc.WitnessServiceFutureStub createWitnessStub(WorkerEntry worker, Duration timeout) {
-        return WitnessServiceGrpc.newFutureStub(
-                        WorkerIdCheck.attachWorkerId(channels.getChannel(worker.address()), worker.id()))
+    WitnessServiceGrpc.WitnessServiceFutureStub createWitnessStub(int workerId, NodeAddress address, Duration timeout) {
+        return WitnessServiceGrpc.newFutureStub(WorkerIdCheck.attachWorkerId(channels.getChannel(address), workerId))
                 .withExecutor(MoreExecutors.directExecutor())
                 .withDeadlineAfter(timeout);
     }

@@ -407,7 +407,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private void surveyWitnesses() {
         CatalogState state = readLatestState();
         Optional<String> shortage = node.getWitnesses()
-                .findShortage(state, getWitnessReports().getReportingDiskIds())
+                .findShortage(state, Map.of())
                 .filter(_ -> node.getHistory().isUnverifiedCopy()
                         || state.getLineage().position().getTerm()
                                 != state.getLineage().recoveryTerm());

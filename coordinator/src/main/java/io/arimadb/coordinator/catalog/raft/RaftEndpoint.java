@@ -15,7 +15,6 @@ import io.arimadb.rpc.proto.SurveyWitnessesRequest;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -110,10 +109,9 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     @Override
     public void surveyWitnesses(SurveyWitnessesRequest request, StreamObserver<CoordinatorStatus> observer) {
         RpcCalls.respond(observer, () -> {
-            node.surveyKnownWorkers(Set.copyOf(request.getReportingDiskIdsList()))
-                    .ifPresent(shortage -> {
-                        throw new ArimadbException(ErrorCode.UNAVAILABLE, shortage);
-                    });
+            node.surveyKnownWorkers(request.getReportedAddressesMap()).ifPresent(shortage -> {
+                throw new ArimadbException(ErrorCode.UNAVAILABLE, shortage);
+            });
             return node.getStatus();
         });
     }

@@ -30,9 +30,9 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -474,12 +474,16 @@ final class RaftNode implements AutoCloseable {
                 .map(Admission::getLastEntry)
                 .max(TermIndex::compareTo)
                 .orElse(TermIndex.INITIAL_VALUE);
-        if (latestEntry.compareTo(server.getLastEntry(getDivision())) <= 0) {
-            witnessShortage = surveyKnownWorkers(reports.getReportingDiskIds());
-            return witnessShortage.isEmpty();
+        TermIndex localEntry = server.getLastEntry(getDivision());
+        if (latestEntry.compareTo(localEntry) <= 0) {
+            witnessShortage = surveyKnownWorkers(Map.of());
+            if (witnessShortage.isEmpty() || !latestEntry.equals(localEntry)) {
+                return witnessShortage.isEmpty();
+            }
+            // A peer with the same log may know the workers' new addresses.
         }
         SurveyWitnessesRequest request = SurveyWitnessesRequest.newBuilder()
-                .addAllReportingDiskIds(reports.getReportingDiskIds())
+                .putAllReportedAddresses(reports.getReportedAddresses())
                 .build();
         for (CoordinatorStatus peer : statuses) {
             if (Admission.getLastEntry(peer).equals(latestEntry)) {
@@ -497,10 +501,10 @@ final class RaftNode implements AutoCloseable {
     }
 
     /** Describes a shortage of answers. The log is not applied before there is a leader, so the workers come from a preview. */
-    Optional<String> surveyKnownWorkers(Set<String> reportingDiskIds) throws IOException {
+    Optional<String> surveyKnownWorkers(Map<String, String> peerReportedAddresses) throws IOException {
         RaftServer.Division current = getDivision();
         return witnesses.findShortage(
-                LocalRaftServer.getStateMachine(current).previewLog(current.getRaftLog()), reportingDiskIds);
+                LocalRaftServer.getStateMachine(current).previewLog(current.getRaftLog()), peerReportedAddresses);
     }
 
     private void publishState(CatalogState state) {

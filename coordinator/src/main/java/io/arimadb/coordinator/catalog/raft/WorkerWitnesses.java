@@ -8,16 +8,20 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.WitnessReports;
 import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.WorkerState;
+import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.ConfirmedCommit;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 
 /**
  * The workers as witnesses of commits that too few coordinators hold. Every set of workers that may confirm a commit shares
@@ -71,13 +75,17 @@ final class WorkerWitnesses {
         return true;
     }
 
-    /** Describes why a survey of the workers in {@code state} may have missed an acknowledged commit. {@code reportingDiskIds} have reported to the restarted coordinator. */
-    Optional<String> findShortage(CatalogState state, Set<String> reportingDiskIds) {
+    /**
+     * Describes why a survey of the workers in {@code state} may have missed an acknowledged commit.
+     *
+     * @param peerReportedAddresses the {@link WitnessReports#getReportedAddresses} of the peer that requests the survey, if any
+     */
+    Optional<String> findShortage(CatalogState state, Map<String, String> peerReportedAddresses) {
         // Decommissioning is how the operator of a single coordinator gives up on a worker.
         List<WorkerEntry> workers = listWitnesses(state).stream()
                 .filter(worker -> worker.state() == WorkerState.ACTIVE || !isSingleCoordinator())
                 .toList();
-        int answerCount = surveyWorkers(workers, reportingDiskIds);
+        int answerCount = surveyWorkers(workers, List.of(reports.getReportedAddresses(), peerReportedAddresses));
         int requiredCount = getSurveyCount(state, workers.size());
         String format = isSingleCoordinator()
                 ? "a single coordinator needs answers from %d workers to rule out an old disk, but has %d; start or decommission the missing workers"
@@ -93,7 +101,7 @@ final class WorkerWitnesses {
 
     ListenableFuture<CatalogPosition> savePosition(WorkerEntry worker, CatalogPosition position) {
         ListenableFuture<CatalogPosition> call =
-                peers.createWitnessStub(worker, TIMEOUT).savePosition(position);
+                peers.createWitnessStub(worker.id(), worker.address(), TIMEOUT).savePosition(position);
         call.addListener(
                 () -> {
                     if (call.state() == Future.State.FAILED
@@ -123,22 +131,40 @@ final class WorkerWitnesses {
         return isSingleCoordinator() ? Math.min(count, witnessCount) : count;
     }
 
-    /** Reports the position of each worker that answers, and returns how many have answered or called. A worker at a new address cannot register before there is a leader. */
-    private int surveyWorkers(List<WorkerEntry> workers, Set<String> reportingDiskIds) {
-        var positions = Blocking.await(Futures.successfulAsList(workers.stream()
-                .map(worker ->
-                        peers.createWitnessStub(worker, TIMEOUT).getPosition(Acknowledgement.getDefaultInstance()))
-                .toList()));
-        int answerCount = 0;
-        for (int index = 0; index < workers.size(); index++) {
-            CatalogPosition position = positions.get(index);
-            if (position != null) {
-                reports.reportPosition("the worker at " + workers.get(index).address(), position);
-            }
-            if (position != null || reportingDiskIds.contains(workers.get(index).diskId())) {
-                answerCount++;
+    /**
+     * Reports the position of each worker that answers, and returns their count. A worker's own report is no answer, since it may have
+     * been created before the latest commit.
+     */
+    private int surveyWorkers(List<WorkerEntry> workers, List<Map<String, String>> reportedAddresses) {
+        record PositionCall(int workerId, NodeAddress address, ListenableFuture<CatalogPosition> reply) {}
+        List<PositionCall> calls = workers.stream()
+                .flatMap(worker -> listAddresses(worker, reportedAddresses).stream()
+                        .map(address -> new PositionCall(
+                                worker.id(),
+                                address,
+                                peers.createWitnessStub(worker.id(), address, TIMEOUT)
+                                        .getPosition(Acknowledgement.getDefaultInstance()))))
+                .toList();
+        var _ = Blocking.await(
+                Futures.successfulAsList(calls.stream().map(PositionCall::reply).toList()));
+        Set<Integer> answeringIds = new HashSet<>();
+        for (PositionCall call : calls) {
+            if (call.reply().state() == Future.State.SUCCESS) {
+                reports.reportPosition(
+                        "the worker at " + call.address(), call.reply().resultNow());
+                answeringIds.add(call.workerId());
             }
         }
-        return answerCount;
+        return answeringIds.size();
+    }
+
+    private static List<NodeAddress> listAddresses(WorkerEntry worker, List<Map<String, String>> reportedAddresses) {
+        return Stream.concat(
+                        Stream.of(worker.address()),
+                        reportedAddresses.stream()
+                                .flatMap(addresses -> Stream.ofNullable(addresses.get(worker.diskId())))
+                                .map(NodeAddress::parse))
+                .distinct()
+                .toList();
     }
 }

@@ -70,6 +70,7 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         assertThat(commit.join()).isTrue();
     }
 
+    /** A worker's registration waits for a leader, so it may have reached only one coordinator. */
     @Test
     void workerAtANewAddressAdmitsARestartedMajority() throws IOException {
         startClusterWithWorker(3);
@@ -80,33 +81,46 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         worker.waitForRefusals();
         assertThat(cluster.getCatalog(0).getStatus().getVoter()).isFalse();
 
-        for (int id : List.of(0, 1)) {
-            cluster.getCatalog(id)
-                    .getWitnessReports()
-                    .reportWorkerPosition("new-host:7000", "disk", worker.savedPosition);
-        }
+        try (FakeWitness moved = new FakeWitness()) {
+            reportWorker(0, moved);
 
-        assertUserExists("acknowledged", 0, 1);
+            waitUntilVoting(0);
+            waitUntilVoting(1);
+            assertUserExists("acknowledged", 0, 1);
+        }
     }
 
+    /** Either report may have been created before a commit that the restarted coordinator has lost. */
     @Test
-    void peerSurveyCountsOnlyTheReportsToTheRestartedCoordinator() throws IOException {
+    void surveyCountsNoWorkerThatHasOnlyReported() throws IOException {
         startClusterWithWorker(3);
-        cluster.getCatalog(1).getWitnessReports().reportWorkerPosition("old-host:7000", "disk", worker.savedPosition);
-        cluster.stopNodes(2);
-        createUser(0, "acknowledged");
-        cluster.stopNodes(0);
-        worker.isDown = true;
+        reportWorker(1, worker);
+        restartLaggingCoordinatorWithoutWorker();
 
-        cluster.startNodes(2);
+        reportWorker(2, worker);
 
+        int expectedCount = worker.refusalCount.get() + 4;
         RaftCatalog restarted = cluster.getCatalog(2);
         await().atMost(CatalogCluster.TIMEOUT).until(() -> {
             assertThat(restarted.getStatus().getVoter()).isFalse();
-            return restarted.getNode().findWitnessShortage().orElse("").contains("needs answers from 1 workers");
+            return worker.refusalCount.get() >= expectedCount
+                    && restarted.getNode().findWitnessShortage().orElse("").contains("needs answers from 1 workers");
         });
-        restarted.getWitnessReports().reportWorkerPosition("new-host:7000", "disk", worker.savedPosition);
-        await().atMost(CatalogCluster.TIMEOUT).until(() -> restarted.getStatus().getVoter());
+        worker.isDown = false;
+        waitUntilVoting(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void peerSurveyAsksAWorkerAtTheAddressThatItHasReported(int recipientId) throws IOException {
+        startClusterWithWorker(3);
+        restartLaggingCoordinatorWithoutWorker();
+
+        try (FakeWitness moved = new FakeWitness()) {
+            reportWorker(recipientId, moved);
+
+            waitUntilVoting(2);
+        }
     }
 
     @Test
@@ -467,6 +481,25 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
                 assertUserExists("without-workers", 0);
             }
         }
+    }
+
+    private void restartLaggingCoordinatorWithoutWorker() {
+        cluster.stopNodes(2);
+        createUser(0, "acknowledged");
+        cluster.stopNodes(0);
+        worker.isDown = true;
+        cluster.startNodes(2);
+    }
+
+    private void reportWorker(int coordinatorId, FakeWitness witness) {
+        cluster.getCatalog(coordinatorId)
+                .getWitnessReports()
+                .reportWorkerPosition(witness.getAddress().toString(), "disk", witness.savedPosition);
+    }
+
+    private void waitUntilVoting(int coordinatorId) {
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> cluster.getCatalog(coordinatorId).getStatus().getVoter());
     }
 
     private long submitSearchAndStopCoordinator() throws IOException {
