@@ -2,6 +2,7 @@ package io.arimadb.rpc;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.readings.GapSampler;
 import io.grpc.ClientCall;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
@@ -18,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * would misread a request without any error, and an address may come to belong to another node.
  */
 final class RpcProtocol {
-    /** Increase this with every release that changes a message or its meaning. Releases up to 0.4.0 send none. */
-    static final String VERSION = "3";
+    /**
+     * Increase the first number with every release that changes a message or its meaning. All nodes must also draw the same missing values.
+     * Releases up to 0.4.0 send no version.
+     */
+    static final String VERSION = "3." + GapSampler.VERSION;
 
     static final Metadata.Key<String> VERSION_KEY = createKey("arimadb-protocol-version");
     /** Absent while the caller does not know its cluster. */

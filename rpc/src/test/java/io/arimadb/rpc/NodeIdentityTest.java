@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.readings.GapSampler;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.WitnessServiceGrpc;
@@ -131,6 +132,24 @@ class NodeIdentityTest {
                 assertRefused(WorkerIdCheck.attachWorkerId(getChannel(server), 1), "reached worker 2");
                 return callerAddresses.size() > 1;
             });
+        }
+    }
+
+    /** Release 0.5.1 sends version 2. */
+    @Test
+    void callOfANodeThatDrawsOtherValuesIsRefused() {
+        String otherDrawVersion = RpcProtocol.VERSION.replace("." + GapSampler.VERSION, "." + (GapSampler.VERSION + 1));
+        try (RpcServer server =
+                RpcServer.start(HOST, 0, null, List.of(new WitnessServiceGrpc.WitnessServiceImplBase() {}))) {
+            for (String version : List.of("2", otherDrawVersion)) {
+                Metadata headers = new Metadata();
+                headers.put(RpcProtocol.VERSION_KEY, version);
+
+                assertRefused(
+                        ClientInterceptors.intercept(
+                                getChannel(server), MetadataUtils.newAttachHeadersInterceptor(headers)),
+                        "runs another release: it has protocol version " + version);
+            }
         }
     }
 
