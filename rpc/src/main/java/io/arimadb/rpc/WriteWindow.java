@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.arimadb.common.Blocking;
 import io.arimadb.rpc.proto.BlockData;
 import io.arimadb.rpc.proto.BlockServiceGrpc.BlockServiceBlockingStub;
+import io.arimadb.rpc.proto.WriteBlockResponse;
 import io.grpc.Deadline;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -32,7 +33,7 @@ public final class WriteWindow {
         Deadline initialDeadline = createDeadline(timeout);
         int byteCount = block.getData().size();
         if (byteCount < MIN_QUEUED_BYTES) {
-            sendBlock(stub.withDeadline(initialDeadline), block);
+            updateWindow(stub.withDeadline(initialDeadline).writeBlock(block));
             return;
         }
         Blocking.acquire(headPermit, 1);
@@ -42,19 +43,19 @@ public final class WriteWindow {
             headPermit.release();
         }
         try {
-            sendBlock(stub.withDeadline(Comparators.max(initialDeadline, progressDeadline)), block);
+            WriteBlockResponse response = stub.withDeadline(Comparators.max(initialDeadline, progressDeadline))
+                    .writeBlock(block);
+            // Set before the window opens, because the blocks that it admits read the deadline.
             progressDeadline = createDeadline(timeout);
+            updateWindow(response);
         } finally {
             releaseBytes(byteCount);
         }
     }
 
-    private void sendBlock(BlockServiceBlockingStub stub, BlockData block) {
-        long reportedBytes = stub.writeBlock(block).getWindowBytes();
-        synchronized (this) {
-            windowBytes = reportedBytes;
-            notifyAll();
-        }
+    private synchronized void updateWindow(WriteBlockResponse response) {
+        windowBytes = response.getWindowBytes();
+        notifyAll();
     }
 
     private synchronized void acquireBytes(int byteCount) {
