@@ -65,14 +65,6 @@ decide it (`resolvesSingleBoundByIntervalOrOrder`).
 
 No file that was correct or refused in 0.5.1 became incorrect, and no correct one is refused. Cost: such files are read once more in each pass.
 
-## Ambiguous files that are not refused
-
-Most of the 50 have the same text as an ordinary file of other instants, so refusing them would refuse that file too:
-
-- `02:00` ends a two-hourly series of interval ends. Nothing shows that convention, and `02:00` is a valid local time.
-- A file sorted by local time lacks one row. `01:00 01:30 01:30` is also an ordered file that lacks the second `01:00`.
-- A two-hourly series has a resent row and few neighbors. It looks like an hourly series with a constant reading.
-
 ## A suffix on the last row, and a file that ends in the hour
 
 The model that made the previous fixes found both in its generated files.
@@ -91,3 +83,33 @@ The rule needs four neighbors, and the 12 hours on each side hold at most three.
 on each side, within 30 days (`resolvesLongIntervalAtEveryPhase`). They must fill half of the interval's times, since irregular whole hours can all be even
 (`keepsEndOfHourInSparseSeriesWithoutExactInterval`). A wider window for all series was rejected: its memory grows with the rows of dense series.
 Cost: one more read of such a file in each pass, and eight times in memory for each such series.
+
+## Ambiguous files, and stations with different intervals
+
+A model found these with generated files. Tests: `AmbiguousHourTest`.
+
+| File | Cause of the wrong occurrence | Now |
+|---|---|---|
+| Stations with different intervals or phases | They share too few times to be detected, so `01:00` of one and `01:00` of another counted as a pair | `MergedSeriesCheck` resolves each regular series of a possible label separately. If the results differ, and the order does not decide, the file is refused |
+| `01:00 01:30 01:30`, sorted by local time | It is also an ordered file that lacks the second `01:00` | Refused, unless a step back in another series or year shows the order of instants |
+| A resent row in a series of two hours or more | It counted as two hourly readings | Refused, or resolved by a step back |
+| An additional row minutes after a reading of such a series | The short step counted as the clock change | Refused |
+| Such a series that starts or ends in the first occurrence (`loader_long_interval_ends_in_repeated_hour`, found by a model testing the loader) | An hour is less than the half interval that counted as a gap, so the default applied | Refused |
+| Suffixed interval ends of a series against the file's direction | The order was ignored | Resolved in its own direction |
+
+| Generated files, before and after | Correct | Incorrect | Incorrect by the default, with its notice | Refused |
+|---|---|---|---|---|
+| The 8,000 above | 5,398, 5,357 | 50, 16 | 369, 189 | 2,183, 2,438 |
+| 8,000 with two to four stations of different intervals, with other seeds than those that set the thresholds | 3,695, 3,670 | 155, 14 | 321, 159 | 3,810, 4,138 |
+| 6,000 of one series with up to eight status columns, and late, corrected or additional rows | 5,505, 5,491 | 17, 2 | 301, 137 | 168, 361 |
+
+No correct or refused file became incorrect. Cost: 86 files that were correct are refused. Most are ambiguous, and were guessed correctly; in a few short ones, a reading looks like a label.
+A file with several columns and no detected series is read once more in each pass.
+
+Failed attempt: taking any column whose values are each sorted for a label refused 128 of the single series, since a status can separate a late row by chance.
+
+## Open
+
+- Undetected stations with too few rows to show their intervals, mostly in files of 12 hours or less (`refusesUndetectedStationsWithFewRows`). The check also skips hours of over 300 rows.
+- A single `02:00` that ends an interval of a two-hourly series, as its first or last row. Nothing shows that convention, and `02:00` is a valid local time, so a refusal would hit ordinary files.
+- A series that has the hour once gets the documented default, also if it lacks the second occurrence.

@@ -7,6 +7,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -49,6 +50,12 @@ final class ClockChangeResolver {
 
     /** The nearest rows of a sparse series are within this duration, which covers four weekly readings. */
     private static final Duration NEAREST_ROW_WINDOW = Duration.ofDays(30);
+
+    /** {@link MergedSeriesCheck} reads the rows within this duration, which covers four six-hourly readings. */
+    private static final Duration MERGED_SERIES_WINDOW = Duration.ofHours(30);
+
+    /** Bounds the memory of {@link MergedSeriesCheck}, which holds the cells of about 30 times as many rows as the hour has. */
+    private static final int MAX_MERGED_ROW_COUNT = 300;
 
     private final SourceFile file;
     private final KeyParser parser;
@@ -126,6 +133,11 @@ final class ClockChangeResolver {
                                 .needsNearestRows(neighbors.get().get(entry.getKey())))
                         .map(Map.Entry::getKey)
                         .collect(toSet())));
+        boolean isSortedByLocalTime = hours.values().stream().allMatch(RepeatedHour::isMonotonic);
+        boolean mayMergeSeries =
+                !hasSeriesColumns && hours.keySet().stream().allMatch(change -> change.series.isEmpty());
+        Supplier<ListMultimap<SeriesChange, TimedRow>> neighborsWithCells =
+                Suppliers.memoize(() -> readNeighborsWithCells(rows, hours));
         hours.forEach((change, hour) -> {
             List<DeferredRow> group = requireNonNull(groups.get(change));
             Set<TimedRow> firstRows = findFirstRows(
@@ -134,6 +146,26 @@ final class ClockChangeResolver {
                     () -> neighbors.get().get(change),
                     () -> nearestRows.get().get(change),
                     defaultDirection);
+            if (isSortedByLocalTime
+                    && hour.lacksRowWithoutStepBack(() -> neighbors.get().get(change))) {
+                throw createAmbiguityError(
+                        group.getFirst(),
+                        "and its series lacks a row in that hour, but the order does not show of which occurrence");
+            }
+            if (hour.splitsResentRow(
+                    firstRows,
+                    () -> neighbors.get().get(change),
+                    () -> nearestRows.get().get(change))) {
+                throw createAmbiguityError(
+                        group.getFirst(), "and two identical rows in that hour may be one reading or two");
+            }
+            if (mayMergeSeries && group.size() <= MAX_MERGED_ROW_COUNT) {
+                checkMergedSeries(
+                        hour,
+                        group.getFirst(),
+                        firstRows,
+                        () -> neighborsWithCells.get().get(change));
+            }
             for (DeferredRow row : group) {
                 ZoneOffset offset = firstRows.contains(toTimedRow(row))
                         ? change.transition.getOffsetBefore()
@@ -202,11 +234,35 @@ final class ClockChangeResolver {
             throw createAmbiguityError(
                     rows.getFirst(), "and its series ends within that hour, so either occurrence may be meant");
         }
+        if (hour.continuesLongInterval(neighbors, nearestRows)) {
+            throw createAmbiguityError(
+                    rows.getFirst(),
+                    "and the first occurrence continues the interval of its series, but too few rows surround it to exclude the second");
+        }
+        printDefaultNotice();
+        return defaultRows;
+    }
+
+    private void checkMergedSeries(
+            RepeatedHour hour, DeferredRow row, Set<TimedRow> firstRows, Supplier<List<TimedRow>> neighbors) {
+        hour.listPossibleLabels().forEach(column -> {
+            switch (new MergedSeriesCheck(hour, firstRows, neighbors.get()).checkColumn(column)) {
+                case CONSISTENT -> {}
+                case USES_DEFAULT -> printDefaultNotice();
+                case AMBIGUOUS ->
+                    throw createAmbiguityError(
+                            row,
+                            "and the occurrence depends on whether the column \"%s\" identifies a series"
+                                    .formatted(file.columnNames().get(column)));
+            }
+        });
+    }
+
+    private void printDefaultNotice() {
         file.printNotice(
                 parser.getClockColumn(),
                 "the hour that repeats when clocks go back in " + zone
                         + " occurs only once, and is read as the second; if the file ignores clock changes, pass its offset with --time-zone");
-        return defaultRows;
     }
 
     private InvalidInputException createAmbiguityError(DeferredRow row, String reason) {
@@ -218,14 +274,24 @@ final class ClockChangeResolver {
 
     private ListMultimap<SeriesChange, TimedRow> readNeighbors(List<DeferredRow> rows, Set<SeriesChange> changes) {
         ListMultimap<SeriesChange, TimedRow> neighbors = ArrayListMultimap.create();
-        scanNeighbors(rows, changes, NEIGHBOR_WINDOW, neighbors::put);
+        scanNeighbors(rows, changes, NEIGHBOR_WINDOW, _ -> List.of(), neighbors::put);
+        return neighbors;
+    }
+
+    private ListMultimap<SeriesChange, TimedRow> readNeighborsWithCells(
+            List<DeferredRow> rows, Map<SeriesChange, RepeatedHour> hours) {
+        ListMultimap<SeriesChange, TimedRow> neighbors = ArrayListMultimap.create();
+        Set<SeriesChange> changes = Maps.filterValues(
+                        hours, hour -> hour.getRows().size() <= MAX_MERGED_ROW_COUNT)
+                .keySet();
+        scanNeighbors(rows, changes, MERGED_SERIES_WINDOW, Row::cells, neighbors::put);
         return neighbors;
     }
 
     /** Returns the rows of at most {@code MIN_SPARSE_NEIGHBOR_COUNT} distinct times on each side of each of {@code changes}. */
     private ListMultimap<SeriesChange, TimedRow> readNearestRows(List<DeferredRow> rows, Set<SeriesChange> changes) {
         ListMultimap<SeriesChange, TimedRow> nearestRows = ArrayListMultimap.create();
-        scanNeighbors(rows, changes, NEAREST_ROW_WINDOW, (change, row) -> {
+        scanNeighbors(rows, changes, NEAREST_ROW_WINDOW, _ -> List.of(), (change, row) -> {
             if (changes.contains(change)) {
                 addNearestRow(
                         nearestRows.get(change), row, DateTimes.toEpochMicros(change.transition.getDateTimeAfter()));
@@ -251,6 +317,7 @@ final class ClockChangeResolver {
             List<DeferredRow> rows,
             Set<SeriesChange> changes,
             Duration window,
+            Function<Row, List<String>> cellFunction,
             BiConsumer<SeriesChange, TimedRow> consumer) {
         RangeMap<Instant, ZoneOffsetTransition> windows = TreeRangeMap.create();
         changes.stream()
@@ -270,7 +337,7 @@ final class ClockChangeResolver {
             if (time.isBefore(transition.getDateTimeAfter()) || time.isAfter(transition.getDateTimeBefore())) {
                 consumer.accept(
                         new SeriesChange(seriesFunction.apply(row), transition),
-                        new TimedRow(row.number(), DateTimes.toEpochMicros(time), false, List.of()));
+                        new TimedRow(row.number(), DateTimes.toEpochMicros(time), false, cellFunction.apply(row)));
             }
         };
         if (file.options().getPeriodColumn() == null) {

@@ -1,10 +1,12 @@
 package io.arimadb.cli.load;
 
+import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import com.google.common.math.LongMath;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.sql.type.DateTimes;
@@ -29,7 +31,11 @@ import java.util.stream.Stream;
  */
 final class RepeatedHour {
     /** A row of the series. A neighbor, which is a row outside the hour, needs no {@code cells}. */
-    record TimedRow(long number, long time, boolean hasSuffix, List<String> cells) {}
+    record TimedRow(long number, long time, boolean hasSuffix, List<String> cells) {
+        boolean isCopyOf(TimedRow other) {
+            return time == other.time && hasSuffix == other.hasSuffix && cells.equals(other.cells);
+        }
+    }
 
     /** Fewer neighbors do not show that the rows are one sorted series. */
     private static final int MIN_NEIGHBOR_COUNT = 16;
@@ -37,6 +43,7 @@ final class RepeatedHour {
     /** This many suffice if they are too far apart to be the rows of several series at one scheduled time. */
     static final int MIN_SPARSE_NEIGHBOR_COUNT = 4;
 
+    private final ZoneOffsetTransition transition;
     private final List<TimedRow> rows;
     private final Map<Long, List<TimedRow>> rowsByTime;
     private final long startTime;
@@ -49,6 +56,7 @@ final class RepeatedHour {
     private final int fileDirection;
 
     RepeatedHour(ZoneOffsetTransition transition, List<TimedRow> rows, boolean hasIntervalEnds, int fileDirection) {
+        this.transition = transition;
         this.rows = rows;
         this.hasIntervalEnds = hasIntervalEnds;
         this.fileDirection = fileDirection;
@@ -57,6 +65,15 @@ final class RepeatedHour {
         endTime = DateTimes.toEpochMicros(transition.getDateTimeBefore());
         clockShift = endTime - startTime;
         maxJitter = clockShift / 4;
+    }
+
+    List<TimedRow> getRows() {
+        return rows;
+    }
+
+    /** Returns this hour with only {@code seriesRows}, whose order is {@code direction}. */
+    RepeatedHour selectRows(List<TimedRow> seriesRows, int direction) {
+        return new RepeatedHour(transition, seriesRows, hasIntervalEnds, direction);
     }
 
     /** Returns 1 if most steps between the rows increase the time, -1 if most decrease it, and otherwise 0. */
@@ -74,7 +91,9 @@ final class RepeatedHour {
             return Optional.empty();
         }
         Set<TimedRow> firstRows = new HashSet<>();
-        List<TimedRow> orderedRows = fileDirection < 0 ? rows.reversed() : rows;
+        boolean opposesFile =
+                getDirection() == -fileDirection && hasExactInterval(fileDirection < 0 ? rows : rows.reversed());
+        List<TimedRow> orderedRows = (opposesFile ? -fileDirection : fileDirection) < 0 ? rows.reversed() : rows;
         boolean isOrdered = fileDirection != 0
                 && (getDirection() == fileDirection || hasExactInterval(orderedRows))
                 && getSteps(orderedRows).filter(step -> step <= 0).count() == 1;
@@ -116,6 +135,10 @@ final class RepeatedHour {
         if (pairs.isEmpty() || pairs.stream().anyMatch(pair -> pair.size() != 2) || times.containsAll(bounds)) {
             return Optional.empty();
         }
+        // In a sorted file whose times step back, adjacent rows of one time belong to one occurrence.
+        if (hasAdjacentCopies() && !isMonotonic() && findStrictDirection(neighbors.get()) != 0) {
+            return Optional.empty();
+        }
         boolean isOrderedHour = getDirection() == fileDirection
                 && (bounds.containsAll(times) || findLongestGap() <= clockShift - maxJitter);
         int defaultDirection = isOrderedHour ? fileDirection : 0;
@@ -150,7 +173,7 @@ final class RepeatedHour {
     }
 
     /** Returns 1 if the times of {@code series} never decrease, -1 if they never increase, and otherwise 0. */
-    private static int findStrictDirection(List<TimedRow> series) {
+    static int findStrictDirection(List<TimedRow> series) {
         return Long.signum(getSteps(series).map(Long::signum).distinct().sum());
     }
 
@@ -162,6 +185,25 @@ final class RepeatedHour {
      */
     Optional<Set<TimedRow>> resolveByLongInterval(
             Supplier<List<TimedRow>> neighbors, Supplier<List<TimedRow>> nearestRows) {
+        return findLongIntervalOffsets(neighbors, nearestRows)
+                .filter(RepeatedHour::surroundsReading)
+                .map(_ -> Set.copyOf(getRowsAtTime(sortRowsByTime().getFirst())));
+    }
+
+    /** Returns whether only the first occurrence of a single reading continues an exact long interval, even on one side. */
+    boolean continuesLongInterval(Supplier<List<TimedRow>> neighbors, Supplier<List<TimedRow>> nearestRows) {
+        return findLongIntervalOffsets(neighbors, nearestRows)
+                .filter(offsets -> offsets.length > 1
+                        && computeCommonInterval(offsets)
+                                > computeCommonInterval(LongStream.of(offsets)
+                                        .map(offset -> offset - clockShift)
+                                        .toArray()))
+                .isPresent();
+    }
+
+    /** Returns the result of {@link #computeOffsets} if the hour has a single reading, and the offsets share an interval above the clock shift. */
+    private Optional<long[]> findLongIntervalOffsets(
+            Supplier<List<TimedRow>> neighbors, Supplier<List<TimedRow>> nearestRows) {
         if (!hasSingleReading()) {
             return Optional.empty();
         }
@@ -170,12 +212,9 @@ final class RepeatedHour {
         long interval = computeCommonInterval(offsets);
         // Distant irregular times may share a short interval by coincidence, so at least half of its times must have a
         // row.
-        boolean continuesInterval = surroundsReading(offsets)
-                && interval > clockShift
+        boolean continuesInterval = interval > clockShift
                 && (!usesNearestRows || offsets[offsets.length - 1] - offsets[0] <= 2 * interval * offsets.length);
-        return continuesInterval
-                ? Optional.of(Set.copyOf(getRowsAtTime(sortRowsByTime().getFirst())))
-                : Optional.empty();
+        return continuesInterval ? Optional.of(offsets) : Optional.empty();
     }
 
     /** Returns whether {@code neighbors} can neither confirm nor exclude a long interval through a single reading. */
@@ -267,15 +306,25 @@ final class RepeatedHour {
     private static boolean mayBeTwoSeries(List<TimedRow> rows, Set<TimedRow> firstRows) {
         List<TimedRow> secondRows =
                 rows.stream().filter(row -> !firstRows.contains(row)).toList();
+        return listPossibleLabels(rows)
+                .anyMatch(column -> countValues(firstRows, column) == 1
+                        && countValues(secondRows, column) == 1
+                        && countValues(rows, column) == 2);
+    }
+
+    /** Returns the columns that may label several series. A backward step among rows with one label needs no further evidence. */
+    IntStream listPossibleLabels() {
+        return listPossibleLabels(rows).filter(column -> isMonotonic() || countValues(rows, column) > 1);
+    }
+
+    /** Returns all columns except for times and the only numeric column. */
+    private static IntStream listPossibleLabels(List<TimedRow> rows) {
         List<String> cells = rows.getFirst().cells;
         long numberCount = cells.stream().filter(DecimalSeparator::isNumber).count();
         return IntStream.range(0, cells.size())
                 .filter(column -> DecimalSeparator.isNumber(cells.get(column))
                         ? numberCount > 1
-                        : !cells.get(column).contains(":"))
-                .anyMatch(column -> countValues(firstRows, column) == 1
-                        && countValues(secondRows, column) == 1
-                        && countValues(rows, column) == 2);
+                        : !cells.get(column).contains(":"));
     }
 
     private static long countValues(Collection<TimedRow> rows, int column) {
@@ -283,6 +332,65 @@ final class RepeatedHour {
                 .map(row -> Iterables.get(row.cells, column, ""))
                 .distinct()
                 .count();
+    }
+
+    /** Returns whether {@code firstRows} has only one of two identical rows, although the series has an interval above the clock shift. */
+    boolean splitsResentRow(
+            Set<TimedRow> firstRows, Supplier<List<TimedRow>> neighbors, Supplier<List<TimedRow>> nearestRows) {
+        List<TimedRow> splitRows = rows.stream()
+                .filter(firstRows::contains)
+                .filter(row -> getRowsAtTime(row).stream()
+                        .anyMatch(other -> other.isCopyOf(row) && !firstRows.contains(other)))
+                .toList();
+        if (splitRows.isEmpty() || !hasAdjacentCopies()) {
+            return false;
+        }
+        List<TimedRow> series = mergeNeighbors(needsNearestRows(neighbors.get()) ? nearestRows.get() : neighbors.get());
+        return hasLongInterval(series.stream())
+                || hasLongInterval(series.stream().filter(row -> getPhase(row) == getPhase(splitRows.getFirst())));
+    }
+
+    private boolean hasLongInterval(Stream<TimedRow> series) {
+        long[] steps = getSteps(
+                        series.sorted(Comparator.comparingLong(TimedRow::time)).toList())
+                .filter(step -> step > 0)
+                .toArray();
+        // The local step across the clock change is shorter than the interval.
+        return LongStream.of(steps)
+                        .filter(step -> step > clockShift + maxJitter)
+                        .count()
+                >= Math.max(1, steps.length - 1);
+    }
+
+    /**
+     * Returns whether a scheduled time has one row beside a time with two, without a backward step. A file that is sorted by local time
+     * has that order whichever occurrence it lacks.
+     */
+    boolean lacksRowWithoutStepBack(Supplier<List<TimedRow>> neighbors) {
+        List<TimedRow> pairedRows =
+                rows.stream().filter(row -> countRowsAtTime(row) == 2).toList();
+        List<TimedRow> singleRows = rows.stream()
+                .filter(row -> countRowsAtTime(row) == 1 && !row.hasSuffix && !isSingleBound(row))
+                .toList();
+        if (!isMonotonic() || pairedRows.isEmpty() || singleRows.isEmpty()) {
+            return false;
+        }
+        Multiset<Long> phases = neighbors.get().stream().map(this::getPhase).collect(toImmutableMultiset());
+        // The phase of an additional or jittered reading recurs only by chance.
+        long hourCount = neighbors.get().stream()
+                .map(row -> row.time - getPhase(row))
+                .distinct()
+                .count();
+        long minCount = Math.max(2, 2 * hourCount / 3);
+        return singleRows.stream().anyMatch(row -> phases.count(getPhase(row)) >= minCount);
+    }
+
+    boolean isMonotonic() {
+        return getSteps(rows).allMatch(step -> step >= 0) || getSteps(rows).allMatch(step -> step <= 0);
+    }
+
+    private boolean hasAdjacentCopies() {
+        return IntStream.range(1, rows.size()).anyMatch(index -> rows.get(index).isCopyOf(rows.get(index - 1)));
     }
 
     /** Returns whether the series enters the hour without a gap only in its first occurrence, and has no row after it. */
@@ -311,11 +419,9 @@ final class RepeatedHour {
             return Optional.empty();
         }
 
-        boolean isMonotonic =
-                getSteps(rows).allMatch(step -> step >= 0) || getSteps(rows).allMatch(step -> step <= 0);
         boolean occursOnce = rows.size() == rowsByTime.size()
                 && (rows.stream().filter(row -> !isSingleBound(row)).count() == 1
-                        || (isMonotonic && 3 * findLongestGap() <= clockShift)
+                        || (isMonotonic() && 3 * findLongestGap() <= clockShift)
                         || fitsOneOccurrence(series));
         return occursOnce
                 ? Optional.of(rows.stream().filter(this::isSingleStart).collect(toSet()))
@@ -332,9 +438,7 @@ final class RepeatedHour {
 
     /** Ignores one resent row, unless it may be the next reading of {@code interval}. */
     private boolean hasDistinctTimes(SamplingInterval interval) {
-        boolean hasResentRow = !interval.equalsClockShift()
-                && IntStream.range(1, rows.size())
-                        .anyMatch(index -> rows.get(index).cells.equals(rows.get(index - 1).cells));
+        boolean hasResentRow = !interval.equalsClockShift() && hasAdjacentCopies();
         return rows.size() == rowsByTime.size() + (hasResentRow ? 1 : 0);
     }
 
@@ -365,6 +469,10 @@ final class RepeatedHour {
         return rowsByTime.getOrDefault(row.time, List.of());
     }
 
+    boolean precedesHour(TimedRow row) {
+        return row.time < startTime;
+    }
+
     private boolean isInHour(TimedRow row) {
         return row.time >= startTime && row.time <= endTime;
     }
@@ -383,7 +491,7 @@ final class RepeatedHour {
         return !hasIntervalEnds && row.time == endTime && countRowsAtTime(row) == 1;
     }
 
-    private static LongStream getSteps(List<TimedRow> series) {
+    static LongStream getSteps(List<TimedRow> series) {
         return IntStream.range(1, series.size()).mapToLong(index -> getStep(series, index));
     }
 
@@ -447,6 +555,12 @@ final class RepeatedHour {
                     && split < endIndex
                     && getStep(series, split) != 0
                     && interval.isTooLong(getStep(series, split) + clockShift);
+            // In a series of a long interval, a short step leads to an additional row, in either occurrence.
+            boolean impliesAdditionalRow = split > startIndex
+                    && split < endIndex
+                    && getStep(series, split) > 0
+                    && interval.exceedsStep(getStep(series, split) + clockShift)
+                    && getSteps(neighbors).noneMatch(step -> Math.abs(step - clockShift) < maxJitter);
             // Equal rows are two readings only on an exact schedule, which a few jittered times do not show.
             boolean maySplitResentRow = split > startIndex
                     && split < endIndex
@@ -454,7 +568,7 @@ final class RepeatedHour {
                     && neighbors.size() < MIN_NEIGHBOR_COUNT
                     && !(isSparseAndAscending(neighbors) && interval.equalsClockShift())
                     && series.get(split).time % TimeUnit.MINUTES.toMicros(1) != 0;
-            return maySplitResentRow || (impliesGap && (fitsOneOccurrence || !hasStepBack))
+            return maySplitResentRow || impliesAdditionalRow || (impliesGap && (fitsOneOccurrence || !hasStepBack))
                     ? Optional.empty()
                     : Optional.of(series.subList(startIndex, split));
         }

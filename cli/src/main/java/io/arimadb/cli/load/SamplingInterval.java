@@ -42,6 +42,11 @@ final class SamplingInterval {
                 || (steps.length < MIN_STEP_COUNT && step < MIN_UNCONFIRMED_STEP);
     }
 
+    /** Returns whether the interval is longer than {@code step} by more than jitter. */
+    boolean exceedsStep(long step) {
+        return 4 * step < 3 * medianStep;
+    }
+
     boolean isTooLong(long step) {
         return 2 * step > 3 * medianStep;
     }
