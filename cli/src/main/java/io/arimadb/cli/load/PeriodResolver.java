@@ -92,6 +92,13 @@ record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver res
         if (isClock || rows.stream().anyMatch(DeferredRow::isRepeat)) {
             return Optional.of(Numbering.CLOCK);
         }
+        // In periods that are declared or named by the clock, a reading at a skipped time may be a placeholder.
+        if (periodCount < clockPeriodCount
+                && lastNumber <= periodCount
+                && (file.options().periodNumbering == Numbering.CLOCK
+                        || file.layout().hasClockColumns())) {
+            return Optional.empty();
+        }
         // By the clock, a day in spring lacks either the skipped hour or the one before it.
         boolean fillsSkippedTime = rows.stream()
                 .anyMatch(row -> findEarlierTime(row)

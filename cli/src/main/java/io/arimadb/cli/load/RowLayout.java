@@ -113,6 +113,16 @@ final class RowLayout {
         return timeColumn;
     }
 
+    /** Returns the names of the file's columns that form the time column, if there are several. */
+    List<String> getDateColumnNames() {
+        return dateColumns.stream().map(fileColumnNames::get).toList();
+    }
+
+    /** Returns whether the columns of --unpivot are named by times of day. */
+    boolean hasClockColumns() {
+        return unpivotedColumns.stream().map(fileColumnNames::get).anyMatch(PeriodColumns::containsClockTime);
+    }
+
     /** Yields no row, one, or with --unpivot one for each period whose cell is not empty. */
     void convertRow(Row row, Consumer<Row> consumer) {
         if (isExcluded(row)) {

@@ -9,6 +9,7 @@ import io.arimadb.cli.load.text.PeriodColumns;
 import io.arimadb.cli.load.text.PeriodLabel;
 import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.storage.ColumnType;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Checks that the time column orders the rows, and otherwise names the options that make it do so. A time column that
@@ -55,6 +57,7 @@ final class TimeColumnCheck {
         check.checkPeriodColumns();
         Optional<RepeatedTimes> repeats = RepeatedTimes.find(sample);
         repeats.ifPresent(check::reportRepeats);
+        check.checkHourColumn(sample);
         return repeats.isPresent();
     }
 
@@ -101,6 +104,55 @@ final class TimeColumnCheck {
                                                     .orElse(1))),
                     file.isNewTable());
         }
+    }
+
+    /**
+     * Refuses a column named hour beside a date if the times cannot repeat to show that it belongs to them: the file has one date, or its date
+     * parts were combined without the hour only because no hour is 0.
+     */
+    private void checkHourColumn(KeySample sample) {
+        int hour = ColumnNames.findIndex(names, "hour");
+        List<String> dateNames = new ArrayList<>(file.layout().getDateColumnNames());
+        if (!isDaily
+                || hour < 0
+                || hour == timeColumn
+                || isTimeColumnChosen()
+                || (dateNames.isEmpty() ? sample.getGroups().size() != 1 : dateNames.size() != 3)
+                || (!file.isNewTable() && timeType == ColumnType.DATE)) {
+            return;
+        }
+        List<Integer> clockColumns = Stream.of(hour, ColumnNames.findIndex(names, "minute"))
+                .filter(column -> column >= 0)
+                .toList();
+        // Some writers omit the time of day if all rows are at midnight.
+        List<String> values = sample.getGroups().stream()
+                .flatMap(List::stream)
+                .filter(row -> !row.getCell(timeColumn).contains(":"))
+                .filter(row -> !clockColumns.stream()
+                        .allMatch(column -> row.getCell(column).matches("[0:.]+")))
+                .map(row -> row.getCell(hour))
+                .filter(value -> !value.isEmpty())
+                .toList();
+        if (values.isEmpty()) {
+            return;
+        }
+        if (dateNames.isEmpty()) {
+            dateNames.add(names.get(timeColumn));
+        }
+        clockColumns.stream().map(names::get).forEach(dateNames::add);
+        String clockAdvice = values.stream().allMatch(value -> value.matches("\\d+"))
+                ? formatOption("--date-columns", String.join(",", dateNames))
+                        + " for hours on the clock; for numbered periods, pass "
+                : "";
+        findTimeOfDayAdvice(hour, values)
+                .ifPresent(advice -> reportProblem(
+                        "the time lacks the column \"%s\"; to add the time of day, pass %s%s"
+                                .formatted(names.get(hour), clockAdvice, advice),
+                        true));
+    }
+
+    private boolean isTimeColumnChosen() {
+        return file.options().timeColumn != null || !file.options().dateColumns.isEmpty();
     }
 
     private void reportRepeats(RepeatedTimes repeats) {
@@ -193,9 +245,7 @@ final class TimeColumnCheck {
     }
 
     private void reportProblem(String problem, boolean isError) {
-        if (!isError
-                || file.options().timeColumn != null
-                || !file.options().dateColumns.isEmpty()) {
+        if (!isError || isTimeColumnChosen()) {
             file.printNotice(timeColumn, problem);
             return;
         }

@@ -28,6 +28,65 @@ class TimeLayoutTest {
     @TempDir
     Path directory;
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Year,Month,Day,Hour        | 2024,1,1,5     | 2024-01-01T05:00
+            Year,Month,Day,Hour,Minute | 2024,1,1,5,30  | 2024-01-01T05:30
+            Year,Month,Day,Hour        | 2024,1,1,05:00 | 2024-01-01T05:00
+            Date,Hour                  | 2024-01-01,5   | 2024-01-01T05:00
+            """)
+    void refusesSingleHourThatIsNotPartOfTheTime(String header, String cells, String time) throws Exception {
+        loadWithAdvice(writeFile(header + ",v\n" + cells + ",0")).assertIsSeries(time, 60, 1);
+    }
+
+    @Test
+    void refusesFileWithoutHourZeroForTableOfHours() throws Exception {
+        String header = "Year,Month,Day,Hour,v\n";
+        TableSchema schema = loadIntoNewTable(writeFile(header + "2024,1,1,0,7\n2024,1,1,1,8"))
+                .schema();
+        Path file = writeFile(header + "2024,1,1,5,0\n2024,1,2,5,1");
+
+        assertThatThrownBy(() -> loadIntoTable(schema, file))
+                .hasMessageContaining("--date-columns Year,Month,Day,Hour");
+        loadIntoTable(schema, file, "--date-columns=Year,Month,Day,Hour").assertIsSeries("2024-01-01T05:00", 1440, 2);
+        loadIntoTable(schema, file, "--period-column=Hour", "--period-minutes=60")
+                .assertIsSeries("2024-01-01T04:00", 1440, 2);
+        loadIntoTable(schema, file, "--date-columns=Year,Month,Day").assertIsSeries("2024-01-01T00:00", 1440, 2);
+    }
+
+    @Test
+    void acceptsDateBesideHourZero() throws Exception {
+        loadIntoNewTable(writeFile("ts,hour,v\n2024-01-01,0,0")).assertIsSeries("2024-01-01T00:00", 60, 1);
+    }
+
+    @Test
+    void keepsHourOfDailyPeakAsValue() throws Exception {
+        LoadedFile loaded = loadIntoNewTable(writeFile("Date,Hour,v\n2024-01-01,17,0\n2024-01-02,18,1"));
+        loaded.assertIsSeries("2024-01-01T00:00", 1440, 2);
+        assertThat(loadIntoTable(loaded.schema(), writeFile("Date,Hour,v\n2024-01-03,19,2"))
+                        .rows())
+                .containsExactly("2024-01-03|19|2");
+    }
+
+    @Test
+    void refusesClockColumnWithReadingAtSkippedTime() throws Exception {
+        String header = IntStream.range(0, 24).mapToObj("%02d:00"::formatted).collect(joining(",", "Date,", "\n"));
+        Path file = writeFile(
+                IntStream.range(0, 23).mapToObj(Integer::toString).collect(joining(",", header + "2024-03-10,", ",")));
+        String options = "--unpivot=00:00..23:00 --period-minutes=60 --time-zone=America/New_York";
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, options.split(" ")))
+                .hasMessageContaining("--period-numbering elapsed");
+        assertThatThrownBy(() -> loadIntoNewTable(file, (options + " --period-numbering=clock").split(" ")))
+                .hasMessageContaining("clocks skip this time");
+        loadIntoNewTable(file, (options + " --period-numbering=elapsed").split(" "))
+                .assertIsSeries("2024-03-10T05:00", 60, 23);
+        assertThat(loadIntoNewTable(file, (options + " --period-numbering=clock --null=2").split(" "))
+                        .rows())
+                .hasSize(22)
+                .contains("2024-03-10 15:00:00+00|12|11");
+    }
+
     /** In a row format, 1$ is the start, 2$ its end, 3$ the index of the period in its day and 4$ its number from 1. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

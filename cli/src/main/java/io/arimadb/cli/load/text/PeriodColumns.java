@@ -37,6 +37,10 @@ public record PeriodColumns(int firstIndex, int lastIndex, int periodMinutes) {
                 .findFirst();
     }
 
+    public static boolean containsClockTime(String name) {
+        return CLOCK_TIME.matcher(name).find();
+    }
+
     /** Returns the first of {@code names} that is a time of day outside its period, counted from midnight. */
     public static Optional<String> findMisplacedClockTime(List<String> names, int periodMinutes) {
         for (int index = 0; index < names.size(); index++) {

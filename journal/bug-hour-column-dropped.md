@@ -1,0 +1,14 @@
+# A file of one hour was stored at midnight
+
+Case: `loader_hour_column_dropped`. Found by a model testing the loader.
+
+**Symptom.** A table was created from `Year,Month,Day,Hour` with the hours 0 to 4. The file of hour 5 was then stored at 00:00, and `--replace` deleted the midnight readings.
+
+**Cause.** The hour joins the date only if some hour is 0, since 1 to 24 are periods. `TimeColumnCheck` noticed the incomplete time only if the hour varied within a date.
+
+**Fix.** A column named `hour` that is left out of detected date parts is refused, with the options for both meanings. So is a nonzero hour beside the only date of a file.
+`--time-column`, `--date-columns` and an existing table of dates keep their behavior.
+
+**Tests.** `TimeLayoutTest.refusesSingleHourThatIsNotPartOfTheTime` and `refusesFileWithoutHourZeroForTableOfHours`.
+
+**Cost.** A new table of daily peaks with the columns `Year,Month,Day,Hour` needs `--date-columns Year,Month,Day`.
