@@ -1,9 +1,9 @@
 package io.arimadb.common;
 
 import com.google.common.collect.MapMaker;
+import io.arimadb.common.MemoryLimit.Lease;
 import java.util.List;
 import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
@@ -15,18 +15,18 @@ public final class WorkingMemory {
     public static final WorkingMemory PROCESS =
             new WorkingMemory(Runtime.getRuntime().maxMemory() / 6);
 
-    private static final int MIB_SHIFT = 20;
-
-    private final Limit totalLimit;
+    private final long capacityBytes;
+    private final MemoryLimit totalLimit;
 
     /** An entry is strongly reachable only from the grants that hold it or queue for it. */
-    private final ConcurrentMap<Object, Limit> limitsByQueueKey =
+    private final ConcurrentMap<Object, MemoryLimit> limitsByQueueKey =
             new MapMaker().weakValues().makeMap();
 
     private final ScopedValue<Grant> currentGrant = ScopedValue.newInstance();
 
     public WorkingMemory(long capacityBytes) {
-        totalLimit = new Limit(Math.toIntExact(capacityBytes >> MIB_SHIFT));
+        this.capacityBytes = capacityBytes;
+        totalLimit = new MemoryLimit(capacityBytes);
     }
 
     /**
@@ -38,7 +38,7 @@ public final class WorkingMemory {
      * before a nested call.
      */
     public <T> T callWithBytes(long byteCount, Supplier<T> computation) {
-        return callWithinLimits(List.of(totalLimit), byteCount, computation);
+        return callWithinLimits(List.of(totalLimit.createLease(false)), byteCount, computation);
     }
 
     /**
@@ -48,18 +48,18 @@ public final class WorkingMemory {
      * <p>While it waits for the quota, it holds nothing and is not in the common queue, so it delays no other key.
      */
     public <T> T callWithinQuota(Supplier<T> computation) {
-        Limit quota = limitsByQueueKey.computeIfAbsent(
-                FairExecutor.getCurrentQueueKey(), _ -> new Limit(totalLimit.capacityMib / 2));
-        return callWithinLimits(List.of(quota, totalLimit), 0, computation);
+        MemoryLimit quota = limitsByQueueKey.computeIfAbsent(
+                FairExecutor.getCurrentQueueKey(), _ -> new MemoryLimit(capacityBytes / 2));
+        return callWithinLimits(List.of(quota.createLease(true), totalLimit.createLease(true)), 0, computation);
     }
 
-    /** Acquires {@code limits} in order. {@link #totalLimit} must be last, so that its holders never wait for a limit. */
-    private <T> T callWithinLimits(List<Limit> limits, long byteCount, Supplier<T> computation) {
+    /** Acquires {@code leases} in order. That of {@link #totalLimit} must be last, so that its holders never wait for a limit. */
+    private <T> T callWithinLimits(List<Lease> leases, long byteCount, Supplier<T> computation) {
         if (currentGrant.isBound()) {
             currentGrant.get().addBytes(byteCount);
             return computation.get();
         }
-        Grant grant = new Grant(limits);
+        Grant grant = new Grant(leases);
         for (long requiredBytes = byteCount; ; requiredBytes = grant.usedBytes) {
             grant.usedBytes = byteCount;
             try {
@@ -75,61 +75,22 @@ public final class WorkingMemory {
         }
     }
 
-    private record Limit(int capacityMib, Semaphore freeMib) {
-        Limit(int capacityMib) {
-            this(capacityMib, new Semaphore(capacityMib, true));
-        }
-
-        int toMib(long byteCount) {
-            return Math.clamp(byteCount >> MIB_SHIFT, 0, capacityMib);
-        }
-    }
-
     /** The memory of one outermost call. */
     private static final class Grant {
         private final List<Lease> leases;
         private long usedBytes;
 
-        Grant(List<Limit> limits) {
-            leases = limits.stream().map(Lease::new).toList();
+        Grant(List<Lease> leases) {
+            this.leases = leases;
         }
 
         void addBytes(long byteCount) {
             usedBytes += byteCount;
-            leases.forEach(lease -> lease.growToBytes(usedBytes));
-        }
-    }
-
-    /** The permits that one grant holds of one limit. */
-    private static final class Lease {
-        private final Limit limit;
-        private int heldMib;
-
-        Lease(Limit limit) {
-            this.limit = limit;
-        }
-
-        void acquireBytes(long byteCount) {
-            int requiredMib = limit.toMib(byteCount);
-            if (requiredMib > 0) {
-                Blocking.acquire(limit.freeMib, requiredMib);
-                heldMib = requiredMib;
+            for (Lease lease : leases) {
+                if (!lease.tryGrowToBytes(usedBytes)) {
+                    throw new GrantExceededException();
+                }
             }
-        }
-
-        void growToBytes(long byteCount) {
-            Semaphore freeMib = limit.freeMib;
-            int missingMib = Math.max(0, limit.toMib(byteCount) - heldMib);
-            // A call that holds nothing must not overtake the queue, which could starve it.
-            if (missingMib > 0 && ((heldMib == 0 && freeMib.hasQueuedThreads()) || !freeMib.tryAcquire(missingMib))) {
-                throw new GrantExceededException();
-            }
-            heldMib += missingMib;
-        }
-
-        void releaseBytes() {
-            limit.freeMib.release(heldMib);
-            heldMib = 0;
         }
     }
 

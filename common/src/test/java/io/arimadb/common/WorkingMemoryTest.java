@@ -6,13 +6,14 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WorkingMemoryTest {
     private static final long MIB = 1 << 20;
@@ -59,7 +60,6 @@ class WorkingMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-queued-draws-block-other-user.md", withExceptions = AssertionError.class)
     void callThatFitsDoesNotWaitBehindOneThatWaitsForALongComputation() {
         WorkingMemory memory = new WorkingMemory(100 * MIB);
 
@@ -69,6 +69,97 @@ class WorkingMemoryTest {
         }));
 
         assertThat(isSmallCallDone).isTrue();
+    }
+
+    @Test
+    void shortCallsOvertakeACallForTheWholeCapacityOnlyUntilTheLongComputationEnds() {
+        WorkingMemory memory = new WorkingMemory(100 * MIB);
+        try (HeldCall longCall = new HeldCall(memory, 40, true);
+                HeldCall largeCall = new HeldCall(memory, 100, false);
+                HeldCall overtakingCall = new HeldCall(memory, 10, false)) {
+            assertThat(overtakingCall.start).isDone();
+            longCall.finishCall();
+
+            assertThat(completesWithoutQueueing(memory, 10 * MIB)).isFalse();
+            assertThat(largeCall.start).isNotDone();
+            overtakingCall.finishCall();
+            largeCall.finishCall();
+        }
+    }
+
+    @Test
+    void longCallsOvertakeOnlyWithMemoryThatTheQueuedCallDoesNotNeed() {
+        WorkingMemory memory = new WorkingMemory(100 * MIB);
+        try (HeldCall longCall = new HeldCall(memory, 20, true);
+                HeldCall largeCall = new HeldCall(memory, 85, false);
+                HeldCall overtakingCall = new HeldCall(memory, 10, true);
+                HeldCall lastCall = new HeldCall(memory, 10, true)) {
+            assertThat(overtakingCall.start).isDone();
+            assertThat(lastCall.start).isNotDone();
+
+            longCall.finishCall();
+            largeCall.finishCall();
+            lastCall.finishCall();
+        }
+    }
+
+    @Test
+    void overtakingCallCannotGrowIntoTheMemoryOfTheQueuedCall() {
+        WorkingMemory memory = new WorkingMemory(100 * MIB);
+        try (HeldCall firstCall = new HeldCall(memory, 20, false);
+                HeldCall largeCall = new HeldCall(memory, 85, false);
+                HeldCall growingCall = new HeldCall(
+                        body -> memory.callWithBytes(10 * MIB, () -> memory.callWithBytes(10 * MIB, body)))) {
+            assertThat(growingCall.start).isNotDone();
+
+            firstCall.finishCall();
+            largeCall.finishCall();
+            growingCall.finishCall();
+        }
+    }
+
+    @Test
+    void interruptedCallLeavesTheQueue() {
+        WorkingMemory memory = new WorkingMemory(100 * MIB);
+        try (var _ = new HeldCall(memory, 20, false);
+                HeldCall largeCall = new HeldCall(memory, 100, false);
+                HeldCall lastCall = new HeldCall(memory, 10, false)) {
+            assertThat(lastCall.start).isNotDone();
+
+            largeCall.thread.interrupt();
+            lastCall.finishCall();
+            assertThat(largeCall.start).isNotDone();
+        }
+    }
+
+    /** A call that holds its memory until it is closed. The constructor returns once it runs or queues. */
+    private static final class HeldCall implements AutoCloseable {
+        final CompletableFuture<Boolean> start = new CompletableFuture<>();
+        final Thread thread;
+        private final CompletableFuture<Boolean> release = new CompletableFuture<>();
+        private final FutureTask<Boolean> task;
+
+        HeldCall(WorkingMemory memory, int sizeMib, boolean isLong) {
+            this(body -> isLong
+                    ? memory.callWithinQuota(() -> memory.callWithBytes(sizeMib * MIB, body))
+                    : memory.callWithBytes(sizeMib * MIB, body));
+        }
+
+        HeldCall(Function<Supplier<Boolean>, Boolean> caller) {
+            task = new FutureTask<>(() -> caller.apply(() -> start.complete(true) && release.join()));
+            thread = Thread.ofPlatform().start(task);
+            await().atMost(Duration.ofMinutes(2)).until(() -> thread.getState() == Thread.State.WAITING);
+        }
+
+        void finishCall() {
+            close();
+            assertThat(task).succeedsWithin(Duration.ofMinutes(2)).isEqualTo(true);
+        }
+
+        @Override
+        public void close() {
+            release.complete(true);
+        }
     }
 
     private static boolean completesWithoutQueueing(WorkingMemory memory, long byteCount) {
