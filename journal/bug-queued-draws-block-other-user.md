@@ -15,8 +15,10 @@ In the case, the searches then took 0.1 to 1.0 s. With gaps in the short series 
 
 **Tests.** `ChunkViewsTest.drawsThatQueueForAMatrixLeaveWorkingMemoryToAnotherUser`, `WorkingMemoryTest.callsWithinQuotasCompleteAndNeverExceedTheCapacityTogether`.
 
-**Open.** A request for more than the running draws leave free still waits for them at the head of the common queue, and later requests wait behind it.
-That takes a large chunk with many gaps, or the draws of several users, on a small heap. Letting later requests overtake could starve it, and was not tried.
-`WorkingMemoryTest.callThatFitsDoesNotWaitBehindOneThatWaitsForALongComputation` is expected to fail.
+**Second fix.** A request for more than the running draws left free still waited for them at the head of the common queue, and later requests waited behind it.
+That took a large chunk with many gaps, or the draws of several users, on a small heap. `MemoryLimit` replaces the semaphores. A request that fits overtakes a queued one if all
+later holders together leave room for that one, or if it is no draw and the queued one has to wait for draws anyway. Neither starves the queued request: later draws never hold what it needs,
+and once the earlier draws have ended, no other later request gets it. A request that does not itself fit beside the running draws must still wait for them, and so must a later draw that would delay it.
+`WorkingMemoryTest.callThatFitsDoesNotWaitBehindOneThatWaitsForALongComputation` shows the fix, and the three tests after it show the limits of overtaking.
 
 **Cost.** Where the heap rather than the core count limits them, about half as many chunks of one user are drawn at once: one instead of three in the case. The effect on the search's duration was not measured.

@@ -29,10 +29,10 @@ final class MemoryKills {
     /** The size counts as rising for this many samples after a new peak. */
     static final int RISING_SAMPLE_COUNT = 250;
 
-    /** The last sample precedes its kill, so it can be far below the limit, but not far above it. */
+    /** The last sample precedes its kill, so it can be far below the limit. So can all those of the earlier kills. */
     private static final double MIN_SIZE_RATIO = 2.0 / 3;
 
-    private static final double MAX_SIZE_RATIO = 1 / 0.85;
+    private static final double MAX_SIZE_RATIO = 1.4;
 
     private final Path directory;
     private volatile Sample kills = Sample.NONE;

@@ -40,6 +40,16 @@ class MemoryKillsTest {
         assertThat(restartProcess().countKills(KEY)).isEqualTo(MemoryKills.MAX_KILL_COUNT);
     }
 
+    /** These last samples also preceded kills at 700 MiB, on a loaded machine. */
+    @Test
+    void sampleNearTheLimitDoesNotRestartTheCountAfterLowSamples() throws IOException {
+        for (long sampleMib : new long[] {556, 547, 746, 693}) {
+            runUntilKill(sampleMib, 0);
+        }
+
+        assertThat(restartProcess().countKills(KEY)).isEqualTo(MemoryKills.MAX_KILL_COUNT);
+    }
+
     @Test
     void killAtAnotherSizeRestartsTheCount() throws IOException {
         for (long killMib : new long[] {700, 700, 700, 1000}) {
