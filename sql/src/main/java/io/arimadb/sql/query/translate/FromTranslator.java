@@ -3,6 +3,7 @@ package io.arimadb.sql.query.translate;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
@@ -14,11 +15,13 @@ import io.arimadb.sql.token.SqlQuoting;
 import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -33,9 +36,10 @@ public final class FromTranslator {
 
     private final Scope scope;
     private final List<String> relationAliases = new ArrayList<>();
+    private int aliasCount;
 
     /** A FROM item's SQL and the names that it provides. */
-    record Item(String sql, Namespace names) {}
+    record Item(String sql, Namespace names, boolean isJoin) {}
 
     FromTranslator(Scope scope) {
         this.scope = scope;
@@ -85,9 +89,13 @@ public final class FromTranslator {
         return bindRelation(table, "(" + query.sql() + ")", query);
     }
 
+    private String addRelationAlias() {
+        relationAliases.add("relation_%d_%d".formatted(scope.depth(), aliasCount++));
+        return relationAliases.getLast();
+    }
+
     private Item bindRelation(Node table, String sql, Query query) {
-        String alias = "relation_%d_%d".formatted(scope.depth(), relationAliases.size());
-        relationAliases.add(alias);
+        String alias = addRelationAlias();
         List<Query.Column> renamed = QueryTranslator.renameColumns(query, table.getTexts("column_name_alias"))
                 .columns();
         List<SqlType> types = query.getTypes();
@@ -117,7 +125,8 @@ public final class FromTranslator {
                 textColumns.isEmpty()
                         ? item
                         : "(SELECT *, %s FROM %s) AS %s".formatted(String.join(", ", textColumns), item, alias),
-                new Namespace(table.hasValue("alias") ? Map.of(table.getText("alias"), columns) : Map.of(), columns));
+                new Namespace(table.hasValue("alias") ? Map.of(table.getText("alias"), columns) : Map.of(), columns),
+                /* isJoin= */ false);
     }
 
     private Query describeCatalogQuery(String sql) {
@@ -234,12 +243,13 @@ public final class FromTranslator {
     }
 
     private Item translateJoin(Node join, Namespace lateralNames) {
+        int firstAliasIndex = relationAliases.size();
         Item left = translateItem(join.getNode("left"), lateralNames);
         Item right = translateItem(join.getNode("right"), lateralNames.combineWith(left.names()));
         Namespace names = left.names().combineWith(right.names());
-        String rightSql = join.getNode("right").hasType("JOIN") ? "(" + right.sql() + ")" : right.sql();
+        String rightSql = right.isJoin() ? "(" + right.sql() + ")" : right.sql();
         if (join.getText("ref_type").equals("CROSS")) {
-            return new Item(left.sql() + " CROSS JOIN " + rightSql, names);
+            return new Item(left.sql() + " CROSS JOIN " + rightSql, names, /* isJoin= */ true);
         }
         String joinType = join.getText("join_type");
         List<String> keyNames = join.getText("ref_type").equals("NATURAL")
@@ -260,8 +270,10 @@ public final class FromTranslator {
             // A converted time text would no longer match its own column in GROUP BY or DISTINCT.
             boolean keepsTypes =
                     leftKey.type().isTimeText() && rightKey.type().isTimeText() && !joinType.equals("FULL");
-            List<Expr> keys =
-                    keepsTypes ? List.of(leftKey, rightKey) : Coercions.unifyValues(List.of(leftKey, rightKey), "JOIN");
+            SqlType keyType = Coercions.getCommonType(List.of(leftKey, rightKey), "JOIN");
+            List<Expr> keys = keepsTypes
+                    ? List.of(Expr.of(leftKey.sql(), keyType), Expr.of(rightKey.sql(), keyType))
+                    : Coercions.unifyValues(List.of(leftKey, rightKey), "JOIN");
             columns.add(new Query.Column(
                     keyName,
                     switch (joinType) {
@@ -276,14 +288,45 @@ public final class FromTranslator {
         names.columns().stream()
                 .filter(column -> !keyNames.contains(column.name()))
                 .forEach(columns::add);
-        return new Item(
+        Item item = new Item(
                 "%s %s JOIN %s ON %s"
                         .formatted(
                                 left.sql(),
                                 joinType,
                                 rightSql,
                                 conditions.isEmpty() ? "true" : String.join(" AND ", conditions)),
-                new Namespace(names.relations(), columns));
+                new Namespace(names.relations(), columns),
+                /* isJoin= */ true);
+        return !joinType.equals("INNER") && conditions.stream().anyMatch(SubqueryTranslator::mayContainSubquery)
+                ? projectJoin(item, firstAliasIndex)
+                : item;
+    }
+
+    /**
+     * Makes {@code join} a subquery, which replaces the aliases from {@code firstAliasIndex}. Otherwise a subquery in its condition
+     * shifts the columns of a later join (journal/bug-outer-join-shifts-columns.md).
+     */
+    private Item projectJoin(Item join, int firstAliasIndex) {
+        relationAliases.subList(firstAliasIndex, relationAliases.size()).clear();
+        String alias = addRelationAlias();
+        Map<String, String> namesBySql = new LinkedHashMap<>();
+        Namespace names = join.names().mapColumns(column -> {
+            UnaryOperator<Expr> projector = value -> {
+                namesBySql.putIfAbsent(
+                        value.sql(), SqlQuoting.quoteIdentifier(column.name() + "#" + namesBySql.size()));
+                return Expr.of(alias + "." + namesBySql.get(value.sql()), value.type());
+            };
+            Expr correlatedValue = column.correlatedValue();
+            return new Query.Column(
+                    column.name(),
+                    projector.apply(column.value()),
+                    correlatedValue == null ? null : projector.apply(correlatedValue));
+        });
+        return new Item(
+                "(SELECT %s FROM %s) AS %s"
+                        .formatted(Joiner.on(", ").withKeyValueSeparator(" AS ").join(namesBySql), join.sql(), alias),
+                names,
+                /* isJoin= */ false);
     }
 
     private static Expr getKey(Item item, String name) {

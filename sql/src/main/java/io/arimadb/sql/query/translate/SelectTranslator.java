@@ -1,5 +1,7 @@
 package io.arimadb.sql.query.translate;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -21,7 +23,22 @@ import java.util.stream.Stream;
 final class SelectTranslator {
     private SelectTranslator() {}
 
-    static Query translateSelect(Node select, Scope outerScope) {
+    static Query translateSelect(Node select, Scope scope) {
+        List<List<Integer>> sets = select.getIntegerLists("group_sets");
+        if (sets.size() < 2 || !sets.contains(List.<Integer>of())) {
+            return translateClauses(select, scope);
+        }
+        Scope parent = requireNonNull(scope.parent());
+        Query query = scope.volatileSubqueries().translateRepeated(parent, () -> translateClauses(select, scope));
+        // For an outer row without input rows, DuckDB does not compute the group of the empty set.
+        if (scope.volatileSubqueries().isCorrelated(query)) {
+            throw Errors.createUnsupportedError(
+                    "a grand total of ROLLUP, CUBE or GROUPING SETS in a query that reads a column of an outer query, unless UNION ALL adds that total,");
+        }
+        return query;
+    }
+
+    private static Query translateClauses(Node select, Scope outerScope) {
         Errors.checkSyntax(
                 select.getText("aggregate_handling").equals("STANDARD_HANDLING"),
                 "GROUP BY ALL needs a list of expressions");
@@ -169,7 +186,30 @@ final class SelectTranslator {
                     unsortedKeys.isEmpty() || Lists.transform(keys, Expr::sql).contains(key),
                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
         }
+        if (!keys.isEmpty()) {
+            checkSetReturningCallsAreKeys(select, keys, columns, scope);
+        }
         return keys.isEmpty() ? "DISTINCT " : "DISTINCT ON (" + Expr.joinSql(keys, ", ") + ") ";
+    }
+
+    /** If a sorted query has no such call in a key, PostgreSQL expands the calls after DISTINCT ON, and DuckDB before it. */
+    private static void checkSetReturningCallsAreKeys(
+            Node select, List<Expr> distinctKeys, List<Query.Column> columns, Scope scope) {
+        List<String> items = select.getNodes("select_list").stream()
+                .filter(item -> ExpressionTranslator.containsOutsideSubqueries(item, BuiltInFunctions::isSetReturning))
+                .map(item ->
+                        ExpressionTranslator.translateExpression(item, scope).sql())
+                .toList();
+        List<Node> orders = getSortKeys(select);
+        if (!items.isEmpty()
+                && !orders.isEmpty()
+                && Stream.concat(
+                                distinctKeys.stream(),
+                                orders.stream().map(order -> resolveKey(order.getNode("expression"), columns, scope)))
+                        .noneMatch(key -> items.stream().anyMatch(key.sql()::contains))) {
+            throw Errors.createUnsupportedError(
+                    "DISTINCT ON beside a set-returning function that is no sort key, unless DISTINCT ON is moved to a subquery,");
+        }
     }
 
     /** Unlike a sort key, a grouping key names an input column in preference to a result column. */

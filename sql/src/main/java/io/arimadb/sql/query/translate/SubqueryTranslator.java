@@ -57,6 +57,11 @@ final class SubqueryTranslator {
                 .translateReused(body, scope, () -> QueryTranslator.translateQuery(body, scope.withRepetition()));
     }
 
+    /** Returns false only if {@code sql} has no subquery, and no catalog function, which can expand to one. */
+    static boolean mayContainSubquery(String sql) {
+        return sql.contains("SELECT ") || sql.contains(PgCatalog.PREFIX);
+    }
+
     /** Returns false only if {@code sql} reads no column that is visible in {@code scope}. */
     static boolean isCorrelated(String sql, Scope scope) {
         return streamRelationDepths(sql).anyMatch(depth -> depth <= scope.depth());

@@ -1,5 +1,7 @@
 package io.arimadb.sql.query.translate;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import io.arimadb.sql.query.syntax.Node;
 import java.util.IdentityHashMap;
@@ -65,11 +67,16 @@ final class VolatileSubqueries {
 
     /** Records that the current query reads {@code commonTable}. */
     void addReference(Query commonTable) {
-        Dependencies dependencies = dependenciesByQuery.get(commonTable);
         // DuckDB evaluates a correlated common table anew in each correlated query that reads it.
-        if (dependencies != null && dependencies.outerDepths.last() > 0) {
-            current.addAll(dependencies);
+        if (isCorrelated(commonTable)) {
+            current.addAll(requireNonNull(dependenciesByQuery.get(commonTable)));
         }
+    }
+
+    /** Returns whether this instance has translated {@code query}, and it depends on the row of an outer query. */
+    boolean isCorrelated(Query query) {
+        Dependencies dependencies = dependenciesByQuery.get(query);
+        return dependencies != null && dependencies.outerDepths.last() > 0;
     }
 
     /** Records that the rows of {@code commonTable} change in each iteration of the recursion at {@code depth}. */
