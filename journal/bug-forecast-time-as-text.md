@@ -38,7 +38,10 @@ So does comparing four or eight digits with a column that merges integer and cal
 The first version of this fix read all calls of a statement in one common type, so a `timestamptz` forecast moved the skipped hour of a `timestamp` one. It also failed `time::time`,
 sorted `string_agg(DISTINCT time)` as text and stored `coalesce(time, '5')` as text. A model testing it found these (`forecast_time_uses_other_call_type`, `forecast_time_cast_to_time`,
 `forecast_time_still_text`). Test: `eachForecastKeepsItsOwnTimeType`. With a type for each call, a USING column was converted, and no longer matched its own side in GROUP BY
-(`forecast_join_using_time_grouping`, found by another model). It now keeps that side's type. Test: `groupsByTheTimeOnWhichTwoForecastsAreJoined`.
+(`forecast_join_using_time_grouping`, found by another model). It now keeps that side's value. Test: `groupsByTheTimeOnWhichTwoForecastsAreJoined`.
+
+Such a column of a `date` and a `timestamp` forecast was then compared as a date, and set operations matched no date with its midnight (`sql_forecast_times_of_two_types`, found by a model testing SQL).
+A column that merges several calls is now compared in their common type. Except in a USING column, its text is also converted to that type. Test: `mergesForecastTimesInTheirCommonType`.
 
 Release 0.5.1 translated such a query once more for each time type, and ran the text translation if the one for the real type had failed. Any use as text then made all comparisons
 textual, without an error. Three versions guessed which text constants to read as times: every bare parameter, then constant operands of comparisons, then also their parts

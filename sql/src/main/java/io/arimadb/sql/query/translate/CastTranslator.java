@@ -99,6 +99,9 @@ final class CastTranslator {
         if (source.isArray() && target.isArray()) {
             return mapElements(value, element -> castValue(element, target.getElementType()));
         }
+        if (TimeTexts.hasSeveralSources(target)) {
+            return TimeTexts.normalizeValue(value, target);
+        }
         if (target.isTimeText()) {
             return source.isTimeText() && source.getSourceMask() == target.getSourceMask()
                     ? Expr.of(value.sql(), target)

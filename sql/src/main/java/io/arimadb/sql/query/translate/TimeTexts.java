@@ -40,9 +40,16 @@ public final class TimeTexts {
         return prependSortKey(callFunction("java_normalize_time_text", value, target), target);
     }
 
+    /** Returns whether {@code type} holds only times, of several calls. A USING column then has the key and text of one call. */
+    static boolean hasSeveralSources(SqlType type) {
+        return type.isTimeText() && !type.isMixedTimeText() && Integer.bitCount(type.getSourceMask()) > 1;
+    }
+
     /** Unless {@code comparisonType} is mixed, text that is no time raises an error. */
     static Expr getComparisonKey(Expr value, SqlType comparisonType) {
-        if (value.type().equals(comparisonType.withTimeSources(comparisonType.getSourceMask(), /* isMixed= */ false))) {
+        if (!hasSeveralSources(comparisonType)
+                && value.type()
+                        .equals(comparisonType.withTimeSources(comparisonType.getSourceMask(), /* isMixed= */ false))) {
             return Expr.of("left(%s, %d)".formatted(value.sql(), TimeKeys.KEY_LENGTH), TEXT);
         }
         return callFunction(
