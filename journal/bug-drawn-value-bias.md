@@ -159,6 +159,25 @@ the coefficient's real uncertainty. Reporting that estimate would pass the coeff
 
 ## A double MA root
 
-**Open.** Case `draw_bias_double_ma_root`, found by a model that tested the draws of slow real roots. With a double root of 0.8 and 9% missing, the second coefficient is off by 1.8 standard errors over 100 seeds,
-against 0.1 in 4731dcf7. From reading, `redrawWithRealRoot` wins against the 32-lag model and then skips the one with 128. Left to try: compare it with that one too.
-Those draws stay, since they remove biases of up to 14. `denseGapsDoNotBiasADoubleMaRoot` is expected to fail.
+Case `draw_bias_double_ma_root`, found by a model that tested the draws of slow real roots. With a double root of 0.8 and 9% missing, the second coefficient was off by 1.8 standard errors.
+
+**Cause.** `RealRootModel` had one MA root, and its six AR lags truncated the other.
+
+**Fix.** If the AR factor's last weights show a second slow root of the same sign, the search is repeated with a double root, and the lower AIC decides. A cell has the
+largest mean shift of a coefficient, over 36 to 96 series of 10,000 rows.
+
+| Draw | Roots 0.8, 0.8 | 0.9, 0.9 | 0.9, 0.7 | One root of 0.95 | 0.98 |
+|---|---|---|---|---|---|
+| 4731dcf7 | 0.0 | 0.4 | 0.4 | -2.6 | -13.0 |
+| One root | -1.8 | -7.4 | -1.2 | -0.2 | -7.8 |
+| Comparing its AIC with that of 128 lags | -1.8 | -10.1 | -1.2 | -0.2 | -7.8 |
+| 15 AR lags | -0.1 | -1.3 | 0.3 | -4.5 | -14.9 |
+| Always trying a double root, as one parameter | 0.2 | 0.4 | 0.5 | -1.1 | -9.3 |
+| The same, as two parameters | -0.4 | 0.4 | 0.3 | -0.5 | -8.4 |
+| **Only if the AR factor shows it** | -0.4 | 0.6 | 0.3 | -0.2 | -7.8 |
+
+With a seasonal difference at period 48, the shift of a double root of 0.8 went from -2.3 to -1.1, with a noise of 0.4.
+
+**Test.** `GapSamplerTest.denseGapsDoNotBiasADoubleMaRoot`.
+
+**Cost.** A window with two slow roots needs two searches instead of one.

@@ -81,7 +81,7 @@ record Autoregression(int[] lags, double[] weights, double intercept, double dev
     }
 
     /** Returns the weight of every lag, followed by {@code paddingLength} zeros. */
-    private double[] getPolynomial(int paddingLength) {
+    double[] getPolynomial(int paddingLength) {
         double[] polynomial = new double[getMaxLag() + paddingLength + 1];
         for (int i = 0; i < lags.length; i++) {
             polynomial[lags[i]] = weights[i];

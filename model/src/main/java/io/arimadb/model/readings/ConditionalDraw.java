@@ -91,6 +91,8 @@ final class ConditionalDraw {
     private int[] missingRows = {};
     private long[] seeds = {};
 
+    private record RootFit(double root, double deviance) {}
+
     ConditionalDraw(GapFill fill) {
         seasons = fill.seasons();
         period = fill.getPeriod();
@@ -256,7 +258,8 @@ final class ConditionalDraw {
 
     /**
      * Draws under the {@link RealRootModel} whose root maximizes the likelihood of the readings. The alternation alone would need hundreds
-     * of iterations to reach it. Restores the values and returns false if {@code alternative} has the lower AIC.
+     * of iterations to reach it. Restores the values and returns false if {@code alternative} has the lower AIC. A double root counts
+     * as two parameters.
      */
     private boolean redrawWithRealRoot(
             GapBaseline baseline,
@@ -274,18 +277,38 @@ final class ConditionalDraw {
                         .computeDeviance(values, firstRow, rowCount, missingRows);
         double[] initialValues = Arrays.copyOf(values, rowCount);
         double sign = WindowSums.sumProducts(firstWeights, 1, RealRootModel.LAGS_PER_SEASON - 1, COMMON_LAG_COUNT - 1);
+        RootFit fit = drawAtBestRoot(baseline, model, sign, differenceCount, firstRow, firstIteration);
+        if (!(fit.deviance < maxDeviance)) {
+            System.arraycopy(initialValues, 0, values, 0, rowCount);
+            return false;
+        }
+        if (RealRootModel.hasSecondRoot(fitAtRoot(model, fit.root, differenceCount), fit.root)) {
+            double[] singleRootValues = Arrays.copyOf(values, rowCount);
+            RootFit doubleFit =
+                    drawAtBestRoot(baseline, model.withDoubleRoot(), sign, differenceCount, firstRow, firstIteration);
+            if (!(doubleFit.deviance + 2 < fit.deviance)) {
+                System.arraycopy(singleRootValues, 0, values, 0, rowCount);
+            }
+        }
+        return true;
+    }
+
+    private RootFit drawAtBestRoot(
+            GapBaseline baseline,
+            RealRootModel model,
+            double sign,
+            int differenceCount,
+            int firstRow,
+            int firstIteration) {
         // All candidates get the same noise, so that the deviance is smooth in the root.
         double root = RealRootModel.findRoot(
                 sign,
                 candidate -> alternateAtRoot(baseline, model, candidate, differenceCount, firstIteration)
                         .computeDeviance(values, firstRow, rowCount, missingRows));
-        double deviance = alternateAtRoot(baseline, model, root, differenceCount, firstIteration + ITERATIONS_PER_ROOT)
-                .computeDeviance(values, firstRow, rowCount, missingRows);
-        if (deviance < maxDeviance) {
-            return true;
-        }
-        System.arraycopy(initialValues, 0, values, 0, rowCount);
-        return false;
+        return new RootFit(
+                root,
+                alternateAtRoot(baseline, model, root, differenceCount, firstIteration + ITERATIONS_PER_ROOT)
+                        .computeDeviance(values, firstRow, rowCount, missingRows));
     }
 
     /** Alternates fitting and drawing in both directions of time, which reaches the first rows too. Returns the model of the final values. */

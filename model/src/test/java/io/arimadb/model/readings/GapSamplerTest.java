@@ -220,7 +220,6 @@ class GapSamplerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-drawn-value-bias.md", withExceptions = AssertionError.class)
     void denseGapsDoNotBiasADoubleMaRoot() {
         assertUnbiased(
                 Order.of(0, 1, 2),
