@@ -23,6 +23,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -82,7 +84,12 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         assertThat(cluster.getCatalog(0).getStatus().getVoter()).isFalse();
 
         try (FakeWitness moved = new FakeWitness()) {
-            reportWorker(0, moved);
+            reportWorker(
+                    Collections.max(
+                            List.of(0, 1),
+                            Comparator.comparing(id -> Admission.getLastEntry(
+                                    cluster.getCatalog(id).getStatus()))),
+                    moved);
 
             waitUntilVoting(0);
             waitUntilVoting(1);
