@@ -113,7 +113,10 @@ final class FollowerLink {
         }
         FollowerInfo follower = appender.getFollower();
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
-            acknowledgedNextIndex = reply.getNextIndex();
+            // The reply to a heartbeat gives the end of the follower's log, whose last entries may be of another term.
+            acknowledgedNextIndex = request.getEntriesCount() > 0
+                    ? reply.getNextIndex()
+                    : (request.hasPreviousLog() ? request.getPreviousLog().getIndex() + 1 : 0);
             if (request.getLeaderCommit() < appender.getRaftLog().getLastCommittedIndex()) {
                 propagateCommitIndex();
             }
