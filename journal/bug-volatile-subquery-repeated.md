@@ -1,6 +1,6 @@
 # A subquery with `random()` was evaluated for each outer row
 
-Case: `sql_random_subquery_repeated`. Found by a model testing SQL against PostgreSQL 15. One error is open.
+Case: `sql_random_subquery_repeated`. Found by a model testing SQL against PostgreSQL 15.
 
 A query for one random day returned rows of many days. DuckDB evaluates everything volatile inside a correlated subquery for each outer row, where
 PostgreSQL evaluates an uncorrelated subquery once. Release 0.5.0 did so inside EXISTS, LATERAL and a recursion. The [guarded form](bug-guarded-errors.md) wraps a subquery
@@ -26,6 +26,8 @@ reference to one that is not recursive. It was dropped, since it keeps all rows 
 
 Cost: the subquery's rows are kept in memory.
 
-Open: any further copy of such a key, as in HAVING or inside a larger expression, still fails in a nested query, which is a regression from 0.5.0.
-`matchesANestedVolatileGroupingKeyInsideAnExpression` is expected to fail. Giving the copy the key's value was rejected, since PostgreSQL draws it separately.
-Outside subqueries in expressions, DuckDB does give it the key's value.
+Any further copy of such a key, as in HAVING or inside a larger expression, still failed in a nested query, which was a regression from 0.5.0. `RepeatedKeys.replaceCopies` now makes
+the copy identical to the key, also if its subquery reads a table. Tests: `matchesANestedVolatileGroupingKeyInsideAnExpression`, `matchesAKeyWhoseSubqueryReadsATable` and `drawsSeparatelyWhereACopyOfAKeyNeedsNoMatch`.
+
+A volatile copy thus has the key's value, as in release 0.5.0, in a query that is not nested, and in PostgreSQL 18.6. PostgreSQL 15 draws it separately, from the ungrouped columns of some row of the group.
+Emulating that with an aggregate was considered and not tried. With several grouping sets, PostgreSQL 15's separate evaluation can change the result of any subquery, so a copy that failed there still fails.

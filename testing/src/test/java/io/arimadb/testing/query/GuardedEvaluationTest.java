@@ -130,6 +130,9 @@ class GuardedEvaluationTest {
     @ValueSource(
             strings = {
                 "SELECT :key, count(*) FROM operands GROUP BY :key ORDER BY :key",
+                "SELECT NOT :key, count(*) FILTER (WHERE :key) FROM operands GROUP BY :key HAVING :key",
+                "SELECT :key AS is_high, rank() OVER (ORDER BY :key) FROM operands GROUP BY is_high ORDER BY 1",
+                "SELECT count(*), grouping(:key) FROM operands GROUP BY :key ORDER BY :key",
                 "SELECT DISTINCT ON (:key) :key, ts FROM operands ORDER BY :key, ts"
             })
     void matchesAKeyWhoseSubqueryReadsATable(String sql) {
@@ -137,10 +140,21 @@ class GuardedEvaluationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-volatile-subquery-repeated.md", withExceptions = AssertionError.class)
     void matchesANestedVolatileGroupingKeyInsideAnExpression() {
         guardsAClause(
                 "SELECT (SELECT count(*) FROM (SELECT 2 * (k + (SELECT random())) FROM lookup GROUP BY k + (SELECT random())) keys)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT :key AS a, max(:key) AS b FROM lookup GROUP BY a HAVING :key > 0",
+                "SELECT :key AS a, :key AS b FROM lookup GROUP BY 1, k",
+                "SELECT :key AS k, :key AS b FROM lookup GROUP BY k"
+            })
+    void drawsSeparatelyWhereACopyOfAKeyNeedsNoMatch(String query) {
+        guardsAClause("SELECT (SELECT count(*) FROM (%s) draws(a, b) WHERE a <> b)"
+                .formatted(query.replace(":key", "k + (SELECT random())")));
     }
 
     @Test

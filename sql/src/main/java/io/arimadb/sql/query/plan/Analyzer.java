@@ -106,6 +106,7 @@ final class Analyzer {
     private void analyzeSelect(Node select) {
         moveFunctionToFromClause(select);
         RepeatedKeys.replaceWithPositions(select);
+        RepeatedKeys.hashSubqueries(select);
         ColumnNames.assignAliases(select);
         select.getChildren("cte_map", "from_table").forEach(this::analyzeTree);
         Node from = select.getNode("from_table");

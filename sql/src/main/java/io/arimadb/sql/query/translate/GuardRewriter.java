@@ -129,7 +129,7 @@ public final class GuardRewriter {
 
     /** DuckDB matches an expression with a grouping key by its text, so all copies of a key must be rewritten alike. */
     private static void markGroupKeys(Node query) {
-        Set<String> keys = SelectTranslator.streamGroupKeys(query)
+        Set<String> keys = SelectTranslator.streamGroupKeys(query, Namespace.EMPTY)
                 .filter(key -> key.containsMatch(node -> node.isQuery() || node.hasType(SqlParser.ARRAY_COMPARISON)))
                 .map(Node::formatStructure)
                 .collect(toSet());

@@ -10,12 +10,14 @@ import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.RepeatedKeys;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -47,6 +49,7 @@ final class SelectTranslator {
         FromTranslator.Item from = table.hasType("EMPTY") ? null : fromTranslator.translateItem(table, Namespace.EMPTY);
         FrameBounds frameBounds = new FrameBounds(select, outerScope.depth());
         Scope rowScope = (from == null ? outerScope : outerScope.withNames(from.names())).withFrameBounds(frameBounds);
+        replaceKeyCopies(select, rowScope.names());
         // A parameter takes its type from its first typed use, so the clauses are translated in PostgreSQL's order.
         Scope scope = restrictToGroups(select, rowScope);
         List<Query.Column> items = new ArrayList<>();
@@ -77,6 +80,27 @@ final class SelectTranslator {
                 "SELECT " + distinct + QueryTranslator.formatSelectList(columns) + input + laterClauses, columns);
     }
 
+    /**
+     * PostgreSQL 15 evaluates each copy of a key's subquery anew. So a copy stays if that shows in other grouping sets, or if it is
+     * volatile and needs no ungrouped column.
+     */
+    private static void replaceKeyCopies(Node select, Namespace names) {
+        if (select.getIntegerLists("group_sets").size() != 1) {
+            return;
+        }
+        Set<String> keyNames = getGroupKeyNames(select);
+        Predicate<Node> ungroupedColumnTest = node -> node.hasClass("COLUMN_REF")
+                && names.hasColumn(node.getTexts("column_names").getLast())
+                && !keyNames.contains(node.getTexts("column_names").getLast());
+        for (Node key : streamGroupKeys(select, names).toList()) {
+            if (key.containsMatch(Node::isQuery)
+                    && (!key.containsMatch(BuiltInFunctions::isVolatile)
+                            || ExpressionTranslator.containsOutsideSubqueries(key, ungroupedColumnTest))) {
+                RepeatedKeys.replaceCopies(select, key, BuiltInFunctions::isAggregate);
+            }
+        }
+    }
+
     /** The text of an interval is not grouped with it. It is not needed for the only key, whose groups all differ. */
     private static Scope restrictToGroups(Node select, Scope scope) {
         List<Node> keys = select.getNodes("group_expressions");
@@ -100,13 +124,13 @@ final class SelectTranslator {
 
     /** Returns the names of the columns that are grouping keys themselves, also by position or alias. */
     static Set<String> getGroupKeyNames(Node select) {
-        return streamGroupKeys(select)
+        return streamGroupKeys(select, Namespace.EMPTY)
                 .map(key -> Iterables.getLast(key.getTexts("column_names"), ""))
                 .collect(Collectors.toSet());
     }
 
-    /** Returns the grouping keys, and the items of the select list that they name by position or alias. */
-    static Stream<Node> streamGroupKeys(Node select) {
+    /** Returns the grouping keys, and the items of the select list that they name by position, or by an alias that is none of {@code inputNames}. */
+    static Stream<Node> streamGroupKeys(Node select, Namespace inputNames) {
         List<Node> items = select.getNodes("select_list");
         return select.getNodes("group_expressions").stream()
                 .map(key -> key.findLiteral("INTEGER")
@@ -117,7 +141,8 @@ final class SelectTranslator {
                 .flatMap(key -> Stream.concat(
                         Stream.of(key),
                         items.stream()
-                                .filter(item -> key.getTexts("column_names").equals(List.of(item.getText("alias"))))));
+                                .filter(item -> key.getTexts("column_names").equals(List.of(item.getText("alias")))
+                                        && !inputNames.hasColumn(item.getText("alias")))));
     }
 
     private static boolean mayReadColumn(Node query, Set<String> columnNames) {
