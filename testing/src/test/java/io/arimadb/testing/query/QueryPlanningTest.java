@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.arimadb.testing.PostgresServer;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -96,6 +97,24 @@ class QueryPlanningTest {
     void outerDistinctKeepsTheDuplicatesOfALeftJoin(String from) {
         assertEqualRows("SELECT DISTINCT ts FROM %s ORDER BY ts"
                 .formatted(from.replace(":join", "loads LEFT JOIN tariffs ON ts >= first_ts")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT max(ts) :from",
+                "SELECT DISTINCT max(ts) :from",
+                "SELECT min(ts) :from UNION ALL SELECT max(ts) :from",
+                "SELECT rank() OVER (ORDER BY max(ts)) :from",
+                "SELECT count(*) OVER () FROM (SELECT max(ts) :from) newest",
+                "SELECT max(ts) IN (SELECT ts FROM meters WHERE ts > 9) :from",
+                "SELECT unnest(ARRAY[max(ts), 1]) :from"
+            })
+    void correlatedAggregateOfNoRowsHasARow(String subquery) {
+        for (String join : List.of("JOIN", "LEFT JOIN")) {
+            assertEqualRows("SELECT p.ts, totals.* FROM peaks p %s LATERAL (%s) totals ON true ORDER BY 1, 2"
+                    .formatted(join, subquery.replace(":from", "FROM loads WHERE meter = p.meter")));
+        }
     }
 
     @Test

@@ -69,6 +69,11 @@ record Scope(
                 environment, parent, depth, commonTables, names, frameBounds, withClause, volatileSubqueries, true);
     }
 
+    /** Returns whether the query around this one is repeated too. */
+    boolean isInRepeatedQuery() {
+        return parent != null && parent.parent != null && parent.parent.isRepeated;
+    }
+
     Scope withNames(Namespace newNames) {
         return new Scope(
                 environment,

@@ -77,7 +77,9 @@ final class SelectTranslator {
         String input = frameBounds.extendInput(
                 (from == null ? "" : " FROM " + from.sql()) + where, fromTranslator.getRelationAliases());
         return new Query(
-                "SELECT " + distinct + QueryTranslator.formatSelectList(columns) + input + laterClauses, columns);
+                "SELECT " + distinct + QueryTranslator.formatSelectList(keepEmptyAggregates(select, columns, scope))
+                        + input + laterClauses,
+                columns);
     }
 
     /**
@@ -99,6 +101,29 @@ final class SelectTranslator {
                 RepeatedKeys.replaceCopies(select, key, BuiltInFunctions::isAggregate);
             }
         }
+    }
+
+    /**
+     * DuckDB omits the row of a correlated aggregate of no rows unless its select list can turn NULL into a value, as a coalesce can.
+     * The omission saves memory, and is right for a plain aggregate directly below the outer query.
+     */
+    private static List<Query.Column> keepEmptyAggregates(Node select, List<Query.Column> columns, Scope scope) {
+        if (!scope.isRepeated()
+                || select.hasValue("group_expressions")
+                || !select.containsMatch(BuiltInFunctions::isAggregate)) {
+            return columns;
+        }
+        if (!scope.isInRepeatedQuery()
+                && !select.hasValue("modifiers")
+                && !select.hasValue("having")
+                && !select.containsMatch(node -> node.hasClass("WINDOW") || BuiltInFunctions.isSetReturning(node))
+                && !SubqueryTranslator.mayContainSubquery(QueryTranslator.formatSelectList(columns))) {
+            return columns;
+        }
+        List<Query.Column> result = new ArrayList<>(columns);
+        Expr first = columns.getFirst().value();
+        result.set(0, new Query.Column("", Expr.of("coalesce(" + first.sql() + ", NULL)", first.type())));
+        return result;
     }
 
     /** The text of an interval is not grouped with it. It is not needed for the only key, whose groups all differ. */
