@@ -54,10 +54,14 @@ public final class ColumnNames {
                 && (includesSymbols(first, second) || includesSymbols(second, first));
     }
 
-    /** Returns whether {@code name} has all symbols of {@code otherName}, in the same order. */
+    /** Returns whether {@code name} has all symbols of {@code otherName}, in the same order apart from hyphens. */
     private static boolean includesSymbols(String name, String otherName) {
+        List<String> symbols = getSymbols(name);
         List<String> otherSymbols = getSymbols(otherName);
-        return getSymbols(name).stream().filter(otherSymbols::contains).toList().equals(otherSymbols);
+        List<String> otherUnits =
+                otherSymbols.stream().filter(symbol -> !symbol.equals("-")).toList();
+        return symbols.containsAll(otherSymbols)
+                && symbols.stream().filter(otherUnits::contains).toList().equals(otherUnits);
     }
 
     private static List<String> splitBetweenDigits(String name) {
