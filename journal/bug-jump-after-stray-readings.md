@@ -53,8 +53,9 @@ from a plain order's window, as it had in earlier releases, and seasonal orders 
 beside the gap, which can be 0, a coarsely rounded series lost 4% of its variance, so the root mean square step counts too: `spikeBesideALongGapGetsNoAutocorrelation`.
 
 A model testing that rule found two regressions. In `draw_spike_flattens_seasonal_gap`, a zero after a missing day made that day constant, which doubled a seasonal order's variance. Such a gap
-now follows the rises of nearby seasons: `gapBesideASpikeKeepsItsSeasonalShape`. The other is **open**: in `draw_pulse_misclassified_as_spike`, a plain order takes the regular edges of an on/off load for spikes,
-which moves its variance by 3 to 4%. `edgesOfASquareWaveAreNoSpikes` is expected to fail. The rule stays, since its bug was worse. Left to try: require that few other steps are as large.
+now follows the rises of nearby seasons: `gapBesideASpikeKeepsItsSeasonalShape`. In `draw_pulse_misclassified_as_spike`, a plain order took the regular edges of an on/off load for spikes, and left their gaps constant.
+Such a gap is now drawn if most equally large steps of its window last longer than the visible part of the pulse. The variance ratios went from 0.970 and 1.028 to 1.009 and 0.999: `edgesOfASquareWaveAreNoSpikes`.
+Requiring that such steps be rare was not built: with 60 real spikes beside gaps in 20,000 rows, an AR coefficient is off by 84 to 128 standard errors without the rule.
 
 **Tests.** `GapRobustnessTest.jumpInAShorterGapDoesNotDecideTheRanks` and `allOrdersKeepTheSameJumpsInOneStep`, and `DrawnReadingsTest.fitsMatchTheSequentialFitAcrossJumpsInShortGaps`.
 

@@ -25,6 +25,7 @@ final class GapBaseline {
     /** Also the shortest span of a gap that is tested for a spike. {@link #containsJump} finds those beside shorter ones. */
     private static final int MAX_SPIKE_LENGTH = 16;
 
+    private static final int MIN_PULSE_EDGE_COUNT = 4;
     private static final int SIDE_STEP_COUNT = 7;
     private static final int DRIFT_SAMPLE_COUNT = 63;
     private static final int MAX_SHAPE_SEASON_COUNT = 4;
@@ -74,7 +75,9 @@ final class GapBaseline {
             } else if (isSpike(end, start - 1) || isSpike(start - 1, end)) {
                 int quietRow = continueQuieterSide(start, end, values);
                 addSeasonalShape(start - 1, end, values, (row, shift) -> measureRise(quietRow + shift, row - quietRow));
-                continue;
+                if (!isPartOfPulse(quietRow == end ? start - 1 : end, quietRow)) {
+                    continue;
+                }
             } else if (containsJump(start - 1, end, jumps.getDecision(rows, end))) {
                 var _ = continueQuieterSide(start, end, values);
                 continue;
@@ -164,11 +167,41 @@ final class GapBaseline {
                         > MIN_JUMP_RATIO
                                 * MAX_SPIKE_LENGTH
                                 * Math.max(measureSteps(otherRow, -direction), measureSteps(row, direction))
-                && IntStream.rangeClosed(1, MAX_SPIKE_LENGTH)
-                        .map(distance -> row + direction * distance)
-                        .filter(next -> next >= 0 && next < rowCount)
-                        .anyMatch(next -> MIN_JUMP_RATIO * Math.abs(measureRise(otherRow, next - otherRow)) < jump)
+                && measureSpikeLength(row, otherRow) <= MAX_SPIKE_LENGTH
                 && !recursInAdjacentSeason(Math.min(row, otherRow), span);
+    }
+
+    /** Returns after how many rows beyond {@code row} the values return to the level of {@code otherRow}, up to one more than {@link #MAX_SPIKE_LENGTH}. */
+    private int measureSpikeLength(int row, int otherRow) {
+        int direction = Integer.signum(row - otherRow);
+        double jump = Math.abs(measureRise(otherRow, row - otherRow));
+        return IntStream.rangeClosed(1, MAX_SPIKE_LENGTH)
+                .map(distance -> row + direction * distance)
+                .filter(next -> next >= 0 && next < rowCount)
+                .filter(next -> MIN_JUMP_RATIO * Math.abs(measureRise(otherRow, next - otherRow)) < jump)
+                .map(next -> Math.abs(next - row))
+                .findFirst()
+                .orElse(MAX_SPIKE_LENGTH + 1);
+    }
+
+    /**
+     * Returns whether most steps as large as the spike at {@code row} last longer than it, as those of an on/off load do. The gap to
+     * {@code otherRow} then hides the rest of a pulse, which only a draw restores.
+     */
+    private boolean isPartOfPulse(int row, int otherRow) {
+        double minStep = Math.abs(measureRise(otherRow, row - otherRow)) / 2;
+        int length = measureSpikeLength(row, otherRow);
+        int stepCount = 0;
+        int lastingCount = 0;
+        for (int before = 0; before < rowCount - 1; before++) {
+            if (Math.abs(measureRise(before, 1)) > minStep
+                    && isReading(before - length)
+                    && isReading(before + 1 + length)) {
+                stepCount++;
+                lastingCount += Math.abs(measureRise(before - length, 2 * length + 1)) > minStep ? 1 : 0;
+            }
+        }
+        return lastingCount >= MIN_PULSE_EDGE_COUNT && 2 * lastingCount > stepCount;
     }
 
     /** If a second spike is near, each side returns to the level of the other, and the nearest steps decide. */

@@ -255,7 +255,6 @@ class GapRobustnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-jump-after-stray-readings.md", withExceptions = AssertionError.class)
     void edgesOfASquareWaveAreNoSpikes() {
         SplittableRandom random = new SplittableRandom(1);
         double[] values = IntStream.range(0, 10_000)
