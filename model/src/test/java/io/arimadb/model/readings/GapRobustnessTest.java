@@ -240,6 +240,35 @@ class GapRobustnessTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"300, 1", "600, 1", "1000, 1", "600, -1"})
+    void counterResetInALongGapGetsNoAutocorrelation(int gapLength, int sign) {
+        double[] totals = integrateValues(generateLoad(20_000, 1));
+        assertGapHidesNoStep(
+                IntStream.range(0, totals.length)
+                        .mapToDouble(row -> sign * (totals[row] - (row < 10_000 ? 0 : totals[10_000])))
+                        .toArray(),
+                10_000,
+                gapLength);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-counter-reset-in-long-gap.md", withExceptions = AssertionError.class)
+    void levelShiftInALongGapGetsNoAutocorrelation() {
+        assertGapHidesNoStep(generateLayout("10000:0 10000:1", 1e6), 10_000, 600);
+    }
+
+    /** The level rises almost always, but the readings show that it takes 40 rows to fall. */
+    @Test
+    void drainingTankIsNoCounterReset() {
+        double[] values = simulateArma(10_000, 1, List.of(0.5), List.of());
+        Arrays.setAll(values, row -> 0.05 * values[row] + Math.min(row % 1000, 24 * (1000 - row % 1000)));
+        double[] gappedValues = values.clone();
+        Arrays.fill(gappedValues, 5975, 5995, Double.NaN);
+
+        assertThat(computeVarianceRatio(gappedValues, values, "(1,1,0)")).isCloseTo(1, within(0.02));
+    }
+
     @Test
     void gapBesideASpikeKeepsItsSeasonalShape() {
         SplittableRandom random = new SplittableRandom(1);
@@ -420,6 +449,19 @@ class GapRobustnessTest {
         Arrays.fill(values, start + OUTAGE_LENGTH / 2, start + OUTAGE_LENGTH / 2 + strayCount, 0);
 
         assertThat(fitOrder(values, "(2,0,0)").getMean()).isCloseTo(90_000, within(1000.0));
+    }
+
+    private static void assertGapHidesNoStep(double[] values, int stepRow, int gapLength) {
+        FittedModel expected = fitOrder(values, "(1,1,0)");
+        double[] gappedValues = values.clone();
+        Arrays.fill(gappedValues, stepRow - gapLength / 2, stepRow + gapLength / 2, Double.NaN);
+
+        FittedModel actual = fitOrder(gappedValues, "(1,1,0)");
+
+        assertThat(actual.coefficients()[0])
+                .isCloseTo(expected.coefficients()[0], within(expected.standardErrors()[0]));
+        assertThat(actual.getResidualVariance() / expected.getResidualVariance())
+                .isCloseTo(1, within(0.02));
     }
 
     /** Compares the forecasts from the same readings, since those that are missing would move any model's. */
