@@ -5,6 +5,10 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.arimadb.model.generator.RandomSequence;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -15,6 +19,12 @@ import java.util.stream.IntStream;
 final class ConditionalDraw {
     private static final int READINGS_PER_LAG = 8;
     private static final int MAX_DIFFERENCE_COUNT = 2;
+
+    private static final int MIN_OWN_SEASON_COUNT = 3;
+    private static final int MAX_SHARED_SEASON_COUNT = 8;
+
+    /** The profile of a much smaller or larger feeder leaves more of a segment's steps. */
+    private static final double MAX_REMAINING_STEP_SHARE = 0.75;
 
     /** Differencing only keeps the normal equations well conditioned. The autoregression models any weaker persistence. */
     private static final double MIN_VARIANCE_REDUCTION = 1000;
@@ -106,9 +116,43 @@ final class ConditionalDraw {
      * @param lags the lags of the model, ascending from 0, of which a short range uses the first
      */
     double[] drawValues(GappedRows rows, int marginRowCount, int[] lags, GapJumps jumps) {
-        return Doubles.concat(jumps.splitAtLevelShifts(rows, period).stream()
-                .map(segment -> drawSegment(segment, marginRowCount - (segment.offset() - rows.offset()), lags, jumps))
+        List<GappedRows> segments = jumps.splitAtLevelShifts(rows, period);
+        int firstRow = rows.offset() + marginRowCount;
+        GappedRows longest = Collections.max(segments, Comparator.comparingInt(GappedRows::getReadingCount));
+        double[] longestDrawn = drawSegment(longest, firstRow - longest.offset(), lags, jumps);
+        return Doubles.concat(segments.stream()
+                .map(segment -> segment.offset() == longest.offset()
+                        ? longestDrawn
+                        : findSharedProfile(segment, longest, longestDrawn)
+                                .map(profile ->
+                                        drawAroundProfile(segment, profile, firstRow - segment.offset(), lags, jumps))
+                                .orElseGet(() -> drawSegment(segment, firstRow - segment.offset(), lags, jumps)))
                 .toArray(double[][]::new));
+    }
+
+    /** Returns the profile of the nearest seasons of {@code source}, if {@code segment} has too few seasons of its own and follows it. */
+    private Optional<SeasonalProfile> findSharedProfile(GappedRows segment, GappedRows source, double[] sourceDrawn) {
+        if (period == 1
+                || !segment.isDrawable()
+                || segment.getReadingCount() >= MIN_OWN_SEASON_COUNT * period
+                || source.getReadingCount() < MIN_OWN_SEASON_COUNT * period) {
+            return Optional.empty();
+        }
+        int count = Math.min(source.rowCount(), MAX_SHARED_SEASON_COUNT * period + 1);
+        int start = source.offset() < segment.offset() ? source.rowCount() - count : 0;
+        return Optional.of(SeasonalProfile.estimate(
+                        Arrays.copyOfRange(source.fillValues(sourceDrawn), start, start + count),
+                        source.offset() + start - segment.offset(),
+                        period))
+                .filter(profile -> profile.subtractFrom(segment).sumStepSizes()
+                        < MAX_REMAINING_STEP_SHARE * segment.sumStepSizes());
+    }
+
+    private double[] drawAroundProfile(
+            GappedRows rows, SeasonalProfile profile, int marginRowCount, int[] lags, GapJumps jumps) {
+        double[] drawn = drawSegment(profile.subtractFrom(rows), marginRowCount, lags, jumps);
+        Arrays.setAll(drawn, i -> drawn[i] + profile.getLevel(rows.missingRows()[i]));
+        return drawn;
     }
 
     private double[] drawSegment(GappedRows rows, int marginRowCount, int[] lags, GapJumps jumps) {

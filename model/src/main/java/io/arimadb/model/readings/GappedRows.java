@@ -36,6 +36,28 @@ record GappedRows(double[] lines, int offset, int rowCount, int[] missingRows, l
         return lines[offset + row];
     }
 
+    boolean isReading(int row) {
+        return row >= 0 && row < rowCount && Arrays.binarySearch(missingRows, row) < 0;
+    }
+
+    /** Returns all rows, with {@code drawn} as the values of {@code missingRows}. */
+    double[] fillValues(double[] drawn) {
+        double[] values = Arrays.copyOfRange(lines, offset, offset + rowCount);
+        for (int i = 0; i < drawn.length; i++) {
+            values[missingRows[i]] = drawn[i];
+        }
+        return values;
+    }
+
+    /** Returns the sum of the distances between adjacent readings. */
+    double sumStepSizes() {
+        double sum = 0;
+        for (int row = 1; row < rowCount; row++) {
+            sum += isReading(row - 1) && isReading(row) ? Math.abs(getValue(row) - getValue(row - 1)) : 0;
+        }
+        return sum;
+    }
+
     int getReadingCount() {
         return rowCount - missingRows.length;
     }

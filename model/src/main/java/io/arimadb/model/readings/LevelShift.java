@@ -1,6 +1,5 @@
 package io.arimadb.model.readings;
 
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -59,7 +58,7 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
     boolean appearsAtEqualPhases(GappedRows rows, int period, double jump) {
         int distance = Math.ceilDiv(nextRow - lastRow + BLOCK_LENGTH, period) * period;
         return IntStream.range(Math.max(0, nextRow - distance), Math.min(lastRow + 1, rows.rowCount() - distance))
-                        .filter(row -> isReading(rows, row) && isReading(rows, row + distance))
+                        .filter(row -> rows.isReading(row) && rows.isReading(row + distance))
                         .mapToDouble(row -> (rows.getValue(row + distance) - rows.getValue(row)) / jump)
                         .average()
                         .orElse(1)
@@ -71,16 +70,12 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
         int distance = Math.ceilDiv(nextRow - lastRow, period) * period;
         double step = rows.getValue(nextRow) - rows.getValue(lastRow);
         return IntStream.of(-distance, distance)
-                        .filter(offset -> isReading(rows, lastRow + offset) && isReading(rows, nextRow + offset))
+                        .filter(offset -> rows.isReading(lastRow + offset) && rows.isReading(nextRow + offset))
                         .mapToDouble(
                                 offset -> (rows.getValue(nextRow + offset) - rows.getValue(lastRow + offset)) / step)
                         .max()
                         .orElse(1)
                 < 0.5;
-    }
-
-    private static boolean isReading(GappedRows rows, int row) {
-        return row >= 0 && row < rows.rowCount() && Arrays.binarySearch(rows.missingRows(), row) < 0;
     }
 
     /** Returns the root mean square of the differences at {@code distance} that do not overlap the one from {@code first}. */

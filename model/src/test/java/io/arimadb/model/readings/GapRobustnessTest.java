@@ -319,6 +319,23 @@ class GapRobustnessTest {
                 .isCloseTo(1, within(0.05));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1000})
+    void segmentBetweenTwoShiftsKeepsItsSeasonalShape(int length) {
+        double[] shape = simulateArma(336, 2, List.of(0.5), List.of());
+        double[] values = simulateArma(10_000, 1, List.of(0.6), List.of());
+        Arrays.setAll(
+                values,
+                row -> 0.3 * values[row] + 5 * shape[row % 336] + (row >= 3800 && row < 3800 + length ? 30 : 0));
+        double[] gappedValues = values.clone();
+        Arrays.fill(gappedValues, 3776, 3825, Double.NaN);
+        Arrays.fill(gappedValues, 3776 + length, 3825 + length, Double.NaN);
+        new SplittableRandom(1).ints(500, 1, 9999).forEach(row -> gappedValues[row] = Double.NaN);
+
+        assertThat(computeVarianceRatio(gappedValues, values, "(1,0,0)(0,1,0)[336]"))
+                .isCloseTo(1, within(0.05));
+    }
+
     /** The level returns within half a season, so most readings of equal phase do not differ. */
     @ParameterizedTest
     @CsvSource({"2016, 9600, 576", "672, 9600, 288", "2016, 1000, 576", "2016, 18600, 576"})
