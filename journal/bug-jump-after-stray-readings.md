@@ -63,6 +63,14 @@ Requiring that such steps be rare was not built: with 60 real spikes beside gaps
 and its seasonal coefficient's mean shift from -2.9 to 2.9 standard errors. Conversely, a random walk gets no false step at a break: with runs of 1,500, the scatter of its MA coefficient fell from
 2.8 to 0.5 standard errors. `draw_version` is 3.
 
-**Open regression.** Case `draw_temporary_shift_smoothed`, found by a model that tested these fixes. With both jumps of a 400-row shift in gaps, a seasonal order has 0.79 of the complete series' variance,
-against 1.00 in 4731dcf7. From reading, the second jump inflates `computeOtherDeviation`, so the plain window misses the first, and its decision binds. No fix was tried.
-`seasonalOrderKeepsTwoNearbyJumpsInGaps` is expected to fail. The shared decision stays, since the wrong ranks were worse.
+## Two jumps in one window
+
+Case `draw_temporary_shift_smoothed`, found by a model that tested these fixes. With both jumps of a 400-row shift in gaps, a seasonal order had 0.78 of the complete series' variance, and a plain one 0.88.
+
+**Cause.** `LevelShift` tested one jump at a time. The other inflated the deviation, or was left in a segment too short to test.
+
+**Fix.** The two largest jumps are first tested together, against a deviation without both. If either fails, the largest is tested alone as before. Both ratios are now 0.99.
+
+**Test.** `GapRobustnessTest.seasonalOrderKeepsTwoNearbyJumpsInGaps`.
+
+**Still smoothed**, as in 4731dcf7: a shift of under about 200 rows, and one that is no larger than a slow seasonal cycle. With a shift of 30 in a weekly sine of amplitude 20, the ratio is 0.4 to 0.6.

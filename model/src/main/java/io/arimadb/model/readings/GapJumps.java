@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Which gaps keep a jump in one step. Detection depends on the length of a window, and so on the order. A step adds far more to the
@@ -86,14 +86,22 @@ final class GapJumps {
         if (!rows.isDrawable()) {
             return List.of(rows);
         }
-        return findDecidedShift(rows, period)
-                .or(() -> LevelShift.find(rows, Ints.max(rows.listGapLengths()), period)
-                        .filter(shift -> getDecision(rows, shift.nextRow()) != Decision.SMOOTH))
-                .map(shift -> shift.isQuieterBefore() ? shift.nextRow() : shift.lastRow() + 1)
-                .map(boundary -> Stream.of(rows.slice(0, boundary), rows.slice(boundary, rows.rowCount()))
-                        .flatMap(side -> splitAtLevelShifts(side, period).stream())
-                        .toList())
-                .orElse(List.of(rows));
+        int[] boundaries = findDecidedShift(rows, period)
+                .map(List::of)
+                .orElseGet(() -> LevelShift.find(rows, Ints.max(rows.listGapLengths()), period))
+                .stream()
+                .filter(shift -> getDecision(rows, shift.nextRow()) != Decision.SMOOTH)
+                .mapToInt(shift -> shift.isQuieterBefore() ? shift.nextRow() : shift.lastRow() + 1)
+                .sorted()
+                .toArray();
+        if (boundaries.length == 0) {
+            return List.of(rows);
+        }
+        return IntStream.rangeClosed(0, boundaries.length)
+                .mapToObj(i -> rows.slice(
+                        i == 0 ? 0 : boundaries[i - 1], i == boundaries.length ? rows.rowCount() : boundaries[i]))
+                .flatMap(segment -> splitAtLevelShifts(segment, period).stream())
+                .toList();
     }
 
     private Optional<LevelShift> findDecidedShift(GappedRows rows, int period) {

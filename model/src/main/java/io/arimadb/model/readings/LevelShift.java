@@ -1,7 +1,9 @@
 package io.arimadb.model.readings;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A lasting jump between two successive readings, such as that from one feeder to the next. No autoregression describes it: a
@@ -27,30 +29,37 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
     /** In a smoother series, a false detection inside a gap would add a residual of hundreds of standard deviations. */
     private static final double MAX_DEVIATION_IN_STEPS = 30;
 
-    /** Returns the largest level shift, if there is one. */
-    static Optional<LevelShift> find(GappedRows rows, int maxGapLength, int period) {
+    /** Returns the largest level shift, if there is one. Two shifts hide each other, so the two largest jumps are first tested together. */
+    static List<LevelShift> find(GappedRows rows, int maxGapLength, int period) {
         int distance = Math.ceilDiv(maxGapLength, BLOCK_LENGTH) + 2;
         double[] means = new double[rows.rowCount() / BLOCK_LENGTH];
         if (means.length < MIN_DIFFERENCE_COUNT * distance) {
-            return Optional.empty();
+            return List.of();
         }
         for (int block = 0; block < means.length; block++) {
             int start = rows.offset() + block * BLOCK_LENGTH;
             means[block] = WindowSums.sumRange(rows.lines(), start, start + BLOCK_LENGTH) / BLOCK_LENGTH;
         }
-        int first = 0;
-        double jump = 0;
-        for (int block = 0; block + distance < means.length; block++) {
-            if (Math.abs(means[block + distance] - means[block]) > Math.abs(jump)) {
-                first = block;
-                jump = means[block + distance] - means[block];
-            }
-        }
-        double largestJump = jump;
-        double deviation = computeOtherDeviation(means, first, distance);
+        int first = findLargestDifference(means, distance);
+        int second = findLargestDifference(means, distance, first);
+        double pairDeviation = computeOtherDeviation(means, distance, first, second);
+        List<LevelShift> pair = Stream.of(first, second)
+                .flatMap(block -> confirmShift(rows, means, block, distance, pairDeviation, period).stream())
+                .distinct()
+                .toList();
+        return pair.size() == 2
+                ? pair
+                : confirmShift(rows, means, first, distance, computeOtherDeviation(means, distance, first), period)
+                        .stream()
+                        .toList();
+    }
+
+    private static Optional<LevelShift> confirmShift(
+            GappedRows rows, double[] means, int first, int distance, double deviation, int period) {
+        double jump = means[first + distance] - means[first];
         return Math.abs(jump) > MIN_JUMP_IN_DEVIATIONS * deviation && isLasting(means, first, distance, jump)
                 ? locateStep(rows, first * BLOCK_LENGTH, (first + distance + 1) * BLOCK_LENGTH, jump, deviation)
-                        .filter(shift -> period == 1 || shift.appearsAtEqualPhases(rows, period, largestJump))
+                        .filter(shift -> period == 1 || shift.appearsAtEqualPhases(rows, period, jump))
                 : Optional.empty();
     }
 
@@ -78,12 +87,35 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
                 < 0.5;
     }
 
-    /** Returns the root mean square of the differences at {@code distance} that do not overlap the one from {@code first}. */
-    private static double computeOtherDeviation(double[] means, int first, int distance) {
+    /** Returns the first block of the largest difference at {@code distance} that overlaps none from {@code excludedBlocks}. */
+    private static int findLargestDifference(double[] means, int distance, int... excludedBlocks) {
+        int first = 0;
+        double maxSize = -1;
+        for (int block = 0; block + distance < means.length; block++) {
+            double size = Math.abs(means[block + distance] - means[block]);
+            if (size > maxSize && !overlapsAny(block, distance, excludedBlocks)) {
+                first = block;
+                maxSize = size;
+            }
+        }
+        return first;
+    }
+
+    private static boolean overlapsAny(int block, int distance, int[] otherBlocks) {
+        for (int other : otherBlocks) {
+            if (Math.abs(block - other) < distance) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the root mean square of the differences at {@code distance} that overlap none from {@code excludedBlocks}. */
+    private static double computeOtherDeviation(double[] means, int distance, int... excludedBlocks) {
         double sumOfSquares = 0;
         int count = 0;
         for (int block = 0; block + distance < means.length; block++) {
-            if (Math.abs(block - first) >= distance) {
+            if (!overlapsAny(block, distance, excludedBlocks)) {
                 double difference = means[block + distance] - means[block];
                 sumOfSquares += difference * difference;
                 count++;

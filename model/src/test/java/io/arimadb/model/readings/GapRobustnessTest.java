@@ -303,7 +303,6 @@ class GapRobustnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-jump-after-stray-readings.md", withExceptions = AssertionError.class)
     void seasonalOrderKeepsTwoNearbyJumpsInGaps() {
         double[] values = simulateArma(10_000, 1, List.of(0.6), List.of());
         Arrays.setAll(

@@ -339,9 +339,8 @@ class GapSamplerTest {
         double[] values = Process.WHITE_NOISE.generateValues(4096, 1);
         Arrays.fill(values, start, start + length, 1e4);
 
-        assertThat(LevelShift.find(new GappedRows(values, 0, values.length, new int[] {77}, new long[1]), 1, 1)
-                        .isPresent())
-                .isEqualTo(isShift);
+        assertThat(LevelShift.find(new GappedRows(values, 0, values.length, new int[] {77}, new long[1]), 1, 1))
+                .hasSize(isShift ? 1 : 0);
     }
 
     @Test
@@ -412,9 +411,9 @@ class GapSamplerTest {
                         .filter(seed -> {
                             double[] values = generateSeasonalWalk(-0.75, seed);
                             Arrays.setAll(values, row -> values[row] + (row < 5000 + seed ? 0 : jump));
-                            return LevelShift.find(
+                            return !LevelShift.find(
                                             new GappedRows(values, 0, ROW_COUNT, new int[] {77}, new long[1]), 1, 48)
-                                    .isPresent();
+                                    .isEmpty();
                         })
                         .count())
                 .isEqualTo(expectedCount);
