@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,9 @@ public final class Chunk {
 
     volatile boolean isRemoved;
 
+    /** Whether the interval has changed since {@link #validVersion}, which no later commit undoes. */
+    private boolean isOutdated;
+
     Chunk(ChunkId id) {
         this.id = id;
         this.interval = BlockMessages.fromMessage(id.getInterval());
@@ -57,6 +61,18 @@ public final class Chunk {
     /** Returns whether the registry has removed this chunk, so that no later series has it. Needs no lock. */
     public boolean isRemoved() {
         return isRemoved;
+    }
+
+    /**
+     * Advances {@link #validVersion} to {@code tableVersion} and returns true, unless the chunk is outdated.
+     * {@code isUnchangedSince} reads the change log, so it is not asked again once it has returned false.
+     */
+    boolean advanceValidVersion(long tableVersion, LongPredicate isUnchangedSince) {
+        isOutdated = isOutdated || !isUnchangedSince.test(validVersion);
+        if (!isOutdated) {
+            validVersion = Math.max(validVersion, tableVersion);
+        }
+        return !isOutdated;
     }
 
     /** Returns the live holders: the primary worker first, then in the order in which they received the chunk. */

@@ -113,10 +113,11 @@ public final class ChunkRegistry implements AutoCloseable {
         List<Chunk> outdated = new ArrayList<>();
         for (Chunk chunk : chunks.values()) {
             Changes changes = changesByTable.get(chunk.id.getTableId());
-            if (changes != null && changes.isUnchanged(chunk.interval, chunk.validVersion)) {
-                // The change log is bounded, so each chunk keeps up with it.
-                chunk.validVersion = Math.max(chunk.validVersion, changes.table.version());
-            } else if (chunk.useCount == 0) {
+            // The change log is bounded, so each chunk keeps up with it.
+            boolean isCurrent = changes != null
+                    && chunk.advanceValidVersion(
+                            changes.table.version(), version -> changes.isUnchanged(chunk.interval, version));
+            if (!isCurrent && chunk.useCount == 0) {
                 outdated.add(chunk);
             }
         }

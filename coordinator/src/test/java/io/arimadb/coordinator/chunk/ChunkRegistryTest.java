@@ -6,14 +6,30 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ChunkRegistryTest {
     private static final int CHUNK_COUNT = 1000;
+
+    @Test
+    void outdatedChunkIsNotComparedWithTheChangeLogAgain() {
+        Chunk chunk = new Chunk(ChunkId.newBuilder().setVersion(1).build());
+        List<Long> comparedVersions = new ArrayList<>();
+        LongPredicate isUnchangedSince = version -> comparedVersions.add(version) && version == 1;
+
+        assertThat(chunk.advanceValidVersion(2, isUnchangedSince)).isTrue();
+        assertThat(chunk.advanceValidVersion(3, isUnchangedSince)).isFalse();
+        assertThat(chunk.advanceValidVersion(4, isUnchangedSince)).isFalse();
+
+        assertThat(comparedVersions).containsExactly(1L, 2L);
+        assertThat(chunk.validVersion).isEqualTo(2);
+    }
 
     @Test
     void unusedChunksAreEvictedWithinTheBudget() {
