@@ -20,6 +20,15 @@ for a long one, and that an owner can always run four fits.
 **Failed attempt.** In a prototype, a worker served one table until that had no request for 0.3 s. One run of the test built 1.9 times as many rows as in turn, and took 7.9 s, which is no gain.
 A worker cannot tell a pause between passes from the end of a search, so the turns would have to come from the coordinator.
 
+`bin/arimadb check --seed 30001 --faults rebalancing --duration 300` reproduces the delay on an overloaded machine, although it passes. Over 100 fits were waiting or running, and passes of 383 chunks
+took up to 18 s. Three changes were tried:
+
+| Change | Outcome |
+|---|---|
+| A request always gets an eighth of the worker's budget, whatever others have pinned | Not kept. Ten concurrent searches made about a tenth fewer requests, in the same processor time. In the fault run, only 10 of 20,000 requests were cut short |
+| No limit on the histories that the coordinator sends at once (`HistoryWindow`) | Not kept. One comparison gave 410 passes in 20 s instead of about 350, and the limit bounds the heap |
+| An outdated chunk is compared with the change log only once | Kept. `ChunkRegistry.removeOutdatedChunks` repeated that four times a second for every chunk that an old snapshot still used, under the lock that each pass needs, and took 30% of the leader's profile. The queue still grows with the change. `ChunkRegistryTest.outdatedChunkIsNotComparedWithTheChangeLogAgain` |
+
 ## Clients that stopped 110 s late
 
 That run had 99 workers, power losses and a partition, and what the clients waited for was not recorded. One attempt to repeat it used 3 coordinators,
