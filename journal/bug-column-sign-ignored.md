@@ -19,4 +19,4 @@ Each symbol is now selected first, and compared with its letters. The same test 
 
 A model testing the loader found that `‰` matched `%`, `″` matched `′`, and `$/€` matched `€/$` (`loader_punctuation_units_match`). Unicode classes `‰` and the primes as punctuation,
 and the order of symbols was ignored. They now count as symbols, and the order must agree. The same test covers it.
-A model testing that found that `Year-on-year %` no longer matched `% year-on-year` (`loader_hyphen_counts_as_unit_symbol`), so hyphens have no order.
+A model testing that found that `Year-on-year %` no longer matched `% year-on-year` (`loader_hyphen_counts_as_unit_symbol`), nor `Sea salinity (‰)` `sea-salinity`. Hyphens now have no order, and do not conflict with those units.

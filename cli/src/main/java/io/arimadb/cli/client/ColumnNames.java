@@ -1,8 +1,12 @@
 package io.arimadb.cli.client;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Matches the column names that users type and that files and tables hold. */
@@ -18,6 +22,8 @@ public final class ColumnNames {
     private static final Pattern MINUS = Pattern.compile("[−\\p{Pd}]");
     private static final Pattern NON_SIGN = Pattern.compile("[^-+\\p{InArrows}]");
     private static final Pattern NON_SYMBOL = Pattern.compile("[=|~]|[^-%‰‱′″\\p{Sc}\\p{Sm}\\p{So}]");
+    private static final ImmutableSet<String> HYPHEN = ImmutableSet.of("-");
+    private static final ImmutableSet<String> PUNCTUATION_UNITS = ImmutableSet.of("‰", "‱", "′", "′′");
     private static final Pattern TIME_NAME = Pattern.compile("t|ts|.{0,12}(date|time|timestamp)(utc|gmt|local)?");
 
     private ColumnNames() {}
@@ -51,17 +57,23 @@ public final class ColumnNames {
         return normalizeName(first).equals(normalizeName(second))
                 && splitBetweenDigits(first).equals(splitBetweenDigits(second))
                 && getSigns(first).equals(getSigns(second))
-                && (includesSymbols(first, second) || includesSymbols(second, first));
+                && haveCompatibleSymbols(first, second);
     }
 
-    /** Returns whether {@code name} has all symbols of {@code otherName}, in the same order apart from hyphens. */
-    private static boolean includesSymbols(String name, String otherName) {
-        List<String> symbols = getSymbols(name);
-        List<String> otherSymbols = getSymbols(otherName);
-        List<String> otherUnits =
-                otherSymbols.stream().filter(symbol -> !symbol.equals("-")).toList();
-        return symbols.containsAll(otherSymbols)
-                && symbols.stream().filter(otherUnits::contains).toList().equals(otherUnits);
+    /** A hyphen conflicts with other symbols, as in A-B and A×B, but not with a punctuation mark that is a unit, and it has no order. */
+    private static boolean haveCompatibleSymbols(String first, String second) {
+        Set<String> firstUnits = Sets.difference(getSymbols(first), HYPHEN);
+        Set<String> secondUnits = Sets.difference(getSymbols(second), HYPHEN);
+        return areNested(
+                        Sets.difference(getSymbols(first), PUNCTUATION_UNITS),
+                        Sets.difference(getSymbols(second), PUNCTUATION_UNITS))
+                && areNested(firstUnits, secondUnits)
+                && Iterables.elementsEqual(
+                        Sets.intersection(firstUnits, secondUnits), Sets.intersection(secondUnits, firstUnits));
+    }
+
+    private static boolean areNested(Set<String> first, Set<String> second) {
+        return first.containsAll(second) || second.containsAll(first);
     }
 
     private static List<String> splitBetweenDigits(String name) {
@@ -77,13 +89,12 @@ public final class ColumnNames {
     }
 
     /** Normalizes each symbol separately, because NFKC maps some, such as ℉, to letters. */
-    private static List<String> getSymbols(String name) {
+    private static Set<String> getSymbols(String name) {
         return name.codePoints()
                 .mapToObj(Character::toString)
                 .filter(character -> isSymbol(character) || isSymbol(normalizeSymbols(character)))
                 .map(ColumnNames::normalizeSymbols)
-                .distinct()
-                .toList();
+                .collect(ImmutableSet.toImmutableSet());
     }
 
     private static boolean isSymbol(String character) {

@@ -47,6 +47,7 @@ class ColumnNamesTest {
         "Power ⚡\uFE0F, power",
         "A⁻, a-",
         "Day‑ahead, day_ahead",
+        "Sea salinity (‰), sea-salinity",
         "Year-on-year %, % year-on-year",
         "Load — actual, load_actual",
         "Temp (°C), temp_c",

@@ -190,7 +190,7 @@ class RedistributionTest {
         assertThat(buildChunk(1, 6, Tombstones.EMPTY, 1, lateBlock)).isZero();
 
         buildChunk(1, 7, Tombstones.EMPTY, 0);
-        assertThat(buildChunk(1, 10, Tombstones.EMPTY, 1, lateBlock)).isPositive();
+        assertThat(buildChunk(1, 8, Tombstones.EMPTY, 1, lateBlock)).isPositive();
     }
 
     /** The block remains a source while it has rows of other chunks. */
