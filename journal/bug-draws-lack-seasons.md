@@ -21,3 +21,26 @@ The last column includes [the test of two jumps together](bug-jump-after-stray-r
 **Test.** `GapRobustnessTest.segmentBetweenTwoShiftsKeepsItsSeasonalShape`.
 
 **Cost.** Two copies of such a segment, and one of the longest.
+
+## Short series
+
+**Symptom.** With 10% missing, a seasonal fit of about three seasons was off by up to 11 standard errors, with 2 to 10 times the variance. At periods up to 48, so was one of six seasons.
+
+**Cause.** A window has one lag for each eight readings, reaching over a third of them at most. It took the first lags, so none reached the season.
+
+**Fix.** `redrawWithSparseLags` draws such a window again with two to seven lags from 0 and from the season. Those draws stay if their model has the lower AIC, and they lower its residuals by more than the missing share.
+
+| Series, with 10% missing singly | Before | After |
+|---|---|---|
+| Three weeks of vic_elec, `(2,0,0)(0,1,0)[336]` | -7.1, 1.85 | 0.2, 0.98 |
+| `(0,0,1)(0,1,0)[336]`, three seasons | -11.0, 10.4 | 0.0, 1.00 |
+| `(0,0,1)(0,1,0)[12]`, six seasons | -3.6, 8.8 | -0.4, 1.02 |
+
+**Failed attempts.** Always keeping those draws made 20 of 147 families of short series worse, mostly sums of sines, which the first lags predict better. The AIC alone left 9.
+
+**Tests.** `GapSamplerTest.gapsDoNotBiasASeriesOfThreeSeasons` and `gapsDoNotBiasASeriesOfFewSeasons`.
+
+**Cost.** Such a window is drawn twice.
+
+**Open.** With two seasons or fewer, or about 20 rows after the first season, the variance can still be 1.1 to 3 times too large. Some rows then have no equation in either direction of time. With under 12 readings
+beyond one season, nothing changed. `gapsDoNotBiasASeriesOfUnderTwoSeasons` is expected to fail.

@@ -26,6 +26,9 @@ final class ConditionalDraw {
     /** The profile of a much smaller or larger feeder leaves more of a segment's steps. */
     private static final double MAX_REMAINING_STEP_SHARE = 0.75;
 
+    private static final int MAX_SPARSE_LAGS_PER_SEASON = 7;
+    private static final int MIN_SPARSE_EQUATION_COUNT = 12;
+
     /** Differencing only keeps the normal equations well conditioned. The autoregression models any weaker persistence. */
     private static final double MIN_VARIANCE_REDUCTION = 1000;
 
@@ -176,7 +179,9 @@ final class ConditionalDraw {
                 Arrays.stream(drawnIndexes).map(i -> rows.missingRows()[i]).toArray();
         seeds = Arrays.stream(drawnIndexes).mapToLong(i -> rows.seeds()[i]).toArray();
         if (missingRows.length > 0) {
-            drawRows(baseline, marginRowCount, limitLags(period > 1 ? lags : addGapLags(lags, gapLengths)));
+            int[] firstLags = limitLags(period > 1 ? lags : addGapLags(lags, gapLengths));
+            drawRows(baseline, marginRowCount, firstLags);
+            redrawWithSparseLags(baseline, firstLags);
         }
         for (int i = 0; i < drawn.length; i++) {
             double value = (values[rows.missingRows()[i]] + center) / scale;
@@ -223,6 +228,50 @@ final class ConditionalDraw {
             count--;
         }
         return Arrays.copyOf(lags, count);
+    }
+
+    /**
+     * If {@code firstLags} end before the season, draws with a few lags from 0 and from the season instead. Restores the values unless
+     * those have the lower AIC, and their draws lower their residuals by more than the missing share.
+     */
+    private void redrawWithSparseLags(GapBaseline baseline, int[] firstLags) {
+        int equationCount = rowCount - missingRows.length - period;
+        int count = Math.clamp(equationCount / (2 * READINGS_PER_LAG), 2, MAX_SPARSE_LAGS_PER_SEASON);
+        if (period == 1 || Ints.max(firstLags) >= period + count - 1 || equationCount < MIN_SPARSE_EQUATION_COUNT) {
+            return;
+        }
+        int[] lags = IntStream.concat(IntStream.range(0, count), IntStream.range(period, period + count))
+                .distinct()
+                .toArray();
+        int differenceCount = chooseDifferenceCount();
+        int firstRow = Ints.max(lags) + differenceCount;
+        double maxAic = computeAic(firstLags, differenceCount, firstRow);
+        double maxDeviation = computeDeviation(lags, differenceCount) * (rowCount - missingRows.length) / rowCount;
+        double[] initialValues = Arrays.copyOf(values, rowCount);
+        baseline.restoreValues(values);
+        // Below two seasons, the middle rows have no other row of their phase, and keep their draws.
+        System.arraycopy(
+                initialValues, rowCount - period, values, rowCount - period, Math.max(0, 2 * period - rowCount));
+        drawRows(baseline, 0, lags);
+        if (!(computeAic(lags, differenceCount, firstRow) < maxAic
+                && computeDeviation(lags, differenceCount) < maxDeviation)) {
+            System.arraycopy(initialValues, 0, values, 0, rowCount);
+        }
+    }
+
+    private double computeDeviation(int[] lags, int differenceCount) {
+        if (differenceCount > 0) {
+            computeDifferences(differenceCount);
+        }
+        return fitDifferences(lags, differenceCount, false).deviation();
+    }
+
+    private double computeAic(int[] lags, int differenceCount, int firstRow) {
+        double center = differenceCount == 0 ? 0 : computeDifferences(differenceCount);
+        return 2 * lags.length
+                + fitDifferences(lags, differenceCount, false)
+                        .integrate(differenceCount, center)
+                        .computeDeviance(values, firstRow, rowCount, missingRows);
     }
 
     private void drawRows(GapBaseline baseline, int marginRowCount, int[] lags) {

@@ -108,6 +108,11 @@ final class GapBaseline {
         return indexes.build().toArray();
     }
 
+    /** Puts the baseline back into each gap. */
+    void restoreValues(double[] values) {
+        gaps.forEach(gap -> System.arraycopy(gap.values, 0, values, gap.start, gap.values.length));
+    }
+
     /** Puts the baseline back into each gap that has a value too far from it, or one that is not finite. */
     void rejectOutliers(double[] values) {
         for (Gap gap : gaps) {

@@ -257,7 +257,6 @@ class GapSamplerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-drawn-value-bias.md", withExceptions = AssertionError.class)
     void gapsDoNotBiasASeriesOfThreeSeasons() {
         assertUnbiased(
                 Order.parse("(0,0,1)(0,1,0)[48]"),
@@ -266,6 +265,31 @@ class GapSamplerTest {
                 1,
                 seed -> Arrays.copyOfRange(generateSeasonalWalk(0.5, seed), ROW_COUNT - 144, ROW_COUNT),
                 seed -> createRunMask(144, 1, seed));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-draws-lack-seasons.md", withExceptions = AssertionError.class)
+    void gapsDoNotBiasASeriesOfUnderTwoSeasons() {
+        assertUnbiased(
+                Order.parse("(0,0,1)(0,1,0)[48]"),
+                false,
+                100,
+                1,
+                seed -> Arrays.copyOfRange(generateSeasonalWalk(0.5, seed), ROW_COUNT - 72, ROW_COUNT),
+                seed -> createRunMask(72, 1, seed));
+    }
+
+    /** The series are too short for all lags up to the season. */
+    @ParameterizedTest
+    @CsvSource({"120", "192", "288"})
+    void gapsDoNotBiasASeriesOfFewSeasons(int rowCount) {
+        assertUnbiased(
+                Order.parse("(0,0,1)(0,1,0)[48]"),
+                false,
+                200,
+                1,
+                seed -> Arrays.copyOfRange(generateSeasonalWalk(0.5, seed), 1440, 1440 + rowCount),
+                seed -> createRunMask(rowCount, 1, seed));
     }
 
     @ParameterizedTest
