@@ -1,6 +1,6 @@
 # Drawn runs moved coefficients by many standard errors
 
-Case `numerics_drawn_value_bias.py` (K10), found by a model that tested the numerics. **The bias of an MA root of up to 0.95 is fixed. That of most slower ones, of -0.95 with `d = 0` and of a slow seasonal factor, and the error on merged feeders are open.**
+Case `numerics_drawn_value_bias.py` (K10), found by a model that tested the numerics. **The bias of an MA root of up to 0.95 is fixed. That of most slower ones and of -0.95 with `d = 0`, and the error on merged feeders are open.**
 
 A cell has the shifts from the complete series' fit, in reported standard errors, over four to six patterns with 10% of 4 million rows missing. For
 the feeders, order (3,1,0), it is the first coefficient. The last row's standard errors include the draws' noise, which adds 4%.
@@ -129,7 +129,8 @@ So a mean of 20 seeds cannot show a bias of 1. On the 20 of `draw_bias_positive_
 - Reported standard errors omit that scatter.
 - A root of 0.98, probably because one window's readings cannot tell it from 0.96. `denseGapsDoNotBiasAVerySlowPositiveMaRoot` is expected to fail. One root for all windows is untried: each write would then change all draws.
 - A root of -0.95 with `d = 0`, as above.
-- A seasonal MA coefficient of -0.9 at period 336 is off by 2.5 at 30,000 rows. The draws reach back only three seasons.
+
+Slow seasonal factors and series of few seasons have [their own entry](bug-draws-lack-seasons.md).
 
 ## Jumps between feeders
 

@@ -44,3 +44,25 @@ The last column includes [the test of two jumps together](bug-jump-after-stray-r
 
 **Open.** With two seasons or fewer, or about 20 rows after the first season, the variance can still be 1.1 to 3 times too large. Some rows then have no equation in either direction of time. With under 12 readings
 beyond one season, nothing changed. `gapsDoNotBiasASeriesOfUnderTwoSeasons` is expected to fail.
+
+## Slow seasonal MA factors
+
+**Cause.** The lags reach back three seasons at period 336, and one from period 513. A seasonal MA coefficient of -0.9 averages over about twenty.
+
+**Fix.** From period 171, a segment of twelve seasons with 2% missing is drawn again around its own `SeasonalProfile`, if that lowers the AIC. Gaps of up to 64 readings take those draws.
+
+| `(1,0,0)(0,1,1)`, 30,000 rows with 10% missing singly | Before | After |
+|---|---|---|
+| Period 336, -0.9 | 2.6, 1.01 | -0.2, 1.01 |
+| Period 336, -0.8 | 2.4, 1.01 | 0.5, 1.01 |
+| Period 1,440, -0.8 | 3.3, 1.03 | -0.8, 1.02 |
+| Period 1,440, -0.6 | 5.8, 1.02 | 1.5, 1.02 |
+| Period 1,440, -0.3 | 4.8, 0.99 | 3.0, 1.00 |
+
+**Failed attempt.** Taking those draws in all gaps also helped solar output with runs of 150. But where two gaps of 120 hid an undetected shift, the variance ratio fell from 0.52 to 0.37.
+
+**Test.** `GapSamplerTest.gapsDoNotBiasASlowSeasonalMaFactor`.
+
+**Cost.** Two more fits for each such segment, and twice the draws if the profile wins.
+
+**Open.** The last two rows, which neither one season nor a fixed profile describes, and longer gaps. `gapsDoNotBiasAWeakSeasonalMaFactorOfAVeryLongPeriod` is expected to fail.

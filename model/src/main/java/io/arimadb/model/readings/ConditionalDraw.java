@@ -20,6 +20,15 @@ final class ConditionalDraw {
     private static final int READINGS_PER_LAG = 8;
     private static final int MAX_DIFFERENCE_COUNT = 2;
 
+    /** The lags of a shorter period reach six seasons or more. */
+    private static final int MIN_PROFILE_PERIOD = 171;
+
+    private static final int MIN_PROFILE_SEASON_COUNT = 12;
+    private static final double MIN_PROFILE_MISSING_SHARE = 0.02;
+
+    /** A longer gap can hide an undetected jump, of whose variance the draws around a profile lose even more. */
+    private static final int MAX_PROFILE_GAP_LENGTH = 64;
+
     private static final int MIN_OWN_SEASON_COUNT = 3;
     private static final int MAX_SHARED_SEASON_COUNT = 8;
 
@@ -122,15 +131,43 @@ final class ConditionalDraw {
         List<GappedRows> segments = jumps.splitAtLevelShifts(rows, period);
         int firstRow = rows.offset() + marginRowCount;
         GappedRows longest = Collections.max(segments, Comparator.comparingInt(GappedRows::getReadingCount));
-        double[] longestDrawn = drawSegment(longest, firstRow - longest.offset(), lags, jumps);
+        double[] longestDrawn = drawWithOwnSeasons(longest, firstRow - longest.offset(), lags, jumps);
         return Doubles.concat(segments.stream()
                 .map(segment -> segment.offset() == longest.offset()
                         ? longestDrawn
                         : findSharedProfile(segment, longest, longestDrawn)
                                 .map(profile ->
                                         drawAroundProfile(segment, profile, firstRow - segment.offset(), lags, jumps))
-                                .orElseGet(() -> drawSegment(segment, firstRow - segment.offset(), lags, jumps)))
+                                .orElseGet(() -> drawWithOwnSeasons(segment, firstRow - segment.offset(), lags, jumps)))
                 .toArray(double[][]::new));
+    }
+
+    /** The lags of a long period reach too few seasons for a slow seasonal MA factor, so the rows are drawn again around their profile if it lowers the AIC. */
+    private double[] drawWithOwnSeasons(GappedRows rows, int marginRowCount, int[] lags, GapJumps jumps) {
+        double[] drawn = drawSegment(rows, marginRowCount, lags, jumps);
+        if (period < MIN_PROFILE_PERIOD
+                || rows.getReadingCount() < MIN_PROFILE_SEASON_COUNT * period
+                || drawn.length < MIN_PROFILE_MISSING_SHARE * rows.rowCount()) {
+            return drawn;
+        }
+        int differenceCount = chooseDifferenceCount();
+        double deviation = computeDeviation(limitLags(lags), differenceCount);
+        SeasonalProfile scaledProfile = SeasonalProfile.estimate(Arrays.copyOf(values, rowCount), 0, period);
+        for (int row = 0; row < rowCount; row++) {
+            values[row] -= scaledProfile.getLevel(row);
+        }
+        if (rowCount * StrictMath.log(deviation / computeDeviation(limitLags(lags), differenceCount)) > period) {
+            double[] redrawn = drawAroundProfile(
+                    rows, SeasonalProfile.estimate(rows.fillValues(drawn), 0, period), marginRowCount, lags, jumps);
+            int index = 0;
+            for (int length : rows.listGapLengths()) {
+                if (length <= MAX_PROFILE_GAP_LENGTH) {
+                    System.arraycopy(redrawn, index, drawn, index, length);
+                }
+                index += length;
+            }
+        }
+        return drawn;
     }
 
     /** Returns the profile of the nearest seasons of {@code source}, if {@code segment} has too few seasons of its own and follows it. */
@@ -154,7 +191,10 @@ final class ConditionalDraw {
     private double[] drawAroundProfile(
             GappedRows rows, SeasonalProfile profile, int marginRowCount, int[] lags, GapJumps jumps) {
         double[] drawn = drawSegment(profile.subtractFrom(rows), marginRowCount, lags, jumps);
-        Arrays.setAll(drawn, i -> drawn[i] + profile.getLevel(rows.missingRows()[i]));
+        for (int i = 0; i < drawn.length; i++) {
+            double value = drawn[i] + profile.getLevel(rows.missingRows()[i]);
+            drawn[i] = Double.isFinite(value) ? value : rows.getValue(rows.missingRows()[i]);
+        }
         return drawn;
     }
 

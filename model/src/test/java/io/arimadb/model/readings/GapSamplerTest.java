@@ -279,6 +279,18 @@ class GapSamplerTest {
                 seed -> createRunMask(72, 1, seed));
     }
 
+    @ParameterizedTest
+    @CsvSource({"-0.8", "-0.9"})
+    void gapsDoNotBiasASlowSeasonalMaFactor(double seasonalMa) {
+        assertSeasonalMaUnbiased(336, seasonalMa);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-draws-lack-seasons.md", withExceptions = AssertionError.class)
+    void gapsDoNotBiasAWeakSeasonalMaFactorOfAVeryLongPeriod() {
+        assertSeasonalMaUnbiased(1440, -0.3);
+    }
+
     /** The series are too short for all lags up to the season. */
     @ParameterizedTest
     @CsvSource({"120", "192", "288"})
@@ -463,6 +475,26 @@ class GapSamplerTest {
                 1,
                 seed -> generateSeasonalWalk(ma, seed),
                 seed -> createRunMask(ROW_COUNT, 1, seed));
+    }
+
+    private static void assertSeasonalMaUnbiased(int period, double seasonalMa) {
+        int rowCount = 30_000;
+        assertUnbiased(
+                Order.parse("(1,0,0)(0,1,1)[" + period + "]"),
+                false,
+                4,
+                1,
+                seed -> {
+                    double[] noise = TestSeries.simulateArma(rowCount + period, seed, List.of(0.5), List.of());
+                    double[] values = new double[rowCount];
+                    Arrays.setAll(
+                            values,
+                            row -> noise[row + period]
+                                    + seasonalMa * noise[row]
+                                    + (row < period ? 0 : values[row - period]));
+                    return values;
+                },
+                seed -> createRunMask(rowCount, 1, seed));
     }
 
     private static double[] generateSeasonalWalk(double ma, int seed) {
