@@ -118,7 +118,7 @@ A cell has the mean shift and the scatter of single fits, in standard errors, wi
 | Treating the drawn values before the first residual as uncertain | -0.9 instead of 0.7 there, for a second way to assemble the matrix |
 
 **The scatter is mostly in the readings.** With 9% missing, the exact likelihood of `(0,1,1)`, maximized in SciPy, scatters by 1.8, 3.8 and 7.8 standard errors at 0.9, 0.95 and 0.98.
-So a mean of 20 seeds cannot show a bias of 1. On the 20 of `draw_bias_positive_ma`, that estimator is off by 0.4 and 1.5, and the draws by 1.1 and 0.7, so both fail the case. With 200 seeds, the draws are off by 0.5 and -0.2.
+So a mean of 20 seeds cannot show a bias of 1. On the 20 of `draw_bias_positive_ma`, that estimator is off by 0.4 and 1.5, and the draws by 1.1 and 0.7, so both fail the case. With 200 seeds, the draws are off by 0.5 and -0.2. The reported standard errors [now include that scatter](bug-gap-standard-errors.md); those in this file do not.
 
 **Tests.** `GapSamplerTest.gapsDoNotBiasASlowRealMaRoot` and `gapsDoNotBiasASlowMaRootOfASeasonalOrder`, and `DrawnReadingsTest.fitsMatchTheSequentialFitWithASlowMaRoot`.
 
@@ -126,7 +126,6 @@ So a mean of 20 seeds cannot show a bias of 1. On the 20 of `draw_bias_positive_
 
 **Open**, all with 10% missing singly:
 
-- Reported standard errors omit that scatter.
 - A root of 0.98, probably because one window's readings cannot tell it from 0.96. `denseGapsDoNotBiasAVerySlowPositiveMaRoot` is expected to fail. One root for all windows is untried: each write would then change all draws.
 - A root of -0.95 with `d = 0`, as above.
 

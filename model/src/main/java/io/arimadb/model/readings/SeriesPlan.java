@@ -92,7 +92,12 @@ public record SeriesPlan(
                 model.order().getConditioningRowCount() + (long) model.getParameterCount());
         return onGap == OnGap.BRIDGE
                 ? model.withRowCount(statistics.readingCount())
-                : model.discountDrawnRows(statistics.readingCount());
+                : model.discountDrawnRows(
+                        statistics.readingCount(),
+                        GapInformation.computeErrorFactors(
+                                model.order(),
+                                model.coefficients(),
+                                (double) statistics.gaps().count() / (double) model.rowCount()));
     }
 
     private static String describeDefects(TimeGrid grid, GridStatistics statistics, SeriesColumns columns) {

@@ -398,6 +398,30 @@ class GapSamplerTest {
         assertThat(pauseCount).hasValueGreaterThan(1);
     }
 
+    /** A negative root with a difference loses no information, so its standard error must not grow. */
+    @ParameterizedTest
+    @CsvSource({"1, 0.85", "1, 0.9", "0, -0.9", "1, -0.9"})
+    void standardErrorOfASlowMaRootMatchesItsScatter(int differenceCount, double ma) {
+        int rowCount = 4000;
+        double meanSquare = IntStream.rangeClosed(1, 60)
+                .mapToDouble(seed -> {
+                    double[] values = TestSeries.simulateArma(rowCount, seed, List.of(), List.of(ma));
+                    FittedModel model = fitOrder(
+                            Order.of(0, differenceCount, 1),
+                            false,
+                            differenceCount == 0 ? values : TestSeries.integrateValues(values),
+                            createRunMask(rowCount, 1, seed),
+                            4096L * seed);
+                    return Math.pow((model.coefficients()[0] - ma) / model.standardErrors()[0], 2);
+                })
+                .average()
+                .orElseThrow();
+
+        assertThat(Math.sqrt(meanSquare))
+                .as("root mean square error in standard errors")
+                .isBetween(0.7, 1.4);
+    }
+
     @Test
     void statisticsCountOnlyTheReadings() {
         double[] values = Process.NEGATIVE_AR.generateValues(ROW_COUNT, 1);
