@@ -25,9 +25,12 @@ took up to 18 s. Three changes were tried:
 
 | Change | Outcome |
 |---|---|
-| A request always gets an eighth of the worker's budget, whatever others have pinned | Not kept. Ten concurrent searches made about a tenth fewer requests, in the same processor time. In the fault run, only 10 of 20,000 requests were cut short |
-| No limit on the histories that the coordinator sends at once (`HistoryWindow`) | Not kept. One comparison gave 410 passes in 20 s instead of about 350, and the limit bounds the heap |
+| A request always gets an eighth of the worker's budget, whatever others have pinned | Not kept. Ten concurrent searches made about a tenth fewer requests, in the same processor time. In the fault run, 3% of about 416,000 requests were cut short |
+| No limit on the histories that the coordinator sends at once (`HistoryWindow`) | Not kept. One comparison gave 410 passes in 20 s instead of about 350. A whole run without the limit held `CopyBlock` for 22 s instead of 166 s, but at half the load, and its queue still reached 117 fits. The limit bounds the heap; one in bytes was not tried |
 | An outdated chunk is compared with the change log only once | Kept. `ChunkRegistry.removeOutdatedChunks` repeated that four times a second for every chunk that an old snapshot still used, under the lock that each pass needs, and took 30% of the leader's profile. The queue still grows with the change. `ChunkRegistryTest.outdatedChunkIsNotComparedWithTheChangeLogAgain` |
+
+A full cycle on 68db9657, before the last of these, failed with `NO_PROGRESS` in the round of clustering, at a load average of about 100 or more on 32 cores. A request on the round's table timed out after 4 minutes,
+although that table was clustered 20 s after the request began. It was probably a search that queued behind the slow ones of the same user. The logs record neither requests nor searches.
 
 ## Clients that stopped 110 s late
 
