@@ -64,18 +64,33 @@ a model testing it). A numeric column now counts as the other identifier only if
 Every generated identifier file that 0.5.1 or 67187f5f refuses is still refused. Cost: six valid files that 67187f5f loads need `--column-type`. All have numbered series that report at
 40% of the times or fewer.
 
+## Names of columns
+
+A model testing that rule found that it refused a tariff of 0.10 beside numbered meters if a meter's number changes within the file (`changing_numeric_ids_refuse_prices`), which 0.5.1 loaded.
+The cells are those of a feeder beside a capacity that changes once, so only the header can separate the two. A column of integers that is named like an identifier, and precedes the
+price, is now exempt from the limit (`FinalZeroCheckTest.acceptsTariffBesideExchangedMeter`, `refusesIdentifierBesideDisjointReadingsInEitherOrder`).
+Exempting all columns whose values never return was rejected, since a slow counter would hide a feeder again.
+
+Conversely, a constant or recurring 1.10 is now refused in a column named like `feeder` or `bay_id`, even in a file of one series or beside a constant reading
+(`refusesSingleSeriesInColumnNamedLikeIdentifier`, `refusesIdentifierBesideConstantReadings`). That prevents the load whose rows `--replace` of 1.1 deleted.
+`refusesToDeleteReadingsByFractionThatMayHaveLostItsFinalZero` therefore stores its 1.10 with `--column-type`. All 7,826 generated files, whose names are neutral, keep their result.
+Cost: a constant reading with a final zero needs `--column-type` in a column of such a name.
+
 ## Open
+
+A price with a final zero still needs `--column-type` beside changing numbers whose column has another name, or follows it.
 
 1.10 is still stored as 1.1 if nothing in its load sets it apart from a reading, and 1.1 is absent at its times:
 
-- the file has one series, one time or few rows (`ReplacedSeriesTest.keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns`);
+- the file has one time or fewer than four rows (`ReplacedSeriesTest.keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns`).
+
+The same holds for a column that is not named like an identifier if:
+
+- the file has one series;
 - the file's series share few times, or only two columns together separate them;
-- another column looks like their identifier, such as a reading that is constant and distinct for each series at the sampled times;
+- another column looks like their identifier, such as a reading that is constant and distinct for each series at the sampled times (`refusesIdentifierOfUnknownNameBesideConstantReadings`);
 - or 1.1 is present, but a recurring column, such as a status, differs between the two at each shared time.
 
 Rows of 1.1 then join that series. A replacing load deletes its rows only if the files have identical ones, or with an option that says so. Refusing
 these files would refuse a reading such as 12.50 in every ordinary file of two numeric columns. The second load cannot detect the merge either, since the table
 holds the same bytes after 1.10 as after 1.1.
-
-A model testing the rule for numeric labels found that it refuses a tariff of 0.10 beside numbered meters if a meter's number changes within the file
-(`changing_numeric_ids_refuse_prices`, `FinalZeroCheckTest.acceptsTariffBesideExchangedMeter`). 4731dcf7 loaded that file. The rule stays, since readings hid merged series without it.

@@ -16,9 +16,18 @@ final class FinalZeroCheck {
     private static final Pattern COORDINATE_NAME =
             Pattern.compile("lat|long?|lng|.*(latitude|longitude).*", Pattern.CASE_INSENSITIVE);
 
+    /** Such a column holds identifiers if its values recur, as those of {@code feeder_id} or {@code meterNo} do. */
+    private static final Pattern IDENTIFIER_NAME = Pattern.compile(
+            "(?i:(.*[ _.-])?(id|code)|(feeder|circuit|meter|station|contract|account|device)[ _.-]?(id|no|nr|number)|feeder|circuit)|.*\\p{Ll}I[Dd]");
+
+    /** Such a column may also hold a reading, such as a register or a contracted capacity. */
+    private static final Pattern POSSIBLE_IDENTIFIER_NAME = Pattern.compile(
+            "meter|contract|account|customer|device|station|site|mpan|serial([ _.-]?(no|nr|number))?",
+            Pattern.CASE_INSENSITIVE);
+
     private FinalZeroCheck() {}
 
-    /** Checks the only column that separates the series. A constant column may as well be a price. */
+    /** Checks the only column that separates the series, and each that is named like an identifier. Another constant column may be a price. */
     static void checkFile(RowEncoder encoder, KeySample sample) {
         SampledSeries series = new SampledSeries(sample);
         List<Row> rows = series.getRows();
@@ -34,17 +43,18 @@ final class FinalZeroCheck {
                 .filter(encoder::mayMergeIdentifiers)
                 .forEach(column -> {
                     int source = encoder.getSourceColumn(column);
+                    boolean hasIdentifierName = hasName(file, source, IDENTIFIER_NAME);
                     rows.stream()
                             .filter(row -> !row.numericCells().test(source)
                                     && CellForms.isFractionWithFinalZero(row.getCell(source)))
                             .filter(row -> encoder.findFraction(row, column).isPresent())
                             .map(row -> row.getCell(source))
                             .findFirst()
-                            .filter(_ -> seriesSources.contains(source) || series.identifiesSeries(source))
-                            .filter(_ -> !COORDINATE_NAME
-                                    .matcher(file.columnNames().get(source))
-                                    .matches())
-                            .filter(_ -> !hasOtherIdentifiers(encoder, series, source))
+                            .filter(_ -> seriesSources.contains(source)
+                                    || series.identifiesSeries(source)
+                                    || (hasIdentifierName && series.hasRecurringValues(List.of(source))))
+                            .filter(_ -> !hasName(file, source, COORDINATE_NAME))
+                            .filter(_ -> hasIdentifierName || !hasOtherIdentifiers(encoder, series, source))
                             .ifPresent(text -> {
                                 throw file.createValueError(source, text, encoder.describeIdentifierLoss(column));
                             });
@@ -79,7 +89,20 @@ final class FinalZeroCheck {
                         Stream.of(List.of(recurringSources.get(index)), recurringSources.subList(0, index + 1)));
         return series.isRedundant(source, dependentSources)
                 || Stream.concat(Stream.of(textSources), candidates)
-                        .filter(labels -> textSources.containsAll(labels) || series.hasLabelCardinality(labels, source))
+                        .filter(labels -> labels.stream()
+                                        .allMatch(label -> textSources.contains(label)
+                                                || (label < source && isNamedNumber(encoder.getFile(), series, label)))
+                                || series.hasLabelCardinality(labels, source))
                         .anyMatch(labels -> series.isRedundant(source, labels) && series.hasRecurringValues(labels));
+    }
+
+    /** Returns whether {@code source} holds integers and is named like an identifier. Its values may then change, as when a meter is exchanged. */
+    private static boolean isNamedNumber(SourceFile file, SampledSeries series, int source) {
+        return (hasName(file, source, IDENTIFIER_NAME) || hasName(file, source, POSSIBLE_IDENTIFIER_NAME))
+                && series.getRows().stream().allMatch(row -> row.getCell(source).matches("\\d+"));
+    }
+
+    private static boolean hasName(SourceFile file, int source, Pattern pattern) {
+        return pattern.matcher(file.columnNames().get(source)).matches();
     }
 }

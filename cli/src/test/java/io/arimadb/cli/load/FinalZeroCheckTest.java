@@ -4,7 +4,6 @@ import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.arimadb.cli.client.InvalidInputException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -95,6 +94,43 @@ class FinalZeroCheckTest {
 
     @Test
     @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = AssertionError.class)
+    void refusesIdentifierOfUnknownNameBesideConstantReadings(@TempDir Path directory) throws Exception {
+        Path file = writeReadings(
+                directory, "bay,capacity", 1, (_, series) -> "1.%d,%d".formatted(10 + series, 100 + series));
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"feeder", "Circuit", "bay_id", "bayId", "Meter No"})
+    void refusesSingleSeriesInColumnNamedLikeIdentifier(String name, @TempDir Path directory) throws Exception {
+        Path file = writeSingleSeries(directory, name);
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+        assertThat(LoadedFile.loadWithAdvice(file).rows()).contains("1|1.10|5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"price", "bid", "BID", "grid", "meter", "feeder_mw", "NO"})
+    void acceptsConstantReadingOfSingleSeries(String name, @TempDir Path directory) throws Exception {
+        assertThat(loadIntoNewTable(writeSingleSeries(directory, name)).rows()).contains("1|1.1|5");
+    }
+
+    @Test
+    void acceptsChangingReadingsInColumnNamedLikeIdentifier(@TempDir Path directory) throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("data.csv"), "ts,feeder,solar\n1,1.10,5\n2,1.25,6\n3,1.10,7\n4,1.30,9");
+        assertThat(loadIntoNewTable(file).rows()).hasSize(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load,bay", "meter,feeder", "bay,meter", "bay,load"})
+    void refusesIdentifierBesideDisjointReadingsInEitherOrder(String names, @TempDir Path directory) throws Exception {
+        String format = names.startsWith("bay") ? "1.%d,%d" : "%2$d,1.%1$d";
+        Path file = writeReadings(
+                directory, names, 1, (time, series) -> format.formatted(10 + series, 10 * series + time % 3));
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
+    }
+
+    @Test
     void refusesIdentifierBesideConstantReadings(@TempDir Path directory) throws Exception {
         Path file = writeReadings(
                 directory, "feeder,capacity", 1, (_, series) -> "1.%d,%d".formatted(10 + series, 100 + series));
@@ -102,7 +138,6 @@ class FinalZeroCheckTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = InvalidInputException.class)
     void acceptsTariffBesideExchangedMeter(@TempDir Path directory) throws Exception {
         Path file = writeReadings(
                 directory,
@@ -110,6 +145,11 @@ class FinalZeroCheckTest {
                 1,
                 (time, series) -> "%d,0.%d".formatted(series == 0 && time > 24 ? 150 : 100 + series, 10 + series));
         assertThat(loadIntoNewTable(file).rows()).hasSize(48 * 30);
+    }
+
+    private static Path writeSingleSeries(Path directory, String columnName) throws Exception {
+        return Files.writeString(
+                directory.resolve("data.csv"), "ts," + columnName + ",mw\n1,1.10,5\n2,1.10,6\n3,1.10,7\n4,1.10,9");
     }
 
     /** Writes 48 times of 30 series. {@code labelFunction} receives the indexes of the time and the series. */

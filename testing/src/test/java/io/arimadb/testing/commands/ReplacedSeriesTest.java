@@ -45,11 +45,11 @@ class ReplacedSeriesTest {
     @Test
     @ExpectedToFail("journal/bug-dotted-identifiers.md")
     void keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns() throws Exception {
-        Path file = writeFile(formatRows("1.10", 0, 1, 10));
+        Path file = writeFile(formatRows("1.10", 0, 1, 3));
         Arimadb.runCommand(cluster.getClientEnvironment(), "load --table dotted_append", file)
                 .checkSuccess();
-        replaceRows("dotted_append", writeFile(formatRows("1.1", 0, 1, 10))).checkSuccess();
-        assertThat(countRows("dotted_append")).isEqualTo(20);
+        replaceRows("dotted_append", writeFile(formatRows("1.1", 0, 1, 3))).checkSuccess();
+        assertThat(countRows("dotted_append")).isEqualTo(6);
     }
 
     @Test
@@ -75,7 +75,7 @@ class ReplacedSeriesTest {
     @CsvSource({"dotted_rows, ''", "dotted_times, ' --replace-times'", "dotted_range, ' --replace-range'"})
     void refusesToDeleteReadingsByFractionThatMayHaveLostItsFinalZero(String table, String option) throws Exception {
         Path stored = writeFile(formatRows("1.10", 0, 1, 10));
-        Arimadb.runCommand(cluster.getClientEnvironment(), "load --table " + table, stored)
+        Arimadb.runCommand(cluster.getClientEnvironment(), "load --column-type feeder=float8 --table " + table, stored)
                 .checkSuccess();
         Path other = writeFile(formatRows("1.1", 0, 1, 10).replace("0.5", "7.5"));
         assertThat(replaceRows(table + option, other).stderr()).contains("--column-type 'feeder=double precision'");
