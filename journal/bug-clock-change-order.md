@@ -108,8 +108,17 @@ A file with several columns and no detected series is read once more in each pas
 
 Failed attempt: taking any column whose values are each sorted for a label refused 128 of the single series, since a status can separate a late row by chance.
 
+A model testing deb41859 found four regressions:
+
+| Case | Cause | Test |
+|---|---|---|
+| `loader_suffixed_hour_with_gap_refused` | A missing row was refused although suffixes determined the others | `resolvesMissingRowBySuffixes` |
+| `loader_period_gap_ignores_other_series` | Periods are resolved for each series and day, which hid the step back of another | `resolvesMissingPeriodIfAnotherSeriesShowsOrderOfInstants` |
+| `loader_complete_hourly_file_refused` | Beside a series of interval ends, the single `02:00` after two `01:00` counted as an incomplete pair | `resolvesHourlySeriesOfIntervalStartsBesideOneOfEnds` |
+| `loader_wide_file_exhausts_heap` | `MergedSeriesCheck` held all cells of 60 hours. It now holds 8 columns of at most 10,000 rows | Only the case |
+
 ## Open
 
-- Undetected stations with too few rows to show their intervals, mostly in files of 12 hours or less (`refusesUndetectedStationsWithFewRows`). The check also skips hours of over 300 rows.
+- Undetected stations with too few rows to show their intervals, mostly in files of 12 hours or less (`refusesUndetectedStationsWithFewRows`). The check also skips hours of over 300 rows, and labels after the eighth column.
 - A single `02:00` that ends an interval of a two-hourly series, as its first or last row. Nothing shows that convention, and `02:00` is a valid local time, so a refusal would hit ordinary files.
 - A series that has the hour once gets the documented default, also if it lacks the second occurrence.

@@ -9,6 +9,9 @@ Case: `loader_hour_column_dropped`. Found by a model testing the loader.
 **Fix.** A column named `hour` that is left out of detected date parts is refused, with the options for both meanings. So is a nonzero hour beside the only date of a file.
 `--time-column`, `--date-columns` and an existing table of dates keep their behavior.
 
+A model testing that fix found the same loss with a `Time` column, and with dates that end in `00:00:00`, as in a workbook (`loader_single_hour_still_at_midnight`).
+The check now covers times of day and periods, and such dates if their column is named like `Date` or `Day`. Under another name, a written midnight counts as the time.
+
 **Tests.** `TimeLayoutTest.refusesSingleHourThatIsNotPartOfTheTime` and `refusesFileWithoutHourZeroForTableOfHours`.
 
 **Cost.** A new table of daily peaks with the columns `Year,Month,Day,Hour` needs `--date-columns Year,Month,Day`.

@@ -35,6 +35,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns instants to local times at clock changes, for each series of a file.
@@ -54,8 +55,11 @@ final class ClockChangeResolver {
     /** {@link MergedSeriesCheck} reads the rows within this duration, which covers four six-hourly readings. */
     private static final Duration MERGED_SERIES_WINDOW = Duration.ofHours(30);
 
-    /** Bounds the memory of {@link MergedSeriesCheck}, which holds the cells of about 30 times as many rows as the hour has. */
+    /** These bound the rows in an hour, its neighbors and their cells for {@link MergedSeriesCheck}, and so its memory to about 5 MB per hour. */
     private static final int MAX_MERGED_ROW_COUNT = 300;
+
+    private static final int MAX_MERGED_NEIGHBOR_COUNT = 10_000;
+    private static final int MAX_LABEL_COLUMN_COUNT = 8;
 
     private final SourceFile file;
     private final KeyParser parser;
@@ -90,14 +94,32 @@ final class ClockChangeResolver {
         sink.accept(row.row(), instant);
     }
 
+    /** Returns whether no series steps back within a repeated hour in {@code rows}, which are all deferred rows of the file. */
+    boolean isSortedByLocalTime(List<DeferredRow> rows) {
+        ListMultimap<SeriesChange, TimedRow> groups = ArrayListMultimap.create();
+        for (DeferredRow row : rows) {
+            ZoneOffsetTransition transition = findTransition(row);
+            if (transition != null && transition.isOverlap()) {
+                groups.put(new SeriesChange(getSeries(row), transition), toTimedRow(row));
+            }
+        }
+        return groups.keySet().stream()
+                .allMatch(change ->
+                        new RepeatedHour(change.transition, groups.get(change), false, direction).isMonotonic());
+    }
+
+    private @Nullable ZoneOffsetTransition findTransition(DeferredRow row) {
+        ZoneOffsetTransition transition = zone.getRules().getTransition(row.localTime());
+        return transition != null
+                ? transition
+                : zone.getRules().getTransition(row.localTime().minusNanos(1));
+    }
+
     /** Emits {@code rows}, which are in the file's order. */
-    void resolveLocalTimes(List<DeferredRow> rows) {
+    void resolveLocalTimes(List<DeferredRow> rows, boolean isSortedByLocalTime) {
         Map<SeriesChange, List<DeferredRow>> groups = new LinkedHashMap<>();
         for (DeferredRow row : rows) {
-            ZoneOffsetTransition transition = zone.getRules().getTransition(row.localTime());
-            if (transition == null) {
-                transition = zone.getRules().getTransition(row.localTime().minusNanos(1));
-            }
+            ZoneOffsetTransition transition = findTransition(row);
             if (row.isRepeat() && (transition == null || transition.isGap())) {
                 throw createError(
                         row,
@@ -133,7 +155,6 @@ final class ClockChangeResolver {
                                 .needsNearestRows(neighbors.get().get(entry.getKey())))
                         .map(Map.Entry::getKey)
                         .collect(toSet())));
-        boolean isSortedByLocalTime = hours.values().stream().allMatch(RepeatedHour::isMonotonic);
         boolean mayMergeSeries =
                 !hasSeriesColumns && hours.keySet().stream().allMatch(change -> change.series.isEmpty());
         Supplier<ListMultimap<SeriesChange, TimedRow>> neighborsWithCells =
@@ -147,7 +168,8 @@ final class ClockChangeResolver {
                     () -> nearestRows.get().get(change),
                     defaultDirection);
             if (isSortedByLocalTime
-                    && hour.lacksRowWithoutStepBack(() -> neighbors.get().get(change))) {
+                    && hour.lacksRowWithoutStepBack(
+                            firstRows, () -> neighbors.get().get(change))) {
                 throw createAmbiguityError(
                         group.getFirst(),
                         "and its series lacks a row in that hour, but the order does not show of which occurrence");
@@ -245,17 +267,19 @@ final class ClockChangeResolver {
 
     private void checkMergedSeries(
             RepeatedHour hour, DeferredRow row, Set<TimedRow> firstRows, Supplier<List<TimedRow>> neighbors) {
-        hour.listPossibleLabels().forEach(column -> {
-            switch (new MergedSeriesCheck(hour, firstRows, neighbors.get()).checkColumn(column)) {
-                case CONSISTENT -> {}
-                case USES_DEFAULT -> printDefaultNotice();
-                case AMBIGUOUS ->
-                    throw createAmbiguityError(
-                            row,
-                            "and the occurrence depends on whether the column \"%s\" identifies a series"
-                                    .formatted(file.columnNames().get(column)));
-            }
-        });
+        hour.listPossibleLabels()
+                .filter(column -> column < MAX_LABEL_COLUMN_COUNT)
+                .forEach(column -> {
+                    switch (new MergedSeriesCheck(hour, firstRows, neighbors.get()).checkColumn(column)) {
+                        case CONSISTENT -> {}
+                        case USES_DEFAULT -> printDefaultNotice();
+                        case AMBIGUOUS ->
+                            throw createAmbiguityError(
+                                    row,
+                                    "and the occurrence depends on whether the column \"%s\" identifies a series"
+                                            .formatted(file.columnNames().get(column)));
+                    }
+                });
     }
 
     private void printDefaultNotice() {
@@ -284,7 +308,17 @@ final class ClockChangeResolver {
         Set<SeriesChange> changes = Maps.filterValues(
                         hours, hour -> hour.getRows().size() <= MAX_MERGED_ROW_COUNT)
                 .keySet();
-        scanNeighbors(rows, changes, MERGED_SERIES_WINDOW, Row::cells, neighbors::put);
+        scanNeighbors(
+                rows,
+                changes,
+                MERGED_SERIES_WINDOW,
+                row -> row.cells().stream().limit(MAX_LABEL_COLUMN_COUNT).toList(),
+                (change, row) -> {
+                    if (changes.contains(change) && neighbors.get(change).size() < MAX_MERGED_NEIGHBOR_COUNT) {
+                        neighbors.put(change, row);
+                    }
+                });
+        neighbors.asMap().values().removeIf(hourNeighbors -> hourNeighbors.size() == MAX_MERGED_NEIGHBOR_COUNT);
         return neighbors;
     }
 

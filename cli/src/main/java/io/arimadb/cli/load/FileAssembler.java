@@ -118,7 +118,7 @@ final class FileAssembler {
                     (row, instant) ->
                             encoder.encodeRow(row, parser.getTimeParser().toStoredValue(instant), part));
             if (encoder.getFile().options().getPeriodColumn() == null) {
-                resolver.resolveLocalTimes(deferredRows);
+                resolver.resolveLocalTimes(deferredRows, resolver.isSortedByLocalTime(deferredRows));
             } else {
                 new PeriodResolver(encoder.getFile(), parser, resolver).resolvePeriods(deferredRows);
             }

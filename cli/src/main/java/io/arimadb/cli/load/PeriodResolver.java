@@ -40,15 +40,18 @@ record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver res
         Set<Numbering> shownNumberings = days.entrySet().stream()
                 .flatMap(day -> findNumbering(day.getKey().date, day.getValue()).stream())
                 .collect(toSet());
+        boolean isSortedByLocalTime = resolver.isSortedByLocalTime(rows);
         days.forEach((day, dayRows) -> {
             Numbering numbering = findNumbering(day.date, dayRows)
                     .or(() -> Optional.ofNullable(file.options().periodNumbering))
                     .or(() -> shownNumberings.stream().findFirst().filter(_ -> shownNumberings.size() == 1))
                     .orElseGet(() -> checkPrecedeChange(day.date, dayRows));
             if (numbering == Numbering.CLOCK) {
-                resolver.resolveLocalTimes(dayRows.stream()
-                        .map(row -> getClockPeriod(day.date, row, dayRows))
-                        .toList());
+                resolver.resolveLocalTimes(
+                        dayRows.stream()
+                                .map(row -> getClockPeriod(day.date, row, dayRows))
+                                .toList(),
+                        isSortedByLocalTime);
                 return;
             }
             dayRows.forEach(row -> emitElapsedPeriod(day.date, row));

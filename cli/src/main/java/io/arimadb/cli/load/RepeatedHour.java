@@ -366,13 +366,17 @@ final class RepeatedHour {
      * Returns whether a scheduled time has one row beside a time with two, without a backward step. A file that is sorted by local time
      * has that order whichever occurrence it lacks.
      */
-    boolean lacksRowWithoutStepBack(Supplier<List<TimedRow>> neighbors) {
-        List<TimedRow> pairedRows =
-                rows.stream().filter(row -> countRowsAtTime(row) == 2).toList();
+    boolean lacksRowWithoutStepBack(Set<TimedRow> firstRows, Supplier<List<TimedRow>> neighbors) {
+        Set<Long> pairedPhases = rows.stream()
+                .filter(row -> countRowsAtTime(row) == 2)
+                .map(this::getPhase)
+                .collect(toSet());
+        boolean hasSuffixes = rows.stream().anyMatch(TimedRow::hasSuffix);
         List<TimedRow> singleRows = rows.stream()
                 .filter(row -> countRowsAtTime(row) == 1 && !row.hasSuffix && !isSingleBound(row))
+                .filter(row -> !pairedPhases.contains(getPhase(row)) && !(hasSuffixes && firstRows.contains(row)))
                 .toList();
-        if (!isMonotonic() || pairedRows.isEmpty() || singleRows.isEmpty()) {
+        if (!isMonotonic() || pairedPhases.isEmpty() || singleRows.isEmpty()) {
             return false;
         }
         Multiset<Long> phases = neighbors.get().stream().map(this::getPhase).collect(toImmutableMultiset());

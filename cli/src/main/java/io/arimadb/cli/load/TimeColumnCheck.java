@@ -4,6 +4,7 @@ import static io.arimadb.cli.load.LoadOptions.formatOption;
 
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.PeriodColumns;
 import io.arimadb.cli.load.text.PeriodLabel;
@@ -27,6 +28,10 @@ final class TimeColumnCheck {
     private static final Pattern PERIOD_NAME =
             Pattern.compile(".*(hour|period|interval|minute|time).*|h|he|hh|hr|sp", Pattern.CASE_INSENSITIVE);
     private static final Pattern HOUR_NAME = Pattern.compile("hour.*|h|he|hr", Pattern.CASE_INSENSITIVE);
+    private static final Pattern TIME_OF_DAY_NAME = Pattern.compile(
+            "hour([ _]?ending)?|time([ _]?of[ _]?day)?|(settlement[ _]?)?period", Pattern.CASE_INSENSITIVE);
+    private static final Pattern DATE_NAME = Pattern.compile(".*(date|day)", Pattern.CASE_INSENSITIVE);
+    private static final Pattern MIDNIGHT = Pattern.compile("[0:.]+|12[0:]* ?am", Pattern.CASE_INSENSITIVE);
     private static final int MAX_PERIOD_NUMBER = 300;
     private static final int MAX_LISTED_VALUE_COUNT = 5;
 
@@ -57,7 +62,10 @@ final class TimeColumnCheck {
         check.checkPeriodColumns();
         Optional<RepeatedTimes> repeats = RepeatedTimes.find(sample);
         repeats.ifPresent(check::reportRepeats);
-        check.checkHourColumn(sample);
+        IntStream.range(0, check.names.size())
+                .filter(column ->
+                        TIME_OF_DAY_NAME.matcher(check.names.get(column)).matches())
+                .forEach(column -> check.checkTimeOfDayColumn(sample, column));
         return repeats.isPresent();
     }
 
@@ -107,47 +115,52 @@ final class TimeColumnCheck {
     }
 
     /**
-     * Refuses a column named hour beside a date if the times cannot repeat to show that it belongs to them: the file has one date, or its date
+     * Refuses a time of day in {@code column} if the dates cannot repeat to show that it belongs to them: the file has one date, or its date
      * parts were combined without the hour only because no hour is 0.
      */
-    private void checkHourColumn(KeySample sample) {
-        int hour = ColumnNames.findIndex(names, "hour");
+    private void checkTimeOfDayColumn(KeySample sample, int column) {
+        boolean isHour = column == ColumnNames.findIndex(names, "hour");
         List<String> dateNames = new ArrayList<>(file.layout().getDateColumnNames());
         if (!isDaily
-                || hour < 0
-                || hour == timeColumn
+                || column == timeColumn
                 || isTimeColumnChosen()
-                || (dateNames.isEmpty() ? sample.getGroups().size() != 1 : dateNames.size() != 3)
+                || !(dateNames.isEmpty() || dateNames.size() == 3)
+                || !(sample.getGroups().size() == 1 || (isHour && !dateNames.isEmpty()))
                 || (!file.isNewTable() && timeType == ColumnType.DATE)) {
             return;
         }
-        List<Integer> clockColumns = Stream.of(hour, ColumnNames.findIndex(names, "minute"))
-                .filter(column -> column >= 0)
+        List<Row> rows = sample.getGroups().stream().flatMap(List::stream).toList();
+        List<Integer> clockColumns = Stream.of(column, ColumnNames.findIndex(names, "minute"))
+                .filter(index -> index >= 0)
                 .toList();
-        // Some writers omit the time of day if all rows are at midnight.
-        List<String> values = sample.getGroups().stream()
-                .flatMap(List::stream)
-                .filter(row -> !row.getCell(timeColumn).contains(":"))
+        // Some writers omit the time of day if all rows are at midnight, and others append midnight to a date.
+        boolean showsMidnight =
+                rows.stream().anyMatch(row -> row.getCell(timeColumn).contains(":"));
+        List<String> values = rows.stream()
                 .filter(row -> !clockColumns.stream()
-                        .allMatch(column -> row.getCell(column).matches("[0:.]+")))
-                .map(row -> row.getCell(hour))
+                        .allMatch(index -> MIDNIGHT.matcher(row.getCell(index)).matches()))
+                .map(row -> row.getCell(column))
                 .filter(value -> !value.isEmpty())
                 .toList();
-        if (values.isEmpty()) {
+        if (values.isEmpty()
+                || (showsMidnight && !DATE_NAME.matcher(names.get(timeColumn)).matches())) {
             return;
         }
         if (dateNames.isEmpty()) {
             dateNames.add(names.get(timeColumn));
         }
         clockColumns.stream().map(names::get).forEach(dateNames::add);
-        String clockAdvice = values.stream().allMatch(value -> value.matches("\\d+"))
+        String clockAdvice = isHour && !showsMidnight && values.stream().allMatch(value -> value.matches("\\d+"))
                 ? formatOption("--date-columns", String.join(",", dateNames))
                         + " for hours on the clock; for numbered periods, pass "
                 : "";
-        findTimeOfDayAdvice(hour, values)
+        findTimeOfDayAdvice(column, values)
+                .map(advice -> advice.startsWith("--period-column")
+                        ? advice + "; if they count from 0, add --first-period 0"
+                        : advice)
                 .ifPresent(advice -> reportProblem(
                         "the time lacks the column \"%s\"; to add the time of day, pass %s%s"
-                                .formatted(names.get(hour), clockAdvice, advice),
+                                .formatted(names.get(column), clockAdvice, advice),
                         true));
     }
 

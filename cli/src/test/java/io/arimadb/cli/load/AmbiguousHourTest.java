@@ -134,6 +134,33 @@ class AmbiguousHourTest {
     }
 
     @Test
+    void resolvesMissingRowBySuffixes() throws Exception {
+        addSeries("A", 30, 0);
+        readings.remove(new Reading("A", 0));
+        assertInstants(loadIntoNewTable(
+                writeFile(reading -> reading.getLocalTime() + (reading.minute == 30 ? "*" : "")), ZONE_OPTION));
+    }
+
+    @Test
+    void resolvesHourlySeriesOfIntervalStartsBesideOneOfEnds() throws Exception {
+        addSeries("A", 60, 0);
+        addSeries("B", 60, 0);
+        Path file = writeFile(reading -> reading.getLocalTime().plusHours(reading.equals(new Reading("B", 0)) ? 1 : 0));
+        assertInstants(loadIntoNewTable(file, ZONE_OPTION));
+    }
+
+    @Test
+    void resolvesMissingPeriodIfAnotherSeriesShowsOrderOfInstants() throws Exception {
+        addSeries("A", 30, 0);
+        addSeries("B", 30, 0);
+        readings.remove(new Reading("B", 0));
+        Path file = writeFile(reading -> reading.getTime().toLocalDate() + ","
+                + (reading.getTime().toLocalTime().toSecondOfDay() / 1800 + 1));
+        Files.writeString(file, Files.readString(file).replace("time,", "date,period,"));
+        assertInstants(loadIntoNewTable(file, ZONE_OPTION, "--period-column=period", "--period-minutes=30"));
+    }
+
+    @Test
     void resolvesSuffixedSeriesAgainstDirectionOfFile() throws Exception {
         for (String label : List.of("A", "B", "C")) {
             for (int index = 0; index <= 60; index++) {

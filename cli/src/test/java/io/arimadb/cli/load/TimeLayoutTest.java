@@ -34,6 +34,8 @@ class TimeLayoutTest {
             Year,Month,Day,Hour,Minute | 2024,1,1,5,30  | 2024-01-01T05:30
             Year,Month,Day,Hour        | 2024,1,1,05:00 | 2024-01-01T05:00
             Date,Hour                  | 2024-01-01,5   | 2024-01-01T05:00
+            Date,Time                  | 2024-01-01,18:00 | 2024-01-01T18:00
+            Date,Hour                  | 2024-01-01 00:00:00,18 | 2024-01-01T17:00
             """)
     void refusesSingleHourThatIsNotPartOfTheTime(String header, String cells, String time) throws Exception {
         loadWithAdvice(writeFile(header + ",v\n" + cells + ",0")).assertIsSeries(time, 60, 1);
@@ -52,6 +54,11 @@ class TimeLayoutTest {
         loadIntoTable(schema, file, "--period-column=Hour", "--period-minutes=60")
                 .assertIsSeries("2024-01-01T04:00", 1440, 2);
         loadIntoTable(schema, file, "--date-columns=Year,Month,Day").assertIsSeries("2024-01-01T00:00", 1440, 2);
+    }
+
+    @Test
+    void acceptsMidnightTimestampBesideItsPeriodNumber() throws Exception {
+        loadIntoNewTable(writeFile("ts,hour,v\n2024-01-01 00:00,1,0")).assertIsSeries("2024-01-01T00:00", 60, 1);
     }
 
     @Test
