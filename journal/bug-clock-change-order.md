@@ -108,7 +108,7 @@ A file with several columns and no detected series is read once more in each pas
 
 Failed attempt: taking any column whose values are each sorted for a label refused 128 of the single series, since a status can separate a late row by chance.
 
-A model testing deb41859 found four regressions:
+A model testing deb41859 found four regressions. With their fixes, 14 of the refused files of the first row load correctly, and one of the second incorrectly.
 
 | Case | Cause | Test |
 |---|---|---|

@@ -34,3 +34,18 @@ The preference for midnight now looks at the hour before any quarter-hour, not o
 
 **Failed attempts.** Accepting any half hour just before the earliest row as the start moved 13 schedules with a few early rows before all their rows, so the start needs an edge.
 Testing the mean on only 80 rows gave the half hour to rows from 5 minutes early to 55 late, so that test uses all rows.
+
+## Weekdays near midnight lost their weekends
+
+A model compared the fitted rows of the 260 schedules that became inexact. For 256 they are the same as with 0.5.1, so only the forecast's time of day differs. Three with extra rows keep
+another row of some intervals. One, on weekdays at 23:00 with long delays, got a daily grid, and its weekends were filled as gaps.
+
+**Cause.** If a phase puts a row on a weekend, only the next earlier phase was tried. Before a half hour after midnight, that is midnight, which has the same date.
+Also, a single Friday row that is over three hours late counted as a Saturday's, which the wider tolerance of 0.5.1's moved phase had hidden.
+
+**Fix.** `GridPhase.listAlternatives` also tries the phase on the other side of the roundest time and, for daily rows, delays of up to six hours.
+Of 2,000 generated weekday schedules from 22:00 to midnight, with up to two hours of jitter, 0.5.1 fits incorrect rows or refuses for 13, b341bdfc for 43, and this fix for 4, none of which was correct before.
+
+**Test.** `ZonedGridTest.weekdaysDelayedPastMidnightKeepTheirWeekends`.
+
+**Cost.** Of 7,000 schedules of the earlier generators, one other changed. Weekdays at 23:59 in Adelaide with 36 minutes of jitter keep their fit, but are forecast 44 instead of 14 minutes early.

@@ -164,8 +164,12 @@ final class GridInference {
             // Weekdays come first to win a tie, since the sample's windows need not span a weekend.
             if (hasOnlyWeekdays(clock, localKeys, phase)) {
                 scores.add(scorer.apply(Kind.WEEKDAYS, phase));
-            } else if (hasOnlyWeekdays(clock, localKeys, phase.moveEarlier())) {
-                scores.add(scorer.apply(Kind.WEEKDAYS, phase.moveEarlier()).penalizePhase());
+            } else {
+                phase.listAlternatives(keysPerDay)
+                        .filter(candidate -> hasOnlyWeekdays(clock, localKeys, candidate))
+                        .findFirst()
+                        .ifPresent(candidate -> scores.add(
+                                scorer.apply(Kind.WEEKDAYS, candidate).penalizePhase()));
             }
             scores.add(scorer.apply(Kind.FIXED, phase));
         }

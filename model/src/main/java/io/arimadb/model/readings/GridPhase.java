@@ -9,15 +9,17 @@ import java.util.Comparator;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Where in an interval the readings are scheduled.
  *
  * @param phase the remainder of a scheduled time modulo {@code step}
  * @param earlierPhase the next best phase before {@code phase}, for times that jitter past the end of their day; {@code phase} if there is none
+ * @param fallbackPhase a phase on the other date if the roundest time is midnight: that time if it follows {@code phase}, otherwise the best before it
  * @param tolerance the distance from a scheduled time that jitter explains
  */
-record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
+record GridPhase(long step, long phase, long earlierPhase, long fallbackPhase, long tolerance) {
     private static final long MICROS_PER_MINUTE = 60_000_000;
     static final long MICROS_PER_HOUR = 60 * MICROS_PER_MINUTE;
     private static final long HALF_HOUR = MICROS_PER_HOUR / 2;
@@ -71,7 +73,9 @@ record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
                 .filter(remainder -> Math.abs(remainder - jitter.center()) <= maxDistance)
                 .sorted()
                 .toArray();
-        long phase = findRoundTime(cluster, Long.MAX_VALUE, step, keysPerDay).orElse(cluster[cluster.length / 2]);
+        long roundTime =
+                findRoundTime(cluster, Long.MAX_VALUE, step, keysPerDay).orElse(cluster[cluster.length / 2]);
+        long phase = roundTime;
         if (keysPerDay > 1) {
             boolean isMidnight = clock.zoneId().isEmpty() && phase % keysPerDay == 0;
             phase = phase % QUARTER_HOUR == 0
@@ -91,11 +95,15 @@ record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
             phase = mode;
         }
         long earlierPhase = findRoundTime(cluster, phase - 1, step, keysPerDay).orElse(phase);
+        long fallbackPhase = roundTime > phase
+                ? roundTime
+                : findRoundTime(cluster, roundTime - 1, step, keysPerDay).orElse(earlierPhase);
         long jitterReach = Math.abs(jitter.center() - phase) + jitter.radius();
         return new GridPhase(
                 step,
                 Math.floorMod(phase, step),
                 Math.floorMod(earlierPhase, step),
+                Math.floorMod(fallbackPhase, step),
                 Math.max(step / GridInference.TOLERANCE_DIVISOR, jitterReach));
     }
 
@@ -104,9 +112,15 @@ record GridPhase(long step, long phase, long earlierPhase, long tolerance) {
         return phase % QUARTER_HOUR == 0 && earlierPhase == phase - phase % MICROS_PER_HOUR ? earlierPhase : phase;
     }
 
-    /** Returns this schedule at {@link #earlierPhase}. */
-    GridPhase moveEarlier() {
-        return new GridPhase(step, earlierPhase, earlierPhase, tolerance + Math.floorMod(phase - earlierPhase, step));
+    /** Returns the schedules to try if this one puts a row on a weekend: at other phases, and for days with delays of up to six hours. */
+    Stream<GridPhase> listAlternatives(long keysPerDay) {
+        Stream<GridPhase> movedPhases = LongStream.of(earlierPhase, fallbackPhase)
+                .distinct()
+                .mapToObj(time -> new GridPhase(
+                        step, time, time, time, tolerance + Math.abs(Jitter.getOffset(time, phase, step))));
+        return step == keysPerDay
+                ? Stream.concat(movedPhases, Stream.of(new GridPhase(step, phase, phase, phase, step / 4)))
+                : movedPhases;
     }
 
     /** Moves each time that is within the tolerance of a scheduled time onto it, so that jitter changes no date. */

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -137,6 +138,29 @@ class ZonedGridTest {
                     .as("seed %d", seed)
                     .isEqualTo(schedule.applyAsLong(keys.length));
         }
+    }
+
+    /** The delays are uniform, and one row of a Friday has {@code fridayDelayMinutes}. */
+    @ParameterizedTest
+    @CsvSource({"-30, 120, 60", "-60, 20, 210"})
+    void weekdaysDelayedPastMidnightKeepTheirWeekends(int phaseMinutes, int maxDelayMinutes, int fridayDelayMinutes) {
+        long minute = 60_000_000;
+        Random random = new Random(1);
+        long[] keys = IntStream.range(0, 250)
+                .mapToLong(i -> getWeekdayTime(i, 1)
+                                        .plusDays(1)
+                                        .plusMinutes(phaseMinutes)
+                                        .toEpochSecond(ZoneOffset.UTC)
+                                * 1_000_000
+                        + (i == 104 ? fridayDelayMinutes * minute : random.nextLong(maxDelayMinutes * minute)))
+                .toArray();
+        SeriesColumns columns = new SeriesColumns(KeyType.TIMESTAMP, Long::toString, List.of());
+
+        SeriesPlan plan = LocalTimedSeries.of(new Readings(keys, new double[keys.length], keys.length), columns, 1)
+                .getPlan();
+
+        assertThat(plan.grid().kind()).isEqualTo(TimeGrid.Kind.WEEKDAYS);
+        assertThat(plan.statistics().missingCount()).isZero();
     }
 
     /** No row is within the hours of a clock change, so only midnight tells Los Angeles from New York. */
