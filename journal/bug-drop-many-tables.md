@@ -11,3 +11,5 @@
 **Failed attempt.** The first fix changed only the replay of a plain DROP. That took 0.4 s if it ended before its pins became due, after 1.5 s. On a machine with a load of about 90, it still exceeded its timeout of 60 s. A TRUNCATE of the 3,000 tables had not finished after 4 minutes, and each of six thread dumps was in the scan of the open transactions. It now takes 0.6 s, and `DROP TABLE IF EXISTS` 0.9 s.
 
 **Tests.** In `TransactionTest`: `dropDoesNotReplayTheStatementsOfOtherTables`, `truncateCreateAndGrantDoNotReplayTheStatementsOfOtherTables`, `removalsOfManyTablesShareTheirPins` and `interruptCancelsDropAndTruncate`.
+
+**Regression.** `IF NOT EXISTS` had written the buffered rows, and so detected a concurrent DROP of their table. Without that, as with a plain CREATE, the new table was written with the dropped one's schema (`recreated_table_uses_dropped_schema`, found by a model testing the fix). CREATE now writes and removes that buffer. Test: `createConflictsWithBufferedRowsOfAConcurrentlyDroppedTable`.

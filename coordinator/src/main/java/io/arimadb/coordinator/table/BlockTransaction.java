@@ -41,6 +41,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -114,7 +115,10 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void createTable(String tableName, TableSchema schema) {
+        // Rows for a concurrently dropped table of this name must conflict, and its schema must not outlive it.
+        Optional.ofNullable(pendingByTable.get(tableName)).ifPresent(PendingRows::flush);
         addCheckedStatement(TableStatements.createTable(tableName, schema));
+        pendingByTable.remove(tableName);
     }
 
     @Override

@@ -97,6 +97,18 @@ class TransactionTest {
     }
 
     @Test
+    void createConflictsWithBufferedRowsOfAConcurrentlyDroppedTable() {
+        String table = createTable(cluster, createRows(LongStream.of(1), 1));
+        var schema = cluster.catalog.read().getTable(table).schema();
+        try (Transaction transaction = cluster.begin()) {
+            transaction.append(table, createRows(LongStream.of(2), 1));
+            runTransaction(cluster, other -> other.dropTable(table));
+
+            assertFailure(ErrorCode.SERIALIZATION_FAILURE, () -> transaction.createTable(table, schema));
+        }
+    }
+
+    @Test
     void removalsOfManyTablesShareTheirPins() {
         List<String> tableNames = Stream.generate(() -> createTable(cluster, createRows(LongStream.of(1), 1)))
                 .limit(10)
