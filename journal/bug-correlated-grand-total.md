@@ -10,6 +10,6 @@ Case: `sql_correlated_rollup_empty_total`. Found by a model testing SQL against 
 
 **Cost.** The refusal includes forms that were right, such as a plain list of keys and aggregates. Refusing only the forms that were seen to fail was rejected, since an enclosing query can apply the same operators.
 
-The same case showed that PostgreSQL expands a set-returning function after a sorted DISTINCT ON, unless a key has one, and DuckDB before it. That form is refused too.
+The same case showed that PostgreSQL expands a set-returning function after a sorted DISTINCT ON, unless a key has one, and DuckDB before it. That form is refused too. A first version searched the keys for an item's SQL, which refused right queries and missed a wrong one (`sql_distinct_on_set_returning_check`).
 
 **Tests.** In `QueryPlanningTest`: `refusesACorrelatedGrandTotal`, `computesOtherTotalsInALateralQuery` and `refusesDistinctOnThatPrecedesASetReturningFunction`.

@@ -41,7 +41,7 @@ sorted `string_agg(DISTINCT time)` as text and stored `coalesce(time, '5')` as t
 (`forecast_join_using_time_grouping`, found by another model). It now keeps that side's value. Test: `groupsByTheTimeOnWhichTwoForecastsAreJoined`.
 
 Such a column of a `date` and a `timestamp` forecast was then compared as a date, and set operations matched no date with its midnight (`sql_forecast_times_of_two_types`, found by a model testing SQL).
-A column that merges several calls is now compared in their common type. Except in a USING column, its text is also converted to that type. Test: `mergesForecastTimesInTheirCommonType`.
+A column that merges several calls is now compared in their common type. Except in a USING column, its text is also converted to that type. A first version skipped that conversion where a USING column was tested for equality or merged again (`sql_forecast_using_column_unnormalized`). Test: `mergesForecastTimesInTheirCommonType`.
 
 Release 0.5.1 translated such a query once more for each time type, and ran the text translation if the one for the real type had failed. Any use as text then made all comparisons
 textual, without an error. Three versions guessed which text constants to read as times: every bare parameter, then constant operands of comparisons, then also their parts

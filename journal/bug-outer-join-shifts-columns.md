@@ -12,4 +12,6 @@ Case: `sql_outer_join_subquery_shifts_columns`. Found by a model testing SQL aga
 
 **Rejected.** Disabling an optimizer: with four of them, that caused the shift in a query that had been right.
 
-**Cost.** After such a join, a `USING` column that needed a cast is no longer an expression of its source column, so grouping by the source does not group it.
+A first version selected a converted `USING` column as a column of its own, so grouping by its sources failed with 42803 (`sql_projected_join_group_by_using`, found by a model testing the fix). Test: `groupsAMergedColumnByItsSourcesAfterAnOuterJoinWithASubquery`.
+
+**Open.** `WHERE` no longer guards the condition of such a join, so a cast or division there can fail on an excluded row (`sql_projected_join_guarded_condition`). The fix is kept, since the old bug gave wrong answers. No fix of this error was tried. `whereGuardsTheConditionOfAnOuterJoinWithASubquery` is expected to fail.

@@ -1,9 +1,12 @@
 # Valid queries failed with an internal error of DuckDB's planner
 
-Case: `sql_window_in_list_internal_error`. Found by a model testing SQL against PostgreSQL 15. One form is open.
+Case: `sql_window_in_list_internal_error`. Found by a model testing SQL against PostgreSQL 15. Both forms are open.
 
 A subquery with `max(...) OVER (PARTITION BY ...)` failed with XX000 if an IN list filtered it and a range join read the window's result. It takes both of DuckDB's optimizers `window_self_join`
-and `in_clause`. `EmbeddedDatabase` disables the first, so such a window is always computed as a window, which keeps its input rows in memory. Test: `QueryPlanningTest.joinsAWindowResultThatIsFilteredByAnInList`.
+and `in_clause`. `QueryPlanningTest.joinsAWindowResultThatIsFilteredByAnInList` is expected to fail.
 
-Open: a LATERAL subquery fails with XX000 if it joins its own WITH query by a condition that has both a subquery and an outer column.
-`lateralQueryJoinsItsCommonTableOnASubqueryAndAnOuterColumn` is expected to fail.
+Failed attempt: disabling `window_self_join` fixed it, but the usual query for the latest row of each meter then exceeded the memory limit on 5 million wide rows
+(`sql_partition_aggregate_exhausts_memory`), so that was undone. Disabling `in_clause`, which turns long IN lists into joins, was not tried.
+
+A LATERAL subquery fails with XX000 if it joins its own WITH query by a condition that has both a subquery and an outer column.
+`lateralQueryJoinsItsCommonTableOnASubqueryAndAnOuterColumn` is expected to fail. It also fails with `MATERIALIZED`, with `NOT MATERIALIZED` and with the condition in WHERE.

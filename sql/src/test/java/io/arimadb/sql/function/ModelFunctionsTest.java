@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGStatement;
 
 /** Checks the functions on an AR(1) model against its closed forms, which the queries compute. */
@@ -178,20 +179,23 @@ class ModelFunctionsTest extends SqlTestBase {
                 GROUP BY time ORDER BY 1 LIMIT 1""", "999");
     }
 
-    @Test
-    void mergesForecastTimesInTheirCommonType() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(strings = {"timestamp", "timestamptz"})
+    void mergesForecastTimesInTheirCommonType(String timeType) throws SQLException {
         execute("""
+                SET timezone = 'America/New_York';
                 CREATE TABLE daily AS SELECT date '2024-03-01' - i AS ts, sin(i * i) AS value FROM generate_series(0, 300) i;
-                CREATE TABLE hourly AS SELECT timestamp '2024-03-01 23:00' - i * interval '1 hour' AS ts, sin(i * i) AS value
-                    FROM generate_series(0, 300) i""");
+                CREATE TABLE hourly AS SELECT %s '2024-03-01 23:00' - i * interval '1 hour' AS ts, sin(i * i) AS value
+                    FROM generate_series(0, 300) i""".formatted(timeType));
 
         assertThat(queryRows("""
                 WITH d AS (SELECT time FROM arima_forecast((SELECT fit_id FROM arima_fit('daily', 'value', '(1,0,0)')), 2)),
                     h AS (SELECT time FROM arima_forecast((SELECT fit_id FROM arima_fit('hourly', 'value', '(1,0,0)')), 48))
                 SELECT (SELECT count(*) FROM d JOIN h USING (time) WHERE time >= '2024-03-02 12:00'),
+                    (SELECT count(*) FROM d JOIN h USING (time) WHERE time = d.time AND array_position(ARRAY[d.time], time) = 1),
                     (SELECT count(*) FROM (TABLE d INTERSECT TABLE h) times),
                     (SELECT count(*) FROM (SELECT time FROM d JOIN h USING (time) EXCEPT TABLE h) times),
-                    (SELECT count(DISTINCT CASE WHEN h.time < '2024-03-03' THEN h.time ELSE d.time END) FROM d, h)""")).containsExactly("1|2|0|25");
+                    (SELECT count(DISTINCT CASE WHEN h.time < '2024-03-03' THEN h.time ELSE d.time END) FROM d, h)""")).containsExactly("1|2|2|0|25");
         execute("DROP TABLE daily, hourly");
     }
 

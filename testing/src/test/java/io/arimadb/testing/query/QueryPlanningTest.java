@@ -55,6 +55,21 @@ class QueryPlanningTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-outer-join-shifts-columns.md", withExceptions = AssertionError.class)
+    void whereGuardsTheConditionOfAnOuterJoinWithASubquery() {
+        assertEqualRows("""
+                SELECT l.ts, m.ts FROM loads l LEFT JOIN meters m ON m.ts = l.ts / l.meter AND m.ts < (SELECT max(ts) FROM meters)
+                WHERE abs(l.meter) > 0 ORDER BY 1""");
+    }
+
+    @Test
+    void groupsAMergedColumnByItsSourcesAfterAnOuterJoinWithASubquery() {
+        assertEqualRows("""
+                SELECT ts FROM loads l FULL JOIN peaks p USING (ts) LEFT JOIN tariffs ON first_ts = (SELECT min(ts) FROM meters)
+                GROUP BY l.ts, p.ts ORDER BY 1""");
+    }
+
+    @Test
     void outerJoinWithASubqueryKeepsIntervalsMergedColumnsAndFrames() {
         assertEqualRows("""
                 SELECT *, (SELECT span::text), count(*) OVER (ORDER BY start RANGE interval '1 month' PRECEDING)
@@ -122,10 +137,13 @@ class QueryPlanningTest {
         String query = "SELECT DISTINCT ON (meter) meter, unnest(ARRAY[7, 8]) FROM meters ORDER BY meter";
 
         assertRefused(query);
+        assertRefused(query + ", ts IN (SELECT unnest(ARRAY[7, 8]))");
         assertEqualRows(query + ", 2 DESC");
+        assertEqualRows(query + ", unnest(ARRAY[capacity, ts])");
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-planner-internal-errors.md", withExceptions = AssertionError.class)
     void joinsAWindowResultThatIsFilteredByAnInList() {
         assertEqualRows("""
                 SELECT first_ts FROM tariffs JOIN (SELECT *, max(demand) OVER (PARTITION BY meter) AS peak FROM peaks) p

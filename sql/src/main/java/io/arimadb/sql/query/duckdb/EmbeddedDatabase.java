@@ -27,8 +27,8 @@ public final class EmbeddedDatabase implements Database, AutoCloseable {
 
     /**
      * The first two disabled optimizers would merge expressions that differ only in equal intervals, such as 1 month and 30
-     * days. The third causes an internal error for an unused aggregate of a correlated subquery, and the fourth
-     * for a window function below an IN list. The fifth removes a join whose duplicates a LIMIT or a window function counts.
+     * days. The third causes an internal error for an unused aggregate of a correlated subquery.
+     * The fourth removes a join whose duplicates a LIMIT or a window function counts.
      */
     private static final String SETTINGS = """
             SET threads = 1;
@@ -42,7 +42,7 @@ public final class EmbeddedDatabase implements Database, AutoCloseable {
             SET GLOBAL Calendar = 'gregorian';
             SET autoinstall_known_extensions = false;
             SET autoload_known_extensions = false;
-            SET disabled_optimizers = 'common_subexpressions,common_aggregate,partial_aggregate_pushdown,window_self_join,join_elimination';
+            SET disabled_optimizers = 'common_subexpressions,common_aggregate,partial_aggregate_pushdown,join_elimination';
             SET enable_external_access = false;
             SET lock_configuration = true;
             """.formatted(MEMORY_LIMIT_MIB);

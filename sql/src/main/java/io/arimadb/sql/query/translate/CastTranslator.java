@@ -93,14 +93,14 @@ final class CastTranslator {
         if (value.resolver() != null) {
             return value.resolver().apply(target);
         }
+        if (TimeTexts.hasSeveralSources(target)) {
+            return TimeTexts.normalizeValue(value, target);
+        }
         if (source.equals(target)) {
             return value;
         }
         if (source.isArray() && target.isArray()) {
             return mapElements(value, element -> castValue(element, target.getElementType()));
-        }
-        if (TimeTexts.hasSeveralSources(target)) {
-            return TimeTexts.normalizeValue(value, target);
         }
         if (target.isTimeText()) {
             return source.isTimeText() && source.getSourceMask() == target.getSourceMask()
@@ -143,6 +143,10 @@ final class CastTranslator {
     }
 
     static Expr castForDisplay(Expr value) {
+        // A USING column must keep the SQL of its side, so that it matches that column in ORDER BY.
+        if (TimeTexts.hasSeveralSources(value.type())) {
+            return value;
+        }
         return value.isUntyped() ? value : castValue(value, value.type().getDisplayType());
     }
 

@@ -22,6 +22,8 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -33,6 +35,8 @@ public final class FromTranslator {
     public static final String CAST_TYPE = "cast_type";
 
     private static final String IS_JOIN_INPUT = "is_join_input";
+
+    private static final Pattern COLUMN_REFERENCE = Pattern.compile("relation_\\d+_\\d+\\.(\\w+|(\"[^\"]*+\")+)");
 
     private final Scope scope;
     private final List<String> relationAliases = new ArrayList<>();
@@ -311,11 +315,14 @@ public final class FromTranslator {
         String alias = addRelationAlias();
         Map<String, String> namesBySql = new LinkedHashMap<>();
         Namespace names = join.names().mapColumns(column -> {
-            UnaryOperator<Expr> projector = value -> {
-                namesBySql.putIfAbsent(
-                        value.sql(), SqlQuoting.quoteIdentifier(column.name() + "#" + namesBySql.size()));
-                return Expr.of(alias + "." + namesBySql.get(value.sql()), value.type());
-            };
+            // A USING column stays an expression of its sources, which may be grouping keys.
+            UnaryOperator<Expr> projector = value -> Expr.of(
+                    COLUMN_REFERENCE.matcher(value.sql()).replaceAll(reference -> {
+                        namesBySql.putIfAbsent(
+                                reference.group(), SqlQuoting.quoteIdentifier(column.name() + "#" + namesBySql.size()));
+                        return Matcher.quoteReplacement(alias + "." + namesBySql.get(reference.group()));
+                    }),
+                    value.type());
             Expr correlatedValue = column.correlatedValue();
             return new Query.Column(
                     column.name(),

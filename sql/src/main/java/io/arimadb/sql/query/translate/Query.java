@@ -63,9 +63,6 @@ record Query(String sql, List<Column> columns) {
     }
 
     Query castColumns(List<SqlType> types) {
-        return convertColumns((column, index) ->
-                TimeTexts.hasSeveralSources(column.type()) && column.type().equals(types.get(index))
-                        ? TimeTexts.normalizeValue(column, column.type())
-                        : CastTranslator.castValue(column, types.get(index)));
+        return convertColumns((column, index) -> CastTranslator.castValue(column, types.get(index)));
     }
 }

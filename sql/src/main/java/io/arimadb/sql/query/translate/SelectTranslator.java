@@ -237,26 +237,27 @@ final class SelectTranslator {
                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
         }
         if (!keys.isEmpty()) {
-            checkSetReturningCallsAreKeys(select, keys, columns, scope);
+            checkSetReturningCallsAreKeys(select, modifier.getNodes("distinct_on_targets"), columns, scope);
         }
         return keys.isEmpty() ? "DISTINCT " : "DISTINCT ON (" + Expr.joinSql(keys, ", ") + ") ";
     }
 
     /** If a sorted query has no such call in a key, PostgreSQL expands the calls after DISTINCT ON, and DuckDB before it. */
     private static void checkSetReturningCallsAreKeys(
-            Node select, List<Expr> distinctKeys, List<Query.Column> columns, Scope scope) {
+            Node select, List<Node> distinctKeys, List<Query.Column> columns, Scope scope) {
+        Predicate<Node> setReturningTest =
+                node -> ExpressionTranslator.containsOutsideSubqueries(node, BuiltInFunctions::isSetReturning);
         List<String> items = select.getNodes("select_list").stream()
-                .filter(item -> ExpressionTranslator.containsOutsideSubqueries(item, BuiltInFunctions::isSetReturning))
+                .filter(setReturningTest)
                 .map(item ->
                         ExpressionTranslator.translateExpression(item, scope).sql())
                 .toList();
-        List<Node> orders = getSortKeys(select);
+        List<Node> sortKeys = Lists.transform(getSortKeys(select), order -> order.getNode("expression"));
         if (!items.isEmpty()
-                && !orders.isEmpty()
-                && Stream.concat(
-                                distinctKeys.stream(),
-                                orders.stream().map(order -> resolveKey(order.getNode("expression"), columns, scope)))
-                        .noneMatch(key -> items.stream().anyMatch(key.sql()::contains))) {
+                && !sortKeys.isEmpty()
+                && Stream.concat(distinctKeys.stream(), sortKeys.stream())
+                        .noneMatch(setReturningTest.or(key ->
+                                items.contains(resolveKey(key, columns, scope).sql())))) {
             throw Errors.createUnsupportedError(
                     "DISTINCT ON beside a set-returning function that is no sort key, unless DISTINCT ON is moved to a subquery,");
         }

@@ -47,7 +47,7 @@ public final class TimeTexts {
 
     /** Unless {@code comparisonType} is mixed, text that is no time raises an error. */
     static Expr getComparisonKey(Expr value, SqlType comparisonType) {
-        if (!hasSeveralSources(comparisonType)
+        if (!hasSeveralSources(value.type())
                 && value.type()
                         .equals(comparisonType.withTimeSources(comparisonType.getSourceMask(), /* isMixed= */ false))) {
             return Expr.of("left(%s, %d)".formatted(value.sql(), TimeKeys.KEY_LENGTH), TEXT);
