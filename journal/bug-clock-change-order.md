@@ -122,3 +122,5 @@ A model testing deb41859 found four regressions. With their fixes, 14 of the ref
 - Undetected stations with too few rows to show their intervals, mostly in files of 12 hours or less (`refusesUndetectedStationsWithFewRows`). The check also skips hours of over 300 rows, and labels after the eighth column.
 - A single `02:00` that ends an interval of a two-hourly series, as its first or last row. Nothing shows that convention, and `02:00` is a valid local time, so a refusal would hit ordinary files.
 - A series that has the hour once gets the documented default, also if it lacks the second occurrence.
+
+A model testing the limit of eight columns showed its effect (`load_ninth_column_label_shifts_hour`). `AmbiguousHourTest.refusesUndetectedStationsInTheNinthColumn` is expected to fail. Keeping eight candidate columns, wherever they are, is untried.

@@ -94,3 +94,10 @@ The same holds for a column that is not named like an identifier if:
 Rows of 1.1 then join that series. A replacing load deletes its rows only if the files have identical ones, or with an option that says so. Refusing
 these files would refuse a reading such as 12.50 in every ordinary file of two numeric columns. The second load cannot detect the merge either, since the table
 holds the same bytes after 1.10 as after 1.1.
+
+## Columns named `meter`, `contract` or `circuit` (open)
+
+A model testing the use of column names found that an integer register named `meter` or `contract` let the identifier `1.10` beside it pass as a price (`load_meter_reading_hides_identifier`).
+That part is undone, since a refusal is the lesser harm: these two names no longer count, while `meter_id` does. `FinalZeroCheckTest.acceptsTariffBesideExchangedMeter` is expected to fail again.
+
+Recurring readings named `circuit` are refused beside a text series column (`load_refuses_circuit_readings`). No fix was tried; `acceptsRecurringReadingsNamedCircuit` is expected to fail.

@@ -15,3 +15,10 @@ The check now covers times of day and periods, and such dates if their column is
 **Tests.** `TimeLayoutTest.refusesSingleHourThatIsNotPartOfTheTime` and `refusesFileWithoutHourZeroForTableOfHours`.
 
 **Cost.** A new table of daily peaks with the columns `Year,Month,Day,Hour` needs `--date-columns Year,Month,Day`.
+
+A model testing that fix found two more forms:
+
+- An append of 23:00 and the next day's 00:00 was stored at midnight (`load_two_dates_drop_time_of_day`). The check now covers appends of two dates, so an append of two daily rows with a `Time` column
+  needs an option too. Test: `ShortAppendTest.refusesTimesOfDayOnBothSidesOfMidnight`.
+- **Open:** the single row `2024-03-02 00:00:00,48` under `SETTLEMENTDATE,PERIOD` is refused (`load_refuses_midnight_timestamp`), which 0.5.1 loaded. Its cells are those of a date with a period, which
+  would overwrite a reading, so the refusal stays. `ShortAppendTest.acceptsMidnightTimestampBesideItsPeriod` is expected to fail.

@@ -20,10 +20,9 @@ final class FinalZeroCheck {
     private static final Pattern IDENTIFIER_NAME = Pattern.compile(
             "(?i:(.*[ _.-])?(id|code)|(feeder|circuit|meter|station|contract|account|device)[ _.-]?(id|no|nr|number)|feeder|circuit)|.*\\p{Ll}I[Dd]");
 
-    /** Such a column may also hold a reading, such as a register or a contracted capacity. */
+    /** Integers in such a column are identifiers. Those of {@code meter} or {@code contract} may be a register or a capacity. */
     private static final Pattern POSSIBLE_IDENTIFIER_NAME = Pattern.compile(
-            "meter|contract|account|customer|device|station|site|mpan|serial([ _.-]?(no|nr|number))?",
-            Pattern.CASE_INSENSITIVE);
+            "account|customer|device|station|site|mpan|serial([ _.-]?(no|nr|number))?", Pattern.CASE_INSENSITIVE);
 
     private FinalZeroCheck() {}
 

@@ -115,7 +115,7 @@ final class TimeColumnCheck {
     }
 
     /**
-     * Refuses a time of day in {@code column} if the dates cannot repeat to show that it belongs to them: the file has one date, or its date
+     * Refuses a time of day in {@code column} if the dates cannot repeat to show that it belongs to them: the file has one date, or two in an append, or its date
      * parts were combined without the hour only because no hour is 0.
      */
     private void checkTimeOfDayColumn(KeySample sample, int column) {
@@ -125,7 +125,7 @@ final class TimeColumnCheck {
                 || column == timeColumn
                 || isTimeColumnChosen()
                 || !(dateNames.isEmpty() || dateNames.size() == 3)
-                || !(sample.getGroups().size() == 1 || (isHour && !dateNames.isEmpty()))
+                || !(sample.getGroups().size() <= (file.isNewTable() ? 1 : 2) || (isHour && !dateNames.isEmpty()))
                 || (!file.isNewTable() && timeType == ColumnType.DATE)) {
             return;
         }

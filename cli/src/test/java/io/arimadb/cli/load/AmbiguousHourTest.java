@@ -179,6 +179,16 @@ class AmbiguousHourTest {
         assertNeedsOffsets("identifies a series");
     }
 
+    @Test
+    @ExpectedToFail(value = "journal/bug-clock-change-order.md", withExceptions = AssertionError.class)
+    void refusesUndetectedStationsInTheNinthColumn() throws Exception {
+        addSeries("A", 120, 0);
+        addSeries("B", 120, -60);
+        Path file = writeFile(reading -> reading.getLocalTime() + ("," + reading.minute + ".5").repeat(7));
+        Files.writeString(file, Files.readString(file).replace("time,", "time,x0,x1,x2,x3,x4,x5,x6,"));
+        assertThatThrownBy(() -> loadIntoNewTable(file, ZONE_OPTION)).hasMessageContaining("identifies a series");
+    }
+
     private void addSeries(String label, int stepMinutes, int phaseMinutes) {
         for (int index = -4320 / stepMinutes; index <= 4320 / stepMinutes; index++) {
             readings.add(new Reading(label, index * stepMinutes + phaseMinutes));

@@ -4,6 +4,7 @@ import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arimadb.cli.client.InvalidInputException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -122,7 +123,7 @@ class FinalZeroCheckTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"load,bay", "meter,feeder", "bay,meter", "bay,load"})
+    @ValueSource(strings = {"load,bay", "meter,feeder", "meter,bay", "contract,bay", "bay,meter", "bay,load"})
     void refusesIdentifierBesideDisjointReadingsInEitherOrder(String names, @TempDir Path directory) throws Exception {
         String format = names.startsWith("bay") ? "1.%d,%d" : "%2$d,1.%1$d";
         Path file = writeReadings(
@@ -138,12 +139,31 @@ class FinalZeroCheckTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = InvalidInputException.class)
     void acceptsTariffBesideExchangedMeter(@TempDir Path directory) throws Exception {
         Path file = writeReadings(
                 directory,
                 "meter,tariff",
                 1,
                 (time, series) -> "%d,0.%d".formatted(series == 0 && time > 24 ? 150 : 100 + series, 10 + series));
+        assertThat(loadIntoNewTable(file).rows()).hasSize(48 * 30);
+    }
+
+    @Test
+    void acceptsTariffBesideChangingMeterIds(@TempDir Path directory) throws Exception {
+        Path file = writeReadings(
+                directory,
+                "meter_id,tariff",
+                1,
+                (time, series) -> "%d,0.%d".formatted(10 * series + time / 24, 10 + series));
+        assertThat(loadIntoNewTable(file).rows()).hasSize(48 * 30);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = InvalidInputException.class)
+    void acceptsRecurringReadingsNamedCircuit(@TempDir Path directory) throws Exception {
+        Path file = writeReadings(
+                directory, "house,circuit", 1, (time, series) -> "h%d,%d.%d".formatted(series, series, 10 + time % 3));
         assertThat(loadIntoNewTable(file).rows()).hasSize(48 * 30);
     }
 
