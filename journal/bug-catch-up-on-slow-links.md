@@ -1,35 +1,36 @@
-# A follower on a slow link never caught up
+# A follower on a slow link may never catch up (open)
 
-Both cases were found by a model that tested the [resumed transfers](bug-snapshot-part-size.md). No data was lost.
+Both cases were found by a model that tested the [resumed transfers](bug-snapshot-part-size.md). No data is lost.
 
 ## Entries
 
-Case `slow_link_log_catch_up_without_third.py`. With one coordinator down, a follower that lacked 4 MB of log stored nothing over 250 KB/s, and no statement succeeded.
+Case `slow_link_log_catch_up_without_third.py`. With one coordinator down, a follower that lacks 4 MB of log stores nothing over 250 KB/s, and no statement succeeds.
 
-**Cause.** Ratis sends up to 4 MiB of entries in one request. Keepalives queued behind it in the socket's buffer, the leader stepped down, and the request
-arrived in a later term. A part of a snapshot did the same when its link slowed down.
+**Probable cause.** Ratis sends up to 4 MiB of entries in one request. Keepalives queue behind it, the leader steps down, and the request arrives in a later term.
+Entries need requests that adapt to the link, as those of snapshots do. A small fixed limit would cost a round trip and two fsyncs for every 19 KiB.
 
-**Fix.** Requests of 19 KiB or more use a second connection (`PeerClient`). An append also has at most 512 KiB, or one entry, so that a broken link loses little.
-The case now takes 35 s, and 88 s at 66 KB/s (one run each, on a loaded machine). Its proxy throttles each connection separately. That of
-`snapshot_restarts_on_varying_link.py`, which passes too, shares one rate among them.
-
-**Rejected on paper.** Appends that adapt to their duration, as snapshot parts do. An append includes the follower's fsyncs, so a slow disk would shrink them
-to 19 KiB. No size helps with one large entry either.
-
-**Tests.** `CatchUpTest.leaderThatNeedsTheFollowerKeepsItsTermWhileALargeRequestIsDelayed` and `RaftTransportTest`. The former replaces two expected failures, which
-required that every request end within the election timeout. It delays a request without limit, and requires that the leader keep its term.
-
-**Cost.** One more connection from the leader to each follower, and a round trip with its fsyncs for each 512 KiB of a backlog.
+**Test.** `CatchUpTest.entriesArriveInRequestsThatASlowLinkCarriesWithinTheElectionTimeout` is expected to fail.
 
 ## Superseded snapshots
 
-Case `writes_restart_snapshot_transfer.py`. If the link broke more often than one transfer took, and tables were compacted meanwhile, each transfer started at byte 0.
+Case `writes_restart_snapshot_transfer.py`. If the link breaks more often than one transfer takes, and tables are compacted meanwhile, each transfer starts at byte 0.
 
-**Cause.** One failed request bounded the follower's log. `BlockReleaser` then raised the catch-up index past the partly sent snapshot, which could no longer be installed.
+**Cause.** One failed request bounds the follower's log. `BlockReleaser` then raises the catch-up index past the partly sent snapshot, which must no longer be installed.
 
-**Fix.** The leader reports no bound for 60 s after each new part (`SnapshotProgress`). That is safe, since without a bound it only retains more blocks.
-A repeated part does not count, so a follower that cannot install the snapshot gets its bound back.
+**Test.** `CatchUpTest.interruptedSnapshotTransferDoesNotBoundTheLogOfTheFollower` is expected to fail.
 
-**Tests.** `CatchUpTest.interruptedSnapshotTransferDoesNotBoundTheLogOfTheFollower` and `SnapshotProgressTest`.
+## Failed attempt
 
-**Cost.** If a follower dies during a transfer, compacted blocks stay up to 60 s longer.
+Requests of 19 KiB or more used a second connection, an append had at most 512 KiB or one entry, and a follower's log had no bound for 60 s after each new
+part of a snapshot. Both cases passed. A model that tested the change then found two faults under which the leader kept its term and committed nothing,
+although the other two coordinators were a healthy majority:
+
+- `large_record_blocks_all_writes.py`: the leader's links carry 80 KB/s, and one record has 2.85 MB. gRPC's ping queued behind the record, and its timeout
+  closed the second connection every 20 s, so the record was resent without end.
+- `stalled_bulk_connection_keeps_leader.py`: each of the leader's connections stalls at its first large write.
+
+In both, keepalives on the first connection counted as responses, however often the request had failed. That is worse than this bug, and the change had also
+loosened three tests, so it was reverted. No release has it.
+
+A repair passed all four cases, once each. It added the largest record's transfer time to the second connection's ping timeout, replaced that connection
+after a failed request, and sent no keepalives during the retry. It was not merged: its unit tests had not finished, and one slow record still blocked writes for 39 s.

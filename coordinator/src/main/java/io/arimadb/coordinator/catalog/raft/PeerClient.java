@@ -29,31 +29,19 @@ final class PeerClient implements AutoCloseable {
 
     private final CoordinatorConfig config;
     private final RpcChannels channels;
-    /** A second connection to each peer. Keepalives and statuses would otherwise queue behind a large request in the socket's buffer. */
-    private final RpcChannels bulkChannels;
 
     PeerClient(CoordinatorConfig config) {
         this.config = config;
         channels = new RpcChannels(config.tls());
-        bulkChannels = new RpcChannels(config.tls());
     }
 
     void setClusterId(Supplier<String> clusterId) {
         channels.setClusterId(clusterId);
-        bulkChannels.setClusterId(clusterId);
     }
 
     RaftServiceGrpc.RaftServiceFutureStub createStub(int coordinatorId, Duration timeout) {
-        return createStub(channels, coordinatorId, timeout);
-    }
-
-    RaftServiceGrpc.RaftServiceFutureStub createBulkStub(int coordinatorId, Duration timeout) {
-        return createStub(bulkChannels, coordinatorId, timeout);
-    }
-
-    private RaftServiceGrpc.RaftServiceFutureStub createStub(RpcChannels source, int coordinatorId, Duration timeout) {
         return RaftServiceGrpc.newFutureStub(NodeIdCheck.attachCoordinatorId(
-                        source.getChannel(config.peers().get(coordinatorId).raftAddress()), coordinatorId))
+                        channels.getChannel(config.peers().get(coordinatorId).raftAddress()), coordinatorId))
                 .withExecutor(MoreExecutors.directExecutor())
                 .withDeadlineAfter(timeout);
     }
@@ -96,7 +84,6 @@ final class PeerClient implements AutoCloseable {
     @Override
     public void close() {
         channels.close();
-        bulkChannels.close();
     }
 
     private static void evaluateReplies(

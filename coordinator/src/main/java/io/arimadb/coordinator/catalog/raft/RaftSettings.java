@@ -36,9 +36,6 @@ final class RaftSettings {
 
     static final int SNAPSHOT_PART_BYTES = (int) (MIN_BYTES_PER_SECOND * HEARTBEAT_INTERVAL.toMillis() / 1000);
 
-    /** The slowest link carries this within the 10 s after which an unanswered ping closes the connection. */
-    static final int MAX_APPEND_BYTES = 512 << 10;
-
     private RaftSettings() {}
 
     static Duration getTransferTime(int byteCount) {
@@ -84,7 +81,7 @@ final class RaftSettings {
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SEGMENT_BYTES);
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
-        // SnapshotBatcher joins the parts.
+        // Keepalives queue behind a part, and a leader that steps down meanwhile begins the transfer again.
         RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(SNAPSHOT_PART_BYTES));
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
         // Ratis can only count entries, so it asks after each batch, and RaftStateMachine decides.

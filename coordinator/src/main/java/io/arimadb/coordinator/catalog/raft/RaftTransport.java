@@ -70,7 +70,6 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     private final AtomicInteger pendingVoteCount = new AtomicInteger();
     private final AtomicLongMap<Integer> attemptCounts = AtomicLongMap.create();
-    private final SnapshotProgress snapshotProgress = new SnapshotProgress(System::nanoTime);
     private final Set<SuspectFile> suspectFiles = ConcurrentHashMap.newKeySet();
 
     /** Ratis instantiates this class by name, and takes the transport from the server's parameters. */
@@ -110,11 +109,6 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         return link == null ? Long.MAX_VALUE : link.getLastSentTransactionId(state);
     }
 
-    /** See {@link SnapshotProgress#isAdvancing}. */
-    boolean isSendingSnapshot(int recipientId) {
-        return snapshotProgress.isAdvancing(recipientId);
-    }
-
     /** See {@link Catalog#raiseCatchUpIndex}. */
     void raiseCatchUpIndex(long logIndex) {
         links.values().forEach(link -> link.raiseCatchUpIndex(logIndex));
@@ -144,24 +138,6 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                 .clearPreviousLog()
                 .setLeaderCommit(-1)
                 .build();
-    }
-
-    /**
-     * Returns a request with the first entry and those that fit {@link RaftSettings#MAX_APPEND_BYTES}. Ratis continues at the reply's next
-     * index. Its own limit cannot be lowered, since it also applies to a single entry.
-     */
-    static AppendEntriesRequestProto limitEntries(AppendEntriesRequestProto request) {
-        long byteCount = 0;
-        for (int index = 0; index < request.getEntriesCount(); index++) {
-            byteCount += request.getEntries(index).getSerializedSize();
-            if (index > 0 && byteCount > RaftSettings.MAX_APPEND_BYTES) {
-                return request.toBuilder()
-                        .clearEntries()
-                        .addAllEntries(request.getEntriesList().subList(0, index))
-                        .build();
-            }
-        }
-        return request;
     }
 
     /** Tells idle followers of a new commit index now, instead of with the next heartbeat. */
@@ -202,8 +178,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
 
     @Override
-    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto fullRequest) throws IOException {
-        AppendEntriesRequestProto request = limitEntries(fullRequest);
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
         boolean hasEntries = request.getEntriesCount() > 0;
         FollowerLink link = prepareLink(
                 request.getServerRequest(),
@@ -277,12 +252,6 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                         .getFollower()
                         .setSnapshotIndex(snapshot.lastEntry().getIndex());
                 throw new IOException("the snapshot of log index %d has been superseded".formatted(lastIndex));
-            }
-            if (!part.getDone()) {
-                snapshotProgress.recordPart(
-                        getRecipientId(request.getServerRequest()),
-                        lastIndex,
-                        part.getFileChunks(0).getOffset());
             }
             return InstallSnapshotReplyProto.parseFrom(waitForDelivery(
                     link,
@@ -450,11 +419,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
 
     private RaftServiceGrpc.RaftServiceFutureStub createStub(RaftRpcRequestProto header, MessageLite request) {
-        int byteCount = request.getSerializedSize();
-        Duration timeout = RaftSettings.REQUEST_TIMEOUT.plus(RaftSettings.getTransferTime(byteCount));
-        return byteCount < RaftSettings.SNAPSHOT_PART_BYTES
-                ? peers.createStub(getRecipientId(header), timeout)
-                : peers.createBulkStub(getRecipientId(header), timeout);
+        return peers.createStub(
+                getRecipientId(header),
+                RaftSettings.REQUEST_TIMEOUT.plus(RaftSettings.getTransferTime(request.getSerializedSize())));
     }
 
     private RatisMessage wrapRequest(MessageLite request) {

@@ -9,7 +9,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.function.CheckedFunction;
 
 /**
- * Joins the parts of one snapshot transfer into requests that take about a heartbeat interval. Larger ones would fill the queues of the link,
+ * Joins the parts of one snapshot transfer into requests that take about a heartbeat interval. Keepalives would queue behind larger ones,
  * and smaller ones would spend the transfer on round trips. See journal/bug-snapshot-part-size.md.
  */
 final class SnapshotBatcher {

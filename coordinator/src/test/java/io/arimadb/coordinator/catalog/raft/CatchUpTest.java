@@ -2,7 +2,6 @@ package io.arimadb.coordinator.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.User;
@@ -15,12 +14,9 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import org.apache.ratis.server.DivisionInfo;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower catches up although the leader's files are damaged or its link is slow. */
 class CatchUpTest extends RaftCatalogTestBase {
@@ -146,55 +142,44 @@ class CatchUpTest extends RaftCatalogTestBase {
         assertUserExists("acknowledged", followerId);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void leaderThatNeedsTheFollowerKeepsItsTermWhileALargeRequestIsDelayed(boolean needsSnapshot) {
+    @Test
+    @ExpectedToFail(value = "journal/bug-catch-up-on-slow-links.md", withExceptions = AssertionError.class)
+    void entriesArriveInRequestsThatASlowLinkCarriesWithinTheElectionTimeout() {
+        int recordBytes = 100_000;
+        int recordsPerSecond = 3;
+        AtomicLong receivedIndex =
+                new AtomicLong(cluster.getCatalog(runningIds[0]).read().getLogIndex());
         for (int index = 0; index < 20; index++) {
-            appendLargeRecord(100_000);
+            appendLargeRecord(recordBytes);
         }
-        createUser(runningIds[0], "acknowledged");
         long lastIndex = cluster.getCatalog(runningIds[0]).read().getLogIndex();
-        if (needsSnapshot) {
-            cluster.executeOnLeader(CatalogCommands.markBlocksUnlisted(List.of(), lastIndex));
+        for (int id : runningIds) {
+            cluster.getLink(id, followerId).setBytesPerSecond((long) recordBytes * recordsPerSecond);
         }
-        int leaderId = cluster.waitForLeader();
-        RaftCatalog leader = cluster.getCatalog(leaderId);
-        if (needsSnapshot) {
-            leader.raiseCatchUpIndex(lastIndex);
-        }
-        cluster.stopNodes(3 - leaderId - followerId);
-        cluster.getLink(leaderId, followerId).setLargeRequestsPaused(true);
 
         cluster.startNodes(followerId);
 
-        AtomicLong previousTerm = new AtomicLong();
-        await().atMost(CatalogCluster.TIMEOUT)
-                .during(RaftSettings.MAX_ELECTION_TIMEOUT.multipliedBy(3))
-                .until(() -> {
-                    DivisionInfo info = leader.getDivision().getInfo();
-                    long term = info.getCurrentTerm();
-                    return previousTerm.getAndSet(term) == term && info.isLeader();
-                });
-        assertThat(cluster.getCatalog(followerId).getStatus().getLastEntryIndex())
-                .isLessThan(lastIndex);
-        cluster.getLink(leaderId, followerId).setLargeRequestsPaused(false);
-        assertUserExists("acknowledged", followerId);
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> {
+            long index = cluster.getCatalog(followerId).getStatus().getLastEntryIndex();
+            assertThat(index - receivedIndex.getAndSet(index)).isLessThanOrEqualTo(recordsPerSecond);
+            return index >= lastIndex;
+        });
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bug-catch-up-on-slow-links.md", withExceptions = AssertionError.class)
     void interruptedSnapshotTransferDoesNotBoundTheLogOfTheFollower() {
         appendLargeRecord(3_500_000);
         int leaderId = cluster.waitForLeader();
         RaftCatalog leader = cluster.getCatalog(leaderId);
-        long epoch = leader.getNode().getLeaderEpoch();
-        BooleanSupplier isLeader = () -> epoch != 0 && leader.getNode().getLeaderEpoch() == epoch;
         leader.raiseCatchUpIndex(leader.read().getLogIndex());
         cluster.getLink(leaderId, followerId).setBytesPerSecond(100_000);
         Path receivedFile = CatalogFiles.inDataDirectory(cluster.getDataDirectory(followerId))
                 .getReceivedSnapshotFile();
         cluster.startNodes(followerId);
-        await().atMost(CatalogCluster.TIMEOUT).until(() -> Files.exists(receivedFile) || !isLeader.getAsBoolean());
-        assumeTrue(isLeader, "no election has discarded the catch-up index");
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> Files.exists(receivedFile) || leader.getNode().getLeaderEpoch() == 0);
+        assertThat(receivedFile).exists();
 
         cluster.getLink(leaderId, followerId).setPaused(true);
 

@@ -9,12 +9,9 @@ import java.util.concurrent.Executors;
 
 /** A loopback proxy for the calls to one node. While paused, it delays all bytes. */
 public final class PausableLink implements AutoCloseable {
-    private static final int LARGE_READ_BYTES = 8 << 10;
-
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private volatile boolean paused;
-    private volatile boolean largeRequestsPaused;
     private volatile int targetPort;
     private volatile long bytesPerSecond = Long.MAX_VALUE;
 
@@ -44,11 +41,6 @@ public final class PausableLink implements AutoCloseable {
         paused = isPaused;
     }
 
-    /** Delays only the connections that carry a large request, with all that follows it on them. */
-    void setLargeRequestsPaused(boolean isPaused) {
-        largeRequestsPaused = isPaused;
-    }
-
     @Override
     public void close() throws IOException {
         threads.shutdownNow();
@@ -68,7 +60,7 @@ public final class PausableLink implements AutoCloseable {
             target.setTcpNoDelay(true);
             byte[] buffer = new byte[1 << 16];
             for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
-                while (paused || (largeRequestsPaused && count >= LARGE_READ_BYTES)) {
+                while (paused) {
                     Thread.sleep(10);
                 }
                 if (bytesPerSecond != Long.MAX_VALUE) {

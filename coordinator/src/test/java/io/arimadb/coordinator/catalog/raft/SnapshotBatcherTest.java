@@ -14,6 +14,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sends a snapshot over a simulated link, whose first {@code burstBytes} are not throttled. */
 class SnapshotBatcherTest {
@@ -59,6 +60,12 @@ class SnapshotBatcherTest {
 
         assertThat(received.toByteArray()).isEqualTo(snapshot);
         assertThat(elapsedSeconds).isLessThan(maxSeconds);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bug-snapshot-part-size.md", withExceptions = AssertionError.class)
+    void noRequestOutlastsTheElectionTimeoutIfAFastLinkSlowsDown() throws IOException {
+        usesTheBandwidthAndNoRequestOutlastsTheElectionTimeout(0.001, 1e5, 5_000_000, 140);
     }
 
     @Test
