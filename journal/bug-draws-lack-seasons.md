@@ -16,7 +16,7 @@ Found by models that tested the draws beside jumps and of slow MA roots. A cell 
 | A shift of 400 rows, its jumps in gaps of 120 | -7.2, 2.46 | 0.0, 0.99 |
 | A shift of 400 rows, and 8% missing singly | -3.7, 1.77 | 0.0, 1.01 |
 
-The last column includes [the test of two jumps together](bug-jump-after-stray-readings.md#jumps-in-shorter-gaps).
+The last column includes [the test of two jumps together](bug-jump-after-stray-readings.md#two-jumps-in-one-window), before that was limited to short gaps.
 
 **Test.** `GapRobustnessTest.segmentBetweenTwoShiftsKeepsItsSeasonalShape`.
 

@@ -55,6 +55,7 @@ beside the gap, which can be 0, a coarsely rounded series lost 4% of its varianc
 A model testing that rule found two regressions. In `draw_spike_flattens_seasonal_gap`, a zero after a missing day made that day constant, which doubled a seasonal order's variance. Such a gap
 now follows the rises of nearby seasons: `gapBesideASpikeKeepsItsSeasonalShape`. In `draw_pulse_misclassified_as_spike`, a plain order took the regular edges of an on/off load for spikes, and left their gaps constant.
 Such a gap is now drawn if most equally large steps of its window last longer than the visible part of the pulse. The variance ratios went from 0.970 and 1.028 to 1.009 and 0.999: `edgesOfASquareWaveAreNoSpikes`.
+Four such steps sufficed at first, which drew the gap beside a spike among a few wider ones (`draws_spike_taken_for_pulse`). Those ratios are from that version; 16 are now required: `spikeAmongRareWiderSpikesIsNoPulse`.
 Requiring that such steps be rare was not built: with 60 real spikes beside gaps in 20,000 rows, an AR coefficient is off by 84 to 128 standard errors without the rule.
 
 **Tests.** `GapRobustnessTest.jumpInAShorterGapDoesNotDecideTheRanks` and `allOrdersKeepTheSameJumpsInOneStep`, and `DrawnReadingsTest.fitsMatchTheSequentialFitAcrossJumpsInShortGaps`.
@@ -71,6 +72,8 @@ Case `draw_temporary_shift_smoothed`, found by a model that tested these fixes. 
 
 **Fix.** The two largest jumps are first tested together, against a deviation without both. If either fails, the largest is tested alone as before. Both ratios are now 0.99.
 
-**Test.** `GapRobustnessTest.seasonalOrderKeepsTwoNearbyJumpsInGaps`.
+**Regression.** In `draws_two_ramps_become_steps`, found by a model that tested this fix, two hidden ramps of 150 or 300 rows became steps, which nearly tripled the variance. Both gaps must now be shorter than 64 readings. A shorter hidden ramp still becomes a step.
+
+**Tests.** `GapRobustnessTest.seasonalOrderKeepsTwoNearbyJumpsInGaps` and `twoRampsInGapsGetNoSteps`.
 
 **Still smoothed**, as in 4731dcf7: a shift of under about 200 rows, and one that is no larger than a slow seasonal cycle. With a shift of 30 in a weekly sine of amplitude 20, the ratio is 0.4 to 0.6.

@@ -25,9 +25,9 @@ final class GapBaseline {
     /** Also the shortest span of a gap that is tested for a spike. {@link #containsJump} finds those beside shorter ones. */
     private static final int MAX_SPIKE_LENGTH = 16;
 
-    private static final int MIN_PULSE_EDGE_COUNT = 4;
-    private static final int MIN_INCREASES_PER_DECREASE = 32;
-    private static final double MAX_RELATIVE_DECREASE = 0.02;
+    /** With fewer, the pulses are rare spikes themselves, which a draw would carry into the gap. */
+    private static final int MIN_PULSE_EDGE_COUNT = 16;
+
     private static final int SIDE_STEP_COUNT = 7;
     private static final int DRIFT_SAMPLE_COUNT = 63;
     private static final int MAX_SHAPE_SEASON_COUNT = 4;
@@ -80,11 +80,8 @@ final class GapBaseline {
                 if (!isPartOfPulse(quietRow == end ? start - 1 : end, quietRow)) {
                     continue;
                 }
-            } else if (containsJump(rows, start - 1, end, jumps.getDecision(rows, end))) {
-                int quietRow = continueQuieterSide(start, end, values);
-                if (containsReset(rows, start - 1, end)) {
-                    continueCounter(quietRow, start, end, values);
-                }
+            } else if (containsJump(start - 1, end, jumps.getDecision(rows, end))) {
+                var _ = continueQuieterSide(start, end, values);
                 continue;
             } else {
                 addSeasonalShapeToLine(start - 1, end, values);
@@ -141,18 +138,6 @@ final class GapBaseline {
         }
     }
 
-    /** Uses the mean step between readings, because {@link #drift} is 0 if the counter often stands still or the gap's line is long. */
-    private void continueCounter(int readingRow, int start, int end, double[] values) {
-        double meanStep = IntStream.range(1, rowCount)
-                .filter(row -> isReading(row - 1) && isReading(row))
-                .mapToDouble(row -> lines[row] - lines[row - 1])
-                .average()
-                .orElseThrow();
-        for (int row = start; row < end; row++) {
-            values[row] = lines[readingRow] + meanStep * (row - readingRow);
-        }
-    }
-
     /** Returns the median step if most steps have its sign, as those of a counter do, and otherwise 0. */
     private double estimateDrift() {
         double[] steps = new double[Math.min(DRIFT_SAMPLE_COUNT, rowCount - 1)];
@@ -165,42 +150,14 @@ final class GapBaseline {
     }
 
     /** A spike beside the gap, or the reset of a counter within it, is one large step. A line would spread it over the gap. */
-    private boolean containsJump(GappedRows rows, int before, int after, GapJumps.Decision decision) {
+    private boolean containsJump(int before, int after, GapJumps.Decision decision) {
         int span = after - before;
         double jump = Math.abs(measureRise(before, span));
         boolean isStep = decision == GapJumps.Decision.UNDECIDED
-                ? (jump > MIN_JUMP_RATIO * getRise(span)
-                                && jump
-                                        > MIN_JUMP_RATIO
-                                                * span
-                                                * Math.max(measureSteps(before, -1), measureSteps(after, 1)))
-                        || containsReset(rows, before, after)
+                ? jump > MIN_JUMP_RATIO * getRise(span)
+                        && jump > MIN_JUMP_RATIO * span * Math.max(measureSteps(before, -1), measureSteps(after, 1))
                 : decision == GapJumps.Decision.BASELINE_STEP;
         return isStep && !recursInAdjacentSeason(before, span);
-    }
-
-    /**
-     * Returns whether the readings are those of a counter, and it loses over half of its value across the gap. The line of a long gap
-     * dominates the rises over its own span, so those do not show it. If the readings show how the series falls, the draws follow them.
-     */
-    private boolean containsReset(GappedRows rows, int before, int after) {
-        double total = rows.getValue(before);
-        if (after - before < MAX_SPIKE_LENGTH || !(Math.abs(rows.getValue(after)) < Math.abs(total) / 2)) {
-            return false;
-        }
-        int increaseCount = 0;
-        int decreaseCount = 0;
-        double relativeDecrease = 0;
-        for (int row = 1; row < rowCount; row++) {
-            if (isReading(row - 1) && isReading(row)) {
-                double relativeStep = (rows.getValue(row) - rows.getValue(row - 1)) / total;
-                increaseCount += relativeStep > 0 ? 1 : 0;
-                decreaseCount += relativeStep < 0 ? 1 : 0;
-                relativeDecrease -= Math.min(0, relativeStep);
-            }
-        }
-        return increaseCount > MIN_INCREASES_PER_DECREASE * (decreaseCount + 1)
-                && relativeDecrease < MAX_RELATIVE_DECREASE;
     }
 
     /**

@@ -45,6 +45,8 @@ record LevelShift(int lastRow, int nextRow, boolean isQuieterBefore) {
         double pairDeviation = computeOtherDeviation(means, distance, first, second);
         List<LevelShift> pair = Stream.of(first, second)
                 .flatMap(block -> confirmShift(rows, means, block, distance, pairDeviation, period).stream())
+                // A longer gap can hide a gradual change, which one step would exaggerate.
+                .filter(shift -> shift.nextRow - shift.lastRow <= BLOCK_LENGTH)
                 .distinct()
                 .toList();
         return pair.size() == 2

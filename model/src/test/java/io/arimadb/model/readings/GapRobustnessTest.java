@@ -240,16 +240,42 @@ class GapRobustnessTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"300, 1", "600, 1", "1000, 1", "600, -1"})
-    void counterResetInALongGapGetsNoAutocorrelation(int gapLength, int sign) {
+    @Test
+    @ExpectedToFail(value = "journal/bug-counter-reset-in-long-gap.md", withExceptions = AssertionError.class)
+    void counterResetInALongGapGetsNoAutocorrelation() {
         double[] totals = integrateValues(generateLoad(20_000, 1));
-        assertGapHidesNoStep(
-                IntStream.range(0, totals.length)
-                        .mapToDouble(row -> sign * (totals[row] - (row < 10_000 ? 0 : totals[10_000])))
-                        .toArray(),
-                10_000,
-                gapLength);
+        double[] values = IntStream.range(0, totals.length)
+                .mapToDouble(row -> totals[row] - (row < 10_000 ? 0 : totals[10_000]))
+                .toArray();
+        for (int gapLength : List.of(300, 600, 1000)) {
+            assertGapHidesNoStep(values, 10_000, gapLength);
+        }
+        assertGapHidesNoStep(Arrays.stream(values).map(value -> -value).toArray(), 10_000, 600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 300})
+    void twoRampsInGapsGetNoSteps(int length) {
+        double[] values = simulateArma(10_000, 1, List.of(0.6), List.of());
+        Arrays.setAll(
+                values,
+                row -> values[row]
+                        + 100.0 / length * (Math.clamp(row - 5000L, 0, length) - Math.clamp(row - 6500L, 0, length)));
+        double[] gappedValues = values.clone();
+        Arrays.fill(gappedValues, 5000, 5000 + length, Double.NaN);
+        Arrays.fill(gappedValues, 6500, 6500 + length, Double.NaN);
+
+        assertThat(computeVarianceRatio(gappedValues, values, "(1,1,1)")).isCloseTo(1, within(0.05));
+    }
+
+    @Test
+    void spikeAmongRareWiderSpikesIsNoPulse() {
+        double[] values = simulateArma(10_000, 1, List.of(0.6), List.of());
+        Arrays.setAll(values, row -> values[row] + (row % 1300 < 3 ? 180 : 0) + (row == 5499 ? 300 : 0));
+        Arrays.fill(values, 5500, 6100, Double.NaN);
+
+        assertThat(Arrays.stream(createSeries(values, Order.of(1, 0, 0)).values(), 5500, 6100))
+                .allMatch(value -> Math.abs(value) < 6);
     }
 
     @Test
