@@ -9,6 +9,7 @@
     <module>common</module>
     <module>model</module>
     <module>storage</module>
+    <module>expression</module>
     <module>rpc</module>
     <module>worker</module>
     <module>coordinator</module>
@@ -64,6 +65,11 @@
       <dependency>
         <groupId>io.arimadb</groupId>
         <artifactId>arimadb-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.arimadb</groupId>
+        <artifactId>arimadb-expression</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

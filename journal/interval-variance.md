@@ -105,7 +105,7 @@ of normal bounds in parentheses.
 | (2,0,1)(1,0,1)[48](0,1,1)[336] | 95.4, 95.0; 94.3 to 96.2; 52 (46) | 95.7, 95.2; 94.0 to 97.4; 52 (36) | 95.1, 95.2; 91.8 to 98.7; 49 (34) |
 
 Over 336 steps a feeder has only about 30 origins, all on one weekday. From Thursday at 11:00 (seeds 11 and 12), all 260 cases of 48 steps were in
-range, but 204 of 336 steps: (1,0,0) covered 91.3% of small feeders, and (1,0,1)(1,0,0)[48] 99.5% of large ones. [A later fix](bug-weekly-coverage.md) matches the weekday.
+range, but 204 of 336 steps: (1,0,0) covered 91.3% of small feeders, and (1,0,1)(1,0,0)[48] 99.5% of large ones. [A later fix](bugs/estimator/weekly-coverage.md) matches the weekday.
 Over 48 steps, 80% intervals cover 79 to 82% on average for each order and size (75 to 91% with normal bounds), and 99% intervals 98.2 to 98.7%.
 
 ## The test

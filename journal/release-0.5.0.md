@@ -14,5 +14,5 @@ The medians of the searches and the load are 17% to 33% higher, and those of the
 runs do not establish the size of the cost. The likely causes are TLS between the processes of a local cluster, and the loader's checks of
 every row instead of the first 1,000. Neither was timed alone.
 
-Not timed: a commit while a coordinator is down, which [waits for workers](bug-old-disk-within-witness-lag.md), and the reference cluster.
+Not timed: a commit while a coordinator is down, which [waits for workers](bugs/catalog/old-disk-within-witness-lag.md), and the reference cluster.
 Each bug's file has the other costs of its fix.

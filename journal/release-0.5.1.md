@@ -11,4 +11,4 @@ shared AMD EPYC host. The table has the seconds of each run.
 | 300 commits of one row | 10.6, 11.0, 11.7 | 10.3, 11.4, 9.5 |
 
 The ranges overlap in every row, so these runs show no cost. They have no missing readings and no slow disk, where the
-[draws](bug-drawn-value-bias.md) and the limit on blocks in flight are several times slower. Each bug's file has the costs of its fix.
+[draws](bugs/gaps/drawn-value-bias.md) and the limit on blocks in flight are several times slower. Each bug's file has the costs of its fix.

@@ -29,7 +29,7 @@ guess has to be harmless.
 | Option | Outcome |
 |---|---|
 | Wait for heartbeats for some seconds after a coordinator starts | Rejected. It misses a paused coordinator, and delays every real move. |
-| Ask the registered address for its disk id | Chosen as the check. A real move gets a refused connection at once. It missed a paused original; see bug-copy-of-paused-worker.md. |
+| Ask the registered address for its disk id | Chosen as the check. A real move gets a refused connection at once. It missed a paused original; see journal/bugs/cluster/copy-of-paused-worker.md. |
 | A new worker id for every new address | Rejected. When all addresses change, every table is unavailable until repair has recorded the files again. |
 | A new disk id for every new address | Chosen as the safety net. The returning original is an unknown disk, so it becomes a new worker, and repair already uses such files as sources. |
 

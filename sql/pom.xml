@@ -13,14 +13,13 @@
       <artifactId>arimadb-coordinator</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.arimadb</groupId>
+      <artifactId>arimadb-expression</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.ongres.scram</groupId>
       <artifactId>scram-common</artifactId>
       <version>3.4</version>
-    </dependency>
-    <dependency>
-      <groupId>ch.randelshofer</groupId>
-      <artifactId>fastdoubleparser</artifactId>
-      <version>2.0.1</version>
     </dependency>
     <dependency>
       <groupId>org.duckdb</groupId>

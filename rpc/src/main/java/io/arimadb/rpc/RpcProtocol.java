@@ -2,7 +2,7 @@ package io.arimadb.rpc;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.model.readings.GapSampler;
+import io.arimadb.model.draw.GapSampler;
 import io.grpc.ClientCall;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.model.readings.GapSampler;
+import io.arimadb.model.draw.GapSampler;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.WitnessServiceGrpc;

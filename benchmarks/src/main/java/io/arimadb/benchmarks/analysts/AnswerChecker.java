@@ -7,14 +7,15 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.arimadb.benchmarks.search.ModelRow;
 import io.arimadb.benchmarks.search.SearchClient.SearchResult;
-import io.arimadb.coordinator.layout.SeriesKey;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.SequentialSeries;
+import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.RowOptions;
 import io.arimadb.model.series.ChunkBoundaries;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +35,11 @@ final class AnswerChecker {
         ModelRow computeModel() {
             Readings readings = series.reproduceReadings(writeCount);
             Order parsedOrder = OrderList.parse(order).getFirst();
-            RowOptions defaultOptions = SeriesKey.of(series.getDefinition().getTableName(), "value")
+            RowOptions defaultOptions = SeriesDescriptor.of(
+                            series.getDefinition().getTableName(), "value")
                     .resolveFor(parsedOrder)
                     .toRowOptions();
-            Readings.Series selected = readings.toSeries(defaultOptions, Long::toString);
+            PreparedSeries selected = PreparedSeries.create(readings, defaultOptions, Long::toString);
             ChunkBoundaries chunks = ChunkBoundaries.ofDefaultSize(readings.keys(), readings.count());
             return ModelRow.fromModel(new SequentialSeries(selected, chunks, FitOptions.DEFAULT).fitOrder(parsedOrder));
         }

@@ -1,11 +1,11 @@
 package io.arimadb.cli.client;
 
-import static io.arimadb.sql.token.SqlQuoting.quoteIdentifier;
-import static io.arimadb.sql.token.SqlQuoting.quoteString;
+import static io.arimadb.expression.token.SqlQuoting.quoteIdentifier;
+import static io.arimadb.expression.token.SqlQuoting.quoteString;
 
 import com.google.common.base.Strings;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;

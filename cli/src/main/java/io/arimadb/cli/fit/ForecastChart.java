@@ -3,8 +3,8 @@ package io.arimadb.cli.fit;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.cli.client.ResultTable;
-import io.arimadb.sql.type.ColumnTypes;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.PgType;
 import java.awt.BasicStroke;
 import java.awt.Color;
 import java.awt.Font;

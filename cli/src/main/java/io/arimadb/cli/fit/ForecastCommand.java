@@ -1,7 +1,7 @@
 package io.arimadb.cli.fit;
 
-import static io.arimadb.sql.token.SqlQuoting.quoteIdentifier;
-import static io.arimadb.sql.token.SqlQuoting.quoteString;
+import static io.arimadb.expression.token.SqlQuoting.quoteIdentifier;
+import static io.arimadb.expression.token.SqlQuoting.quoteString;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;

@@ -1,17 +1,17 @@
 package io.arimadb.cli.fit;
 
-import static io.arimadb.sql.token.SqlQuoting.quoteString;
+import static io.arimadb.expression.token.SqlQuoting.quoteString;
 
 import com.google.common.base.Ascii;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.fit.SearchRequest;
-import io.arimadb.coordinator.layout.SeriesKey;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
+import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
@@ -124,7 +124,7 @@ final class SearchOptions {
         }
         return new SearchRequest(
                 owner,
-                new SeriesKey(
+                new SeriesDescriptor(
                         table, getValueColumn(schema).name(), new KeyRange(firstKey, lastKey), onDuplicate, onGap),
                 orders,
                 null,

@@ -9,17 +9,18 @@ import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.FitStatus;
 import io.arimadb.coordinator.fit.FittedRows;
 import io.arimadb.coordinator.fit.SearchRequest;
-import io.arimadb.coordinator.layout.SeriesKey;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.SeriesSchemas;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.SequentialSeries;
+import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.rank.CommonRows;
 import io.arimadb.model.rank.RankScores;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.type.PgType;
 import io.arimadb.sql.view.FitColumns;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
@@ -50,7 +51,7 @@ final class SequentialSearch {
     private final SeriesColumns columns;
     private final CommonRows commonRows;
     private final Instant submittedAt = Instant.now();
-    private final Map<SeriesKey, SequentialSeries> seriesByKey = new HashMap<>();
+    private final Map<SeriesDescriptor, SequentialSeries> seriesByKey = new HashMap<>();
 
     private SequentialSearch(SearchRequest request, TableSchema schema, List<Order> orders) {
         commonRows = new CommonRows(orders);
@@ -76,9 +77,11 @@ final class SequentialSearch {
                 .toList());
     }
 
-    private SequentialSeries createSeries(SortedColumn column, SeriesKey key) {
+    private SequentialSeries createSeries(SortedColumn column, SeriesDescriptor key) {
         return new SequentialSeries(
-                column.readings().toSeries(key.toRowOptions(), columns), column.chunks(), request.fitOptions());
+                PreparedSeries.create(column.readings(), key.toRowOptions(), columns),
+                column.chunks(),
+                request.fitOptions());
     }
 
     private Outcome fitOrder(SortedColumn column, Order order) {

@@ -1,13 +1,13 @@
 package io.arimadb.cli.fit;
 
-import static io.arimadb.sql.token.SqlQuoting.quoteIdentifier;
+import static io.arimadb.expression.token.SqlQuoting.quoteIdentifier;
 
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.expression.type.DateTimes;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.series.ChunkBoundaries;
-import io.arimadb.sql.type.DateTimes;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyValueBuffer;

@@ -14,7 +14,7 @@ import com.google.common.collect.TreeRangeMap;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.RepeatedHour.TimedRow;
 import io.arimadb.cli.load.file.Row;
-import io.arimadb.sql.type.DateTimes;
+import io.arimadb.expression.type.DateTimes;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;

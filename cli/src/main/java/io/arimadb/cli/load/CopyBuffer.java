@@ -1,7 +1,7 @@
 package io.arimadb.cli.load;
 
 import com.google.common.primitives.Longs;
-import io.arimadb.sql.type.DateTimes;
+import io.arimadb.expression.type.DateTimes;
 import io.arimadb.storage.ColumnType;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

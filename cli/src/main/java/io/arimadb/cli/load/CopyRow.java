@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import io.arimadb.sql.type.ColumnTypes;
-import io.arimadb.sql.type.DateTimes;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.DateTimes;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.storage.TableSchema;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.text.DecimalSeparator;
-import io.arimadb.sql.type.DateTimes;
+import io.arimadb.expression.type.DateTimes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.arimadb.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.arimadb.cli.load.file.InputFile;
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.ArrayList;

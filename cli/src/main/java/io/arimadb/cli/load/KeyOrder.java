@@ -1,6 +1,6 @@
 package io.arimadb.cli.load;
 
-import static io.arimadb.sql.type.DateTimes.MICROS_PER_DAY;
+import static io.arimadb.expression.type.DateTimes.MICROS_PER_DAY;
 
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.storage.ColumnType;

@@ -12,7 +12,7 @@ import io.arimadb.cli.load.text.DateOrder;
 import io.arimadb.cli.load.text.PeriodLabel;
 import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.sql.type.DateTimes;
+import io.arimadb.expression.type.DateTimes;
 import io.arimadb.storage.ColumnType;
 import java.time.Duration;
 import java.time.Instant;

@@ -7,7 +7,7 @@ import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.FileOptions;
 import io.arimadb.cli.load.text.DateOrder;
 import io.arimadb.cli.load.text.DecimalSeparator;
-import io.arimadb.sql.type.ColumnTypes;
+import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.storage.ColumnType;
 import java.time.ZoneId;
 import java.util.ArrayList;

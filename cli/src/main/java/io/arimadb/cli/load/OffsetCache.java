@@ -1,6 +1,6 @@
 package io.arimadb.cli.load;
 
-import io.arimadb.sql.type.DateTimes;
+import io.arimadb.expression.type.DateTimes;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;

@@ -1,7 +1,7 @@
 package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadOptions.formatOption;
-import static io.arimadb.sql.type.TextValues.quoteForMessage;
+import static io.arimadb.expression.type.TextValues.quoteForMessage;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 

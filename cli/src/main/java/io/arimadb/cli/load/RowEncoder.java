@@ -1,7 +1,7 @@
 package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadOptions.formatOption;
-import static io.arimadb.sql.type.TextValues.quoteForMessage;
+import static io.arimadb.expression.type.TextValues.quoteForMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -15,10 +15,10 @@ import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.sql.type.ColumnTypes;
-import io.arimadb.sql.type.DateTimes;
-import io.arimadb.sql.type.PgType;
-import io.arimadb.sql.type.TextValues;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.DateTimes;
+import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.TextValues;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
 import java.math.BigDecimal;

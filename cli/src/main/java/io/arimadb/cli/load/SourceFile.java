@@ -1,6 +1,6 @@
 package io.arimadb.cli.load;
 
-import static io.arimadb.sql.type.TextValues.quoteForMessage;
+import static io.arimadb.expression.type.TextValues.quoteForMessage;
 
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;

@@ -1,7 +1,7 @@
 package io.arimadb.cli.load;
 
-import static io.arimadb.sql.token.SqlQuoting.quoteIdentifier;
-import static io.arimadb.sql.token.SqlQuoting.quoteString;
+import static io.arimadb.expression.token.SqlQuoting.quoteIdentifier;
+import static io.arimadb.expression.token.SqlQuoting.quoteString;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;

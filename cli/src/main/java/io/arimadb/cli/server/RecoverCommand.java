@@ -4,7 +4,7 @@ import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
-import io.arimadb.coordinator.catalog.raft.OfflineRecovery;
+import io.arimadb.coordinator.catalog.raft.recovery.OfflineRecovery;
 import io.arimadb.coordinator.recovery.LossReport;
 import io.arimadb.coordinator.recovery.UncommittedTail;
 import io.arimadb.coordinator.recovery.WorkerSurvey;

@@ -171,7 +171,7 @@ class AmbiguousHourTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-clock-change-order.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/loader/clock-change-order.md", withExceptions = AssertionError.class)
     void refusesUndetectedStationsWithFewRows() throws Exception {
         addSeries("A", 120, 0);
         addSeries("B", 120, -60);
@@ -180,7 +180,7 @@ class AmbiguousHourTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-clock-change-order.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/loader/clock-change-order.md", withExceptions = AssertionError.class)
     void refusesUndetectedStationsInTheNinthColumn() throws Exception {
         addSeries("A", 120, 0);
         addSeries("B", 120, -60);

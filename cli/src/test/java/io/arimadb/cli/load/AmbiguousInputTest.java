@@ -2,7 +2,7 @@ package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static io.arimadb.cli.load.LoadedFile.loadIntoTable;
-import static io.arimadb.sql.token.SqlQuoting.quoteString;
+import static io.arimadb.expression.token.SqlQuoting.quoteString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,7 +1,7 @@
 package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
-import static io.arimadb.sql.token.SqlQuoting.quoteString;
+import static io.arimadb.expression.token.SqlQuoting.quoteString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;

@@ -94,7 +94,7 @@ class FinalZeroCheckTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/loader/dotted-identifiers.md", withExceptions = AssertionError.class)
     void refusesIdentifierOfUnknownNameBesideConstantReadings(@TempDir Path directory) throws Exception {
         Path file = writeReadings(
                 directory, "bay,capacity", 1, (_, series) -> "1.%d,%d".formatted(10 + series, 100 + series));
@@ -139,7 +139,7 @@ class FinalZeroCheckTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = InvalidInputException.class)
+    @ExpectedToFail(value = "journal/bugs/loader/dotted-identifiers.md", withExceptions = InvalidInputException.class)
     void acceptsTariffBesideExchangedMeter(@TempDir Path directory) throws Exception {
         Path file = writeReadings(
                 directory,
@@ -160,7 +160,7 @@ class FinalZeroCheckTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-dotted-identifiers.md", withExceptions = InvalidInputException.class)
+    @ExpectedToFail(value = "journal/bugs/loader/dotted-identifiers.md", withExceptions = InvalidInputException.class)
     void acceptsRecurringReadingsNamedCircuit(@TempDir Path directory) throws Exception {
         Path file = writeReadings(
                 directory, "house,circuit", 1, (time, series) -> "h%d,%d.%d".formatted(series, series, 10 + time % 3));

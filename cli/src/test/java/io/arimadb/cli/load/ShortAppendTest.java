@@ -27,7 +27,7 @@ class ShortAppendTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-hour-column-dropped.md", withExceptions = InvalidInputException.class)
+    @ExpectedToFail(value = "journal/bugs/loader/hour-column-dropped.md", withExceptions = InvalidInputException.class)
     void acceptsMidnightTimestampBesideItsPeriod() throws Exception {
         String header = "SETTLEMENTDATE,PERIOD,v\n";
         var schema = loadIntoNewTable(writeFile(header + "2024-03-01 23:30:00,47,1.5\n"))

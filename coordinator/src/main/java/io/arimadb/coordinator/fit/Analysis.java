@@ -8,7 +8,7 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableCodec;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
-import io.arimadb.coordinator.layout.SeriesKey;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
@@ -23,10 +23,10 @@ import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.model.iteration.ResidualPlan;
+import io.arimadb.model.plan.ScheduleCache;
+import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.readings.ScheduleInference;
 import io.arimadb.model.readings.TimeGrid;
-import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.BlockReservation;
@@ -141,7 +141,7 @@ final class Analysis {
                         table.schema().getTimeColumn().type(),
                         series.getPlan().statistics().last().key(),
                         series.getPlan().grid(),
-                        ScheduleInference.inferSchedule(series),
+                        ScheduleCache.inferSchedule(series),
                         forecast.steps()),
                 forecast.recentVariance());
     }
@@ -206,7 +206,7 @@ final class Analysis {
 
     /** Opens the readings alone, without filled rows. */
     private TableSeries openSeries(TableSnapshot table, long lastKey) {
-        SeriesKey key = selection.series().withLastKey(lastKey).withOnGap(getOnGap());
+        SeriesDescriptor key = selection.series().withLastKey(lastKey).withOnGap(getOnGap());
         TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
         return seriesSource.open(new SeriesRequest(
                 table, key, modelGrid, !request.hasMaxDefectCount(), getOwner(), waitTimeout, _ -> {}));

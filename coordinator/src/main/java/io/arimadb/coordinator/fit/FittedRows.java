@@ -1,9 +1,9 @@
 package io.arimadb.coordinator.fit;
 
-import io.arimadb.model.readings.GridStatistics;
+import io.arimadb.model.gaps.GridStatistics;
+import io.arimadb.model.grid.Schedule;
+import io.arimadb.model.plan.SeriesPlan;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.readings.Schedule;
-import io.arimadb.model.readings.SeriesPlan;
 import io.arimadb.model.readings.TimeGrid;
 import org.jspecify.annotations.Nullable;
 

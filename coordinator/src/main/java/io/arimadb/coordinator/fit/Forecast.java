@@ -1,7 +1,7 @@
 package io.arimadb.coordinator.fit;
 
 import io.arimadb.model.forecast.ForecastStep;
-import io.arimadb.model.readings.Schedule;
+import io.arimadb.model.grid.Schedule;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.storage.ColumnType;
 import java.util.List;

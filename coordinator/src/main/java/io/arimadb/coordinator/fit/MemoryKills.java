@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 
 /**
  * Recognizes kills for memory, which leave no report. Such a kill comes while the resident size is rising, and at the same
- * size each time (journal/bug-killed-search-replayed.md).
+ * size each time (journal/bugs/searches/killed-search-replayed.md).
  *
  * <p>The file {@code sample} exists only while searches have raised the resident size and it is still rising. It has a line with
  * that size in MiB, and one with the key of each search. The file {@code kills} has the same form, with a search's key once

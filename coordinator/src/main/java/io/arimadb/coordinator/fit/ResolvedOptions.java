@@ -4,7 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.model.Order;
-import io.arimadb.model.readings.GapSampler;
+import io.arimadb.model.draw.GapSampler;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredFit;

@@ -4,7 +4,7 @@ import com.google.common.collect.EvictingQueue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Search;
-import io.arimadb.coordinator.layout.SeriesKey;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.model.FitListener;
@@ -13,9 +13,9 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.plan.ScheduleCache;
 import io.arimadb.model.rank.CommonRows;
 import io.arimadb.model.rank.RankScores;
-import io.arimadb.model.readings.ScheduleInference;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
@@ -51,8 +51,9 @@ final class RunningFit implements FitListener {
     }
 
     /** Returns the fits with {@code fitIds} by the series that they read. */
-    static Map<SeriesKey, List<RunningFit>> groupBySeries(Search search, List<Long> fitIds) {
-        SeriesKey series = SearchDefinitions.toRequest(search.definition()).series();
+    static Map<SeriesDescriptor, List<RunningFit>> groupBySeries(Search search, List<Long> fitIds) {
+        SeriesDescriptor series =
+                SearchDefinitions.toRequest(search.definition()).series();
         CommonRows commonRows = new CommonRows(
                 search.definition().getOrdersList().stream().map(Order::parse).toList());
         ResolvedOptions options = new ResolvedOptions(search);
@@ -86,7 +87,7 @@ final class RunningFit implements FitListener {
                             model,
                             commonRows.computeSumsOfSquares(
                                     model, series, series.getPlan().getDrawnRowCount())),
-                    FittedRows.of(series.getPlan(), ScheduleInference.inferSchedule(series)),
+                    FittedRows.of(series.getPlan(), ScheduleCache.inferSchedule(series)),
                     endState.filteredState(),
                     endState.recentVariance(),
                     series.getChunkCount(),

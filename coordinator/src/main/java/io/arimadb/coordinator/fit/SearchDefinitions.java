@@ -6,7 +6,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
-import io.arimadb.coordinator.layout.SeriesKey;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
@@ -53,7 +53,7 @@ final class SearchDefinitions {
                 .withInitialValues(FitOptions.InitialValues.valueOf(definition.getInitialValues())));
         return new SearchRequest(
                 UserIdentity.ofOwner(definition),
-                new SeriesKey(
+                new SeriesDescriptor(
                         definition.getTableName(),
                         definition.getValueColumn(),
                         BlockMessages.fromMessage(definition.getKeyRange()),
@@ -67,7 +67,7 @@ final class SearchDefinitions {
     static SeriesRequest toSeriesRequest(
             SearchRequest request,
             TableSnapshot table,
-            SeriesKey key,
+            SeriesDescriptor key,
             Duration waitTimeout,
             Consumer<SeriesPhase> phaseListener) {
         return new SeriesRequest(table, key, null, true, request.owner(), waitTimeout, phaseListener);

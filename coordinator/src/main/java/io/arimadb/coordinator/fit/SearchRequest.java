@@ -1,7 +1,7 @@
 package io.arimadb.coordinator.fit;
 
 import io.arimadb.coordinator.catalog.UserIdentity;
-import io.arimadb.coordinator.layout.SeriesKey;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.model.FitOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SearchRequest(
         UserIdentity owner,
-        SeriesKey series,
+        SeriesDescriptor series,
         String orders,
         @Nullable String requestId,
 
@@ -23,6 +23,6 @@ public record SearchRequest(
 
     /** Creates a request with default options. */
     public static SearchRequest of(UserIdentity owner, String tableName, String valueColumn, String orders) {
-        return new SearchRequest(owner, SeriesKey.of(tableName, valueColumn), orders, null, FitOptions.DEFAULT);
+        return new SearchRequest(owner, SeriesDescriptor.of(tableName, valueColumn), orders, null, FitOptions.DEFAULT);
     }
 }

@@ -4,7 +4,7 @@ import com.google.common.primitives.Longs;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.SeriesContext;
-import io.arimadb.model.readings.KeySample.Window;
+import io.arimadb.model.grid.KeySample.Window;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.ValueSlice;

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /**
  * Accounts for what all open series hold until they are closed, and keeps one invariant: <em>the held bytes leave room for
  * the largest step of any open series</em>. A step therefore waits only for running steps, caches and sessions. The ledger
- * never blocks; it grants or refuses (journal/bug-analysts-deadlock.md). Thread-safe.
+ * never blocks; it grants or refuses (journal/bugs/memory/analysts-deadlock.md). Thread-safe.
  *
  * <p>A series that would have to queue may instead run in the <em>side pool</em>, a thirty-second of the budget that the other series
  * never hold and do not count. So a short series does not wait for one that needs the whole budget, and does not delay it.

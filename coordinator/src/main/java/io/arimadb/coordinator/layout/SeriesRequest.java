@@ -3,7 +3,7 @@ package io.arimadb.coordinator.layout;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
-import io.arimadb.model.readings.RowOptions;
+import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.readings.TimeGrid;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SeriesRequest(
         TableSnapshot snapshot,
-        SeriesKey key,
+        SeriesDescriptor key,
         @Nullable TimeGrid modelGrid,
         boolean checksRows,
 

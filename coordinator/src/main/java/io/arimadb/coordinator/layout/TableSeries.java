@@ -3,7 +3,7 @@ package io.arimadb.coordinator.layout;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.pass.PassReport;
-import io.arimadb.model.readings.TimedSeries;
+import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.rpc.proto.BlockTarget;

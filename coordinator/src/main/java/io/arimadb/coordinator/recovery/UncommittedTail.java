@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /**
  * Decides how much a recovery keeps of the entries that the survivor does not know to be committed. They may have been
  * acknowledged. But a later leader may also have discarded them, and deleted the blocks that they add. See
- * journal/bug-recover-uncommitted-tail.md.
+ * journal/bugs/recovery/recover-uncommitted-tail.md.
  */
 public final class UncommittedTail {
     private UncommittedTail() {}

@@ -186,7 +186,7 @@ class CatalogRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-reused-user-name.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/cluster/reused-user-name.md", withExceptions = AssertionError.class)
     void userWhoseNameWasReusedBeforeIdsExistedOwnsNoEarlierSearch() {
         User user = new User(new UserIdentity("reused", 0), "verifier", false);
         fixture.createTable(ADMINISTRATOR, "load");

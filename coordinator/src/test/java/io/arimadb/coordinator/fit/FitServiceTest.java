@@ -14,7 +14,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.catalog.UserIdentity;
-import io.arimadb.coordinator.layout.SeriesKey;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -24,10 +24,10 @@ import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.VarianceMode;
+import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.TimeGrid;
-import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
@@ -112,7 +112,7 @@ class FitServiceTest {
                 TIMEOUT,
                 new CrashHistory(dataDirectory));
         SearchRequest request = new SearchRequest(
-                ADMINISTRATOR, SeriesKey.of("load", "value"), "(1,0,0)", "nightly", FitOptions.DEFAULT);
+                ADMINISTRATOR, SeriesDescriptor.of("load", "value"), "(1,0,0)", "nightly", FitOptions.DEFAULT);
         long firstId = follower.submitSearch(request);
         follower.waitForSearch(firstId, _ -> {});
         fits.deleteSearch(ADMINISTRATOR, firstId);
@@ -229,7 +229,7 @@ class FitServiceTest {
         assertThat(submitted.getResolvedOnGapList())
                 .containsExactlyElementsOf(Lists.transform(
                         submitted.getOrdersList(),
-                        order -> SeriesKey.of("load", "value")
+                        order -> SeriesDescriptor.of("load", "value")
                                 .resolveFor(Order.parse(order))
                                 .onGap()
                                 .name()));
@@ -379,7 +379,7 @@ class FitServiceTest {
         FitOptions options = FitOptions.DEFAULT.withIncludeMean(false).withInitialValues(FitOptions.InitialValues.ZERO);
         return new SearchRequest(
                 ADMINISTRATOR,
-                new SeriesKey("load", "value", new KeyRange(0, lastKey), OnDuplicate.MAX, OnGap.INTERPOLATE),
+                new SeriesDescriptor("load", "value", new KeyRange(0, lastKey), OnDuplicate.MAX, OnGap.INTERPOLATE),
                 "(1,0,0); (2,0,0)",
                 "request",
                 options);

@@ -13,11 +13,12 @@ import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.coordinator.pass.PassReport;
-import io.arimadb.model.readings.LocalTimedSeries;
+import io.arimadb.model.plan.LocalTimedSeries;
+import io.arimadb.model.plan.PreparedSeries;
+import io.arimadb.model.plan.SeriesPlan;
+import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
-import io.arimadb.model.readings.SeriesPlan;
-import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
@@ -193,8 +194,8 @@ final class LocalSeriesSource implements SeriesSource {
 
         @Override
         public SeriesPlan getPlan() {
-            return createReadings(getRowCount())
-                    .toSeries(request.rowOptions(), SeriesColumns.INTEGER_KEYS)
+            return PreparedSeries.create(
+                            createReadings(getRowCount()), request.rowOptions(), SeriesColumns.INTEGER_KEYS)
                     .plan();
         }
 

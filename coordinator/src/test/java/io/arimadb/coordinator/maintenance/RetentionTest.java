@@ -136,7 +136,7 @@ class RetentionTest extends MaintenanceTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-retained-deleted-rows.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/storage/retained-deleted-rows.md", withExceptions = AssertionError.class)
     void deletedRowsOfAListedBlockLeaveANearlyFullWorker() throws IOException {
         startCluster(1, 1);
         commit(transaction -> writeKeys(transaction, new Random(1).longs(10_000, 0, 1L << 40)));

@@ -199,7 +199,7 @@ class MembershipTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-copy-of-paused-worker.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/cluster/copy-of-paused-worker.md", withExceptions = AssertionError.class)
     void copyOfAWorkerOnAPausedMachineIsRefused() throws IOException {
         isResponding = false;
         // Once its backlog is full, the socket drops connection requests, like a paused machine.

@@ -5,7 +5,7 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.optimizer.PartialAutocorrelations;
-import io.arimadb.model.readings.TimedSeries;
+import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.summary.Differencing;
 import io.arimadb.model.summary.Residuals;

@@ -3,8 +3,8 @@ package io.arimadb.model.estimator;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
-import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.SeriesPlan;
+import io.arimadb.model.plan.PreparedSeries;
+import io.arimadb.model.plan.SeriesPlan;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.LocalSeries;
 import java.lang.foreign.MemorySegment;
@@ -17,7 +17,7 @@ public final class SequentialSeries {
     private final Estimator estimator;
 
     /** {@code tableChunks} are the default chunks of the table from which {@code series} was selected. */
-    public SequentialSeries(Readings.Series series, ChunkBoundaries tableChunks, FitOptions options) {
+    public SequentialSeries(PreparedSeries series, ChunkBoundaries tableChunks, FitOptions options) {
         values = MemorySegment.ofArray(series.values());
         chunks = LocalSeries.ofChunks(values, tableChunks.countRows(series.keys()));
         plan = series.plan();

@@ -5,8 +5,8 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
-import io.arimadb.model.readings.GapFill;
-import io.arimadb.model.readings.TimedSeries;
+import io.arimadb.model.gaps.GapFill;
+import io.arimadb.model.plan.TimedSeries;
 import java.util.Arrays;
 import java.util.OptionalLong;
 

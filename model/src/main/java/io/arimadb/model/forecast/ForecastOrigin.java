@@ -1,7 +1,7 @@
 package io.arimadb.model.forecast;
 
 import io.arimadb.model.FittedModel;
-import io.arimadb.model.readings.TimedSeries;
+import io.arimadb.model.plan.TimedSeries;
 
 /** A filter that is positioned after some reading, and the residuals up to that reading. */
 record ForecastOrigin(KalmanFilter filter, ResidualWindow residuals) {

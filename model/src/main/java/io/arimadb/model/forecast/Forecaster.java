@@ -4,7 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
 import io.arimadb.model.FittedModel;
-import io.arimadb.model.readings.TimedSeries;
+import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.Arrays;
 import java.util.List;

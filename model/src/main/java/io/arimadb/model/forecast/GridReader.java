@@ -1,7 +1,7 @@
 package io.arimadb.model.forecast;
 
+import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.readings.TimeGrid;
-import io.arimadb.model.readings.TimedSeries;
 import java.util.Arrays;
 
 /** Reads the values at the grid times that follow one reading, in batches. */

@@ -1,12 +1,12 @@
 package io.arimadb.model.forecast;
 
 import io.arimadb.model.FittedModel;
-import io.arimadb.model.readings.GapFill;
-import io.arimadb.model.readings.GapLayout;
+import io.arimadb.model.gaps.GapFill;
+import io.arimadb.model.gaps.GapLayout;
+import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.TimeGrid;
-import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * The mean of the residuals by their phase in a long season, such as the week, beyond their mean by the phase in a short season
  * that divides it. A window holds too few long seasons to use only the origins in the forecast's phase. So the errors of each
- * origin get the bias of that phase instead of their own. See journal/bug-weekly-coverage.md.
+ * origin get the bias of that phase instead of their own. See journal/bugs/estimator/weekly-coverage.md.
  *
  * @param unbiasedResiduals the residuals without that mean
  * @param meansByAge indexed by a residual's distance from the next reading, modulo the long period

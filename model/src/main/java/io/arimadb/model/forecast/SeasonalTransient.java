@@ -10,7 +10,7 @@ import org.hipparchus.distribution.continuous.FDistribution;
 
 /**
  * The transient of a seasonal MA term. It repeats a jump, or a change of the seasonal shape, in the residuals of the same phase of all
- * later seasons. See journal/bug-weekly-coverage.md.
+ * later seasons. See journal/bugs/estimator/weekly-coverage.md.
  *
  * @param decay its factor from one season to the next: the largest real inverse root, or 0
  */

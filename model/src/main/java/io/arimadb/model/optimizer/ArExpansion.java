@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sum of squares of an order whose only polynomial is an AR one. It is exactly quadratic in the coefficients and the intercept, so one
  * evaluation of the rows in compensated arithmetic replaces all later ones, until rounding errors require another
- * (journal/bug-periodic-ar-fits.md). Not thread-safe.
+ * (journal/bugs/estimator/periodic-ar-fits.md). Not thread-safe.
  */
 final class ArExpansion implements NewtonOptimizer.Function {
     /** A bound on the relative rounding error of a compensated sum. */

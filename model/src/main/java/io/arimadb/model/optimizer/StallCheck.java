@@ -7,7 +7,7 @@ import org.apache.commons.numbers.core.DD;
 /**
  * Stops a run of an order without MA terms that crawls along the bound without a measurable gain. Its SSE is convex, but with several
  * roots on the unit circle a long, curved way in the coordinates hardly changes the coefficients
- * (journal/bug-periodic-ar-fits.md). Not thread-safe.
+ * (journal/bugs/estimator/periodic-ar-fits.md). Not thread-safe.
  */
 final class StallCheck implements Predicate<Step> {
     private static final int STEP_COUNT = 40;

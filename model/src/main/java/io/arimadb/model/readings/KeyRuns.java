@@ -15,26 +15,26 @@ public record KeyRuns(long step, long[] firstKeys, int[] firstRows) {
     private static final int STEP_SAMPLE_COUNT = 9;
 
     /** Reads keys in constant time if each row is near the one before. Not thread-safe. */
-    final class Cursor {
+    public final class Cursor {
         private int run;
 
-        int getCount() {
+        public int getCount() {
             return getRowCount();
         }
 
-        long getKey(int row) {
+        public long getKey(int row) {
             moveTo(row);
             return getKeyInRun(run, row);
         }
 
         /** Returns the first row after {@code row} that is not known to be {@code spacing} after its predecessor. */
-        int skipSpacing(int row, long spacing) {
+        public int skipSpacing(int row, long spacing) {
             moveTo(row);
             return spacing == step ? firstRows[run + 1] : row + 1;
         }
 
         /** Returns the first row after {@code row} that is not known to be one grid time after its predecessor. */
-        int skipRegularRows(int row, TimeGrid grid) {
+        public int skipRegularRows(int row, TimeGrid grid) {
             return grid.isEquallySpaced() ? skipSpacing(row, grid.step()) : row + 1;
         }
 
@@ -49,17 +49,17 @@ public record KeyRuns(long step, long[] firstKeys, int[] firstRows) {
     }
 
     /** Collects runs in order. */
-    static final class Builder {
+    public static final class Builder {
         private final long step;
         private long[] firstKeys = {};
         private int[] firstRows = {0};
         private int runCount;
 
-        Builder(long step) {
+        public Builder(long step) {
             this.step = step;
         }
 
-        void addRun(long firstKey, int rowCount) {
+        public void addRun(long firstKey, int rowCount) {
             firstKeys = Longs.ensureCapacity(firstKeys, runCount + 1, runCount);
             firstRows = Ints.ensureCapacity(firstRows, runCount + 2, runCount);
             firstKeys[runCount] = firstKey;
@@ -67,7 +67,7 @@ public record KeyRuns(long step, long[] firstKeys, int[] firstRows) {
             runCount++;
         }
 
-        KeyRuns build() {
+        public KeyRuns build() {
             return new KeyRuns(step, Arrays.copyOf(firstKeys, runCount), Arrays.copyOf(firstRows, runCount + 1));
         }
     }
@@ -164,7 +164,7 @@ public record KeyRuns(long step, long[] firstKeys, int[] firstRows) {
                 rowCount, firstKeys[0], last, minimumStep, maximumStep, Occurrences.NONE, Occurrences.NONE);
     }
 
-    Cursor createCursor() {
+    public Cursor createCursor() {
         return new Cursor();
     }
 

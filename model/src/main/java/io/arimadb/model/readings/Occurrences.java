@@ -4,11 +4,11 @@ package io.arimadb.model.readings;
 public record Occurrences(long count, long firstKey) {
     public static final Occurrences NONE = new Occurrences(0, 0);
 
-    Occurrences add(long key) {
+    public Occurrences add(long key) {
         return append(new Occurrences(1, key));
     }
 
-    Occurrences append(Occurrences next) {
+    public Occurrences append(Occurrences next) {
         return new Occurrences(count + next.count, count > 0 ? firstKey : next.firstKey);
     }
 }

@@ -6,10 +6,10 @@ public enum OnGap {
     /** Joins the readings on either side. */
     IGNORE,
     INTERPOLATE,
-    /** Fills with {@link GapFill#BRIDGE}, and counts only the readings as rows. */
+    /** Fills with {@code GapFill.BRIDGE}, and counts only the readings as rows. */
     BRIDGE,
     /** Declares that nothing is missing: the rows are consecutive whatever their times, in forecasts and diagnostics too. */
     CONSECUTIVE,
-    /** Fills with the conditional draws of {@link GapSampler}, and counts only the readings as rows. */
+    /** Fills with the conditional draws of {@code GapSampler}, and counts only the readings as rows. */
     DRAW
 }

@@ -2,63 +2,14 @@ package io.arimadb.model.readings;
 
 import com.google.common.math.LongMath;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.LongFunction;
 
 /**
  * The non-NULL readings of a chunk or a whole series, sorted by key. Only the first {@code count} elements are used, and
  * the arrays are never changed.
  */
 public record Readings(long[] keys, double[] values, int count) {
-    /**
-     * The values that a fit sees.
-     *
-     * @param keys for each value, its reading's time, or for a filled row the time of the reading that ends its gap
-     */
-    public record Series(long[] keys, double[] values, SeriesPlan plan) {
-        public long gapCount() {
-            return plan.statistics().gaps().count();
-        }
-    }
-
     /** Readings with distinct times, and the statistics of the rows that they came from. */
     public record Selection(Readings readings, ReadingStatistics statistics) {}
-
-    /** As {@link #toSeries(RowOptions, SeriesColumns)} for a table that has only integer keys and values. */
-    public Series toSeries(RowOptions options, LongFunction<String> keyFormatter) {
-        return toSeries(options, new SeriesColumns(SeriesColumns.KeyType.INTEGER, keyFormatter, List.of()));
-    }
-
-    /** Applies all row options to a whole series, or throws {@code INVALID_SERIES}. */
-    public Series toSeries(RowOptions options, SeriesColumns columns) {
-        Selection selection = select(options.firstKey(), options.lastKey(), options.onDuplicate());
-        selection.statistics.check(options.onDuplicate(), columns);
-        Readings rows = selection.readings;
-        KeySample.Reader keyReader = windows -> windows.stream()
-                .map(window -> Arrays.copyOfRange(
-                        rows.keys, (int) window.firstIndex(), (int) window.firstIndex() + window.length()))
-                .toList();
-        SeriesPlan plan = SeriesPlan.create(selection.statistics, keyReader, options, columns, null, (grid, fill) -> {
-            GridSelection onGrid = new GridSelection(grid, null, null);
-            return onGrid.isComplete(selection.statistics)
-                    ? GridStatistics.createComplete(selection.statistics)
-                    : onGrid.describeRows(KeyRuns.of(rows), row -> rows.values[row], fill);
-        });
-        Readings kept = plan.statistics().getOmittedCount() == 0
-                ? rows
-                : new GridSelection(plan.grid(), null, null).selectReadings(rows);
-        Readings filled = plan.statistics().filledCount() == 0 ? kept : kept.fillGaps(plan);
-        return filled.count == filled.keys.length
-                ? new Series(filled.keys, filled.values, plan)
-                : new Series(
-                        Arrays.copyOf(filled.keys, filled.count), Arrays.copyOf(filled.values, filled.count), plan);
-    }
-
-    private Readings fillGaps(SeriesPlan plan) {
-        return plan.fill().kind() == GapFill.Kind.DRAW
-                ? new GapSampler(plan.grid(), plan.fill()).fillSeries(this)
-                : plan.fill().fillGaps(this, plan.grid());
-    }
 
     /** Keeps one reading for each time in an inclusive range. The result does not depend on the order of duplicates. */
     public Selection select(long firstKey, long lastKey, OnDuplicate onDuplicate) {
@@ -116,7 +67,7 @@ public record Readings(long[] keys, double[] values, int count) {
         return new ReadingStatistics(keyCount, keys[0], last, minimumStep, maximumStep, duplicates, nonFiniteValues);
     }
 
-    static long getDistance(long key, long nextKey) {
+    public static long getDistance(long key, long nextKey) {
         return LongMath.saturatedSubtract(nextKey, key);
     }
 

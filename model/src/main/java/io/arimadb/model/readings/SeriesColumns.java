@@ -28,19 +28,19 @@ public record SeriesColumns(KeyType keyType, LongFunction<String> keyFormatter, 
         TIMESTAMP(TimeGrid.MICROS_PER_DAY),
         TIMESTAMPTZ(TimeGrid.MICROS_PER_DAY);
 
-        final long keysPerDay;
+        public final long keysPerDay;
 
         KeyType(long keysPerDay) {
             this.keysPerDay = keysPerDay;
         }
     }
 
-    String formatKey(long key) {
+    public String formatKey(long key) {
         return keyFormatter.apply(key);
     }
 
     /** Returns, for example, {@code 15 minutes}. */
-    String formatDistance(long distance) {
+    public String formatDistance(long distance) {
         if (keyType.keysPerDay <= 1) {
             return keyType == KeyType.DATE ? formatCount(distance, "day") : Long.toString(distance);
         }
@@ -65,7 +65,7 @@ public record SeriesColumns(KeyType keyType, LongFunction<String> keyFormatter, 
         return interval + (grid.hasClockChanges() ? ", with the clock changes of " : ", at UTC") + grid.zoneId();
     }
 
-    static String formatCount(long count, String noun) {
+    public static String formatCount(long count, String noun) {
         return count + " " + noun + (count == 1 ? "" : "s");
     }
 }

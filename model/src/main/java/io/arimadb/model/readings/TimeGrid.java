@@ -22,10 +22,10 @@ import java.time.temporal.ChronoUnit;
  */
 public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long offsetInMonth, String zoneId) {
     public static final long MICROS_PER_DAY = 86_400_000_000L;
-    static final double DAYS_PER_MONTH = 365.25 / 12;
+    public static final double DAYS_PER_MONTH = 365.25 / 12;
 
     /** A clock change of an hour moves the phase only of a step of at least two hours. */
-    static final long MIN_ZONED_STEP = MICROS_PER_DAY / 12;
+    public static final long MIN_ZONED_STEP = MICROS_PER_DAY / 12;
 
     /** 1970-01-01 was a Thursday. */
     private static final int EPOCH_DAYS_AFTER_MONDAY = 3;
@@ -47,7 +47,7 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
     }
 
     /** Returns a grid that serves only to convert keys to local time. */
-    static TimeGrid createClock(long keysPerDay, String zoneId) {
+    public static TimeGrid createClock(long keysPerDay, String zoneId) {
         return new TimeGrid(Kind.FIXED, 1, 0, keysPerDay, 0, zoneId);
     }
 
@@ -85,11 +85,11 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
     }
 
     /** Returns whether successive grid times are always {@code step} keys apart. */
-    boolean isEquallySpaced() {
+    public boolean isEquallySpaced() {
         return kind == Kind.FIXED && zoneId.isEmpty();
     }
 
-    boolean hasClockChanges() {
+    public boolean hasClockChanges() {
         return !zoneId.isEmpty() && !(ZoneId.of(zoneId) instanceof ZoneOffset);
     }
 
@@ -121,7 +121,7 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
     }
 
     /** Returns the grid time at {@code index}. */
-    long getKey(long index) {
+    public long getKey(long index) {
         long localKey = getLocalKey(index);
         if (zoneId.isEmpty()) {
             return localKey;
@@ -131,31 +131,31 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
     }
 
     /** Returns how far {@code key} is from the grid time at {@code index}. */
-    long getDeviation(long key, long index) {
+    public long getDeviation(long key, long index) {
         return Math.abs(key - getKey(index));
     }
 
     /** Returns the typical distance between two grid times, in keys. */
-    long getNominalStep() {
+    public long getNominalStep() {
         return kind == Kind.MONTHS ? (long) (step * DAYS_PER_MONTH * keysPerDay) : step;
     }
 
-    long toLocalKey(long key) {
+    public long toLocalKey(long key) {
         return zoneId.isEmpty()
                 ? key
                 : key + toMicros(ZoneId.of(zoneId).getRules().getOffset(toInstant(key)));
     }
 
     /** Returns the number of months from January 1970 to {@code localKey}. */
-    long getMonth(long localKey) {
+    public long getMonth(long localKey) {
         return EPOCH_MONTH.until(YearMonth.from(getDate(localKey)), ChronoUnit.MONTHS);
     }
 
-    LocalDate getDate(long localKey) {
+    public LocalDate getDate(long localKey) {
         return LocalDate.ofEpochDay(Math.floorDiv(localKey, keysPerDay));
     }
 
-    static Instant toInstant(long micros) {
+    public static Instant toInstant(long micros) {
         return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
     }
 

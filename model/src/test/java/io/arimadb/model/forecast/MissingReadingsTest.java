@@ -10,7 +10,7 @@ import io.arimadb.model.Order;
 import io.arimadb.model.TestSeries;
 import io.arimadb.model.diagnostics.Correlogram;
 import io.arimadb.model.diagnostics.CorrelogramLag;
-import io.arimadb.model.readings.TimedSeries;
+import io.arimadb.model.plan.TimedSeries;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;

@@ -14,7 +14,7 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
-import io.arimadb.model.readings.TimedSeries;
+import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.summary.Residuals;
 import java.util.Arrays;

@@ -9,7 +9,7 @@ import com.google.common.math.Stats;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
-import io.arimadb.model.readings.TimedSeries;
+import io.arimadb.model.plan.TimedSeries;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;

@@ -3,6 +3,10 @@ package io.arimadb.model.readings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.arimadb.model.gaps.GapFill;
+import io.arimadb.model.gaps.GapLayout;
+import io.arimadb.model.gaps.GridSelection;
+import io.arimadb.model.gaps.GridStatistics;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Random;

@@ -3,6 +3,8 @@ package io.arimadb.model.readings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.plan.PreparedSeries;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +17,7 @@ class ReadingsTest {
         assertThat(toSeries(IRREGULAR, OnDuplicate.MEAN, OnGap.INTERPOLATE).values())
                 .containsExactly(1, 3, 5, 7, 9, 7, 6, 5);
         assertThat(toSeries(IRREGULAR, OnDuplicate.MIN, OnGap.IGNORE).values()).containsExactly(1, 1, 9, 7, 5);
-        Readings.Series series = toSeries(IRREGULAR, OnDuplicate.MAX, OnGap.IGNORE);
+        PreparedSeries series = toSeries(IRREGULAR, OnDuplicate.MAX, OnGap.IGNORE);
         assertThat(series.values()).containsExactly(1, 6, 9, 7, 5);
         assertThat(series.gapCount()).isEqualTo(2);
         assertThat(series.keys()).containsExactly(10, 20, 50, 60, 80);
@@ -36,7 +38,8 @@ class ReadingsTest {
     @Test
     void ignoresDefectsOutsideTheTimeRange() {
         var options = new RowOptions(21, 60, OnDuplicate.ERROR, OnGap.ERROR);
-        assertThat(IRREGULAR.toSeries(options, Long::toString).values()).containsExactly(9, 7);
+        assertThat(PreparedSeries.create(IRREGULAR, options, Long::toString).values())
+                .containsExactly(9, 7);
     }
 
     @Test
@@ -46,7 +49,7 @@ class ReadingsTest {
                 .containsExactly(1, 2, 3, 4, 5, 6);
         var options = new RowOptions(0, 151, OnDuplicate.ERROR, OnGap.INTERPOLATE);
         var columns = new SeriesColumns(SeriesColumns.KeyType.DATE, Long::toString, List.of());
-        assertThat(monthly.toSeries(options, columns).values()).containsExactly(1, 2, 3, 4, 5, 6);
+        assertThat(PreparedSeries.create(monthly, options, columns).values()).containsExactly(1, 2, 3, 4, 5, 6);
     }
 
     @Test
@@ -56,7 +59,8 @@ class ReadingsTest {
                 .hasMessageContaining("at most half");
     }
 
-    private static Readings.Series toSeries(Readings readings, OnDuplicate onDuplicate, OnGap onGap) {
-        return readings.toSeries(new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, onDuplicate, onGap), Long::toString);
+    private static PreparedSeries toSeries(Readings readings, OnDuplicate onDuplicate, OnGap onGap) {
+        return PreparedSeries.create(
+                readings, new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, onDuplicate, onGap), Long::toString);
     }
 }

@@ -1,5 +1,7 @@
 package io.arimadb.model.readings;
 
+import io.arimadb.model.plan.LocalTimedSeries;
+import io.arimadb.model.plan.TimedSeries;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

@@ -1,14 +1,14 @@
 package io.arimadb.rpc.chunk;
 
 import com.google.common.primitives.ImmutableIntArray;
-import io.arimadb.model.readings.BreakShift;
-import io.arimadb.model.readings.Defect;
-import io.arimadb.model.readings.GapFill;
-import io.arimadb.model.readings.GridSelection;
-import io.arimadb.model.readings.GridStatistics;
-import io.arimadb.model.readings.Schedule;
-import io.arimadb.model.readings.Seasons;
-import io.arimadb.model.readings.SpacingRuns;
+import io.arimadb.model.draw.BreakShift;
+import io.arimadb.model.gaps.Defect;
+import io.arimadb.model.gaps.GapFill;
+import io.arimadb.model.gaps.GridSelection;
+import io.arimadb.model.gaps.GridStatistics;
+import io.arimadb.model.gaps.Seasons;
+import io.arimadb.model.gaps.SpacingRuns;
+import io.arimadb.model.grid.Schedule;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.rpc.proto.BreakShiftMessage;
 import io.arimadb.rpc.proto.DefectMessage;

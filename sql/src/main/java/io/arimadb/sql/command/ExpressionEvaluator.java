@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.type.Casts;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.statement.Expression;
 import io.arimadb.sql.statement.Statement;
-import io.arimadb.sql.type.Casts;
-import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;

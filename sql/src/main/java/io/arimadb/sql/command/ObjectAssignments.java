@@ -1,10 +1,10 @@
 package io.arimadb.sql.command;
 
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,9 +2,9 @@ package io.arimadb.sql.command;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.BoundQuery;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.type.PgType;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -2,10 +2,10 @@ package io.arimadb.sql.command;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.statement.Expression;
-import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,10 +1,11 @@
 package io.arimadb.sql.copy;
 
+import io.arimadb.expression.copy.BinaryReader;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.DateTimes;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.protocol.ServerMessage;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.type.ColumnTypes;
-import io.arimadb.sql.type.DateTimes;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.RowBatch;

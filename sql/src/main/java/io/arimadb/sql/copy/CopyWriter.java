@@ -1,10 +1,11 @@
 package io.arimadb.sql.copy;
 
+import io.arimadb.expression.copy.CopyOptions;
+import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.sql.protocol.ClientChannel;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.protocol.ServerMessage;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.storage.RowBatch;
 import java.time.ZoneId;
 import java.util.List;

@@ -3,11 +3,12 @@ package io.arimadb.sql.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
+import io.arimadb.expression.copy.CopyOptions;
+import io.arimadb.expression.type.BackslashEscapes;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.protocol.ServerMessage;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.type.BackslashEscapes;
-import io.arimadb.sql.type.PgType;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;

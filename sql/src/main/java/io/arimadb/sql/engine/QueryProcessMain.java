@@ -1,8 +1,8 @@
 package io.arimadb.sql.engine;
 
+import io.arimadb.expression.function.JavaFunctions;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.pgcatalog.base.BaseViews;
-import io.arimadb.sql.query.builtin.JavaFunctions;
 import io.arimadb.sql.query.process.QueryServer;
 import java.io.IOException;
 

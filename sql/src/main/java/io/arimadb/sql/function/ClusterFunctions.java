@@ -3,12 +3,12 @@ package io.arimadb.sql.function;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
-import io.arimadb.sql.type.PgType;
 import java.util.List;
 
 /** The functions that change the cluster. Only administrators may call them. */

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.relation.RowType;
-import io.arimadb.sql.type.PgType;
 
 /** The result row of a function that creates a table. */
 record CreatedTable(String name, long rowCount) {

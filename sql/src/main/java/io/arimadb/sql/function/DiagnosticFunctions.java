@@ -4,6 +4,7 @@ import static io.arimadb.sql.function.ForecastFunctions.FIT_ID;
 import static io.arimadb.sql.function.ForecastFunctions.getFitId;
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.expression.type.PgType;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.diagnostics.Root;
@@ -13,7 +14,6 @@ import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
-import io.arimadb.sql.type.PgType;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;

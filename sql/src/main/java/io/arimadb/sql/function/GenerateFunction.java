@@ -3,13 +3,13 @@ package io.arimadb.sql.function;
 import static io.arimadb.sql.query.relation.Parameter.createOptional;
 import static io.arimadb.sql.query.relation.Parameter.createRequired;
 
+import io.arimadb.expression.type.PgType;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.generator.SeriesSpec.Shape;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.SqlFunction;
-import io.arimadb.sql.type.PgType;
 import java.util.List;
 
 /** The function that creates a table with a synthetic series. */

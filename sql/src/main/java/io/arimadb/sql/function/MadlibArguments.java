@@ -7,12 +7,12 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.table.TableDescription;
+import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.expression.token.Token;
+import io.arimadb.expression.token.Tokenizer;
+import io.arimadb.expression.type.TextValues;
 import io.arimadb.model.Order;
 import io.arimadb.sql.query.relation.FunctionCall;
-import io.arimadb.sql.token.SqlQuoting;
-import io.arimadb.sql.token.Token;
-import io.arimadb.sql.token.Tokenizer;
-import io.arimadb.sql.type.TextValues;
 import java.util.List;
 import java.util.Map;
 

@@ -9,14 +9,14 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.FitService;
 import io.arimadb.coordinator.fit.SearchRequest;
-import io.arimadb.coordinator.layout.SeriesKey;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
-import io.arimadb.sql.type.ColumnTypes;
-import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
@@ -79,7 +79,7 @@ final class SearchArguments {
         FitOptions defaults = FitOptions.DEFAULT;
         return new SearchRequest(
                 call.scope().getContext().getUserIdentity(),
-                new SeriesKey(
+                new SeriesDescriptor(
                         getSourceTableName(call),
                         call.getArgument("value_column", String.class),
                         getKeyRange(call),

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.type.Casts;
-import io.arimadb.sql.type.ColumnTypes;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.Casts;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import java.time.ZoneId;

@@ -3,7 +3,7 @@ package io.arimadb.sql.protocol;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
 
 /** Both directions of a client's connection, used only by that connection's thread. */
 public record ClientChannel(MessageReader reader, MessageWriter writer) {

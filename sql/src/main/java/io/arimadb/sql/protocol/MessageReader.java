@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

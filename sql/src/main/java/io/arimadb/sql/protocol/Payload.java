@@ -2,7 +2,7 @@ package io.arimadb.sql.protocol;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.type.TextValues;
+import io.arimadb.expression.type.TextValues;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.arimadb.sql.query;
 
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.PgType;
 import java.util.List;
 import java.util.Optional;
 

@@ -6,7 +6,7 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.TableService;
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
 import io.arimadb.sql.query.QueryEngine;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;

@@ -2,6 +2,7 @@ package io.arimadb.sql.session;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.command.BackupCommands;
 import io.arimadb.sql.command.CopyCommands;
 import io.arimadb.sql.command.DeleteCommand;
@@ -14,7 +15,6 @@ import io.arimadb.sql.protocol.ClientChannel;
 import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.statement.Statement;
-import io.arimadb.sql.type.PgType;
 import java.util.List;
 
 /** Chooses the command that runs each kind of statement. */

@@ -3,8 +3,8 @@ package io.arimadb.sql.session;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.table.Transaction;
-import io.arimadb.sql.SqlLimits;
-import io.arimadb.sql.type.TextValues;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.type.TextValues;
 import java.util.ArrayList;
 import java.util.List;
 

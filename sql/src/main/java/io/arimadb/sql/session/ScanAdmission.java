@@ -5,7 +5,7 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
 import io.arimadb.storage.RowBatch;
 import org.jspecify.annotations.Nullable;
 

@@ -2,12 +2,12 @@ package io.arimadb.sql.session;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.command.Plan;
 import io.arimadb.sql.command.Result;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.statement.Statement;
-import io.arimadb.sql.type.PgType;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;

@@ -4,8 +4,8 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.SqlLimits;
-import io.arimadb.sql.type.TextValues;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.type.TextValues;
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
 

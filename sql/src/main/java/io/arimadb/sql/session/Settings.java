@@ -1,7 +1,7 @@
 package io.arimadb.sql.session;
 
+import io.arimadb.expression.type.TimeZones;
 import io.arimadb.sql.protocol.Severity;
-import io.arimadb.sql.type.TimeZones;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.Arrays;

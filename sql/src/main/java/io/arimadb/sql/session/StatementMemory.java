@@ -2,7 +2,7 @@ package io.arimadb.sql.session;
 
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.UserIdentity;
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
 import java.time.Duration;
 
 /** Admits a session's large statements, and covers their text, tokens and syntax trees until the session is ready again. */

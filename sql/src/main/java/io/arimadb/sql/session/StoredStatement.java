@@ -2,9 +2,9 @@ package io.arimadb.sql.session;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.statement.Statement;
 import io.arimadb.sql.statement.StatementParser;
-import io.arimadb.sql.type.PgType;
 import java.lang.ref.SoftReference;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.arimadb.sql.statement;
 
-import io.arimadb.sql.type.ComparisonOperator;
+import io.arimadb.expression.type.ComparisonOperator;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -2,8 +2,9 @@ package io.arimadb.sql.statement;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.copy.CopyOptions;
-import io.arimadb.sql.token.Token;
+import io.arimadb.expression.copy.CopyOptions;
+import io.arimadb.expression.token.Token;
+import io.arimadb.expression.token.TokenCursor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ final class CopyParser {
 
     Statement parseCopy() {
         if (cursor.acceptSymbol("(")) {
-            Statement.Query query = cursor.readQuery(_ -> false);
+            Statement.Query query = new Statement.Query(cursor.readQueryText(_ -> false));
             cursor.expectSymbol(")");
             cursor.expectWords("to");
             return new Statement.CopyQueryOut(query, readStreamAndOptions());

@@ -1,11 +1,13 @@
 package io.arimadb.sql.statement;
 
 import com.google.common.primitives.Longs;
+import io.arimadb.expression.token.Token;
+import io.arimadb.expression.token.Token.Kind;
+import io.arimadb.expression.token.TokenCursor;
+import io.arimadb.expression.token.TypeName;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.statement.Expression.Cast;
 import io.arimadb.sql.statement.Expression.Literal;
-import io.arimadb.sql.token.Token;
-import io.arimadb.sql.token.Token.Kind;
-import io.arimadb.sql.type.PgType;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;

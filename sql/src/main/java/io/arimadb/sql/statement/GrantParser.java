@@ -5,6 +5,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Grant;
 import io.arimadb.coordinator.catalog.Privilege;
+import io.arimadb.expression.token.TokenCursor;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;

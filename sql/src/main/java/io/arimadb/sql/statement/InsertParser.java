@@ -2,6 +2,7 @@ package io.arimadb.sql.statement;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.token.TokenCursor;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -18,8 +19,8 @@ final class InsertParser {
                 : new Statement.InsertQuery(
                         tableName,
                         columnNames,
-                        cursor.readQuery(token -> token.isWord("returning")
-                                || (token.isWord("on") && cursor.peekToken(1).isWord("conflict"))));
+                        new Statement.Query(cursor.readQueryText(token -> token.isWord("returning")
+                                || (token.isWord("on") && cursor.peekToken(1).isWord("conflict")))));
         if (cursor.acceptWords("on", "conflict")) {
             throw TokenCursor.createUnsupportedError("ON CONFLICT", StatementParser.CORRECTION_HINT);
         }

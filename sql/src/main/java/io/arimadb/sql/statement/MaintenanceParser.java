@@ -1,6 +1,7 @@
 package io.arimadb.sql.statement;
 
 import com.google.common.base.Ascii;
+import io.arimadb.expression.token.TokenCursor;
 import java.util.List;
 
 /**

@@ -2,10 +2,11 @@ package io.arimadb.sql.statement;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.expression.token.Token;
+import io.arimadb.expression.token.TokenCursor;
 import io.arimadb.sql.statement.Statement.NoOperation;
 import io.arimadb.sql.statement.Statement.SetSetting;
-import io.arimadb.sql.token.SqlQuoting;
-import io.arimadb.sql.token.Token;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -150,7 +151,7 @@ final class SessionParser {
         cursor.expectWords("cursor");
         cursor.acceptWords("without", "hold");
         cursor.expectWords("for");
-        return new Statement.DeclareCursor(name, cursor.readQuery(_ -> false));
+        return new Statement.DeclareCursor(name, new Statement.Query(cursor.readQueryText(_ -> false)));
     }
 
     static Statement parseFetch(TokenCursor cursor) {

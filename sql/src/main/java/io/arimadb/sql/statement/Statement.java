@@ -2,7 +2,7 @@ package io.arimadb.sql.statement;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.Grant;
-import io.arimadb.sql.copy.CopyOptions;
+import io.arimadb.expression.copy.CopyOptions;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

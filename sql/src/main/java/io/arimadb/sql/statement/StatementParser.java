@@ -4,9 +4,10 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.token.Token;
-import io.arimadb.sql.token.Tokenizer;
-import io.arimadb.sql.type.TextValues;
+import io.arimadb.expression.token.Token;
+import io.arimadb.expression.token.TokenCursor;
+import io.arimadb.expression.token.Tokenizer;
+import io.arimadb.expression.type.TextValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -111,8 +112,8 @@ public final class StatementParser {
     }
 
     private static Statement parseQuery(TokenCursor cursor) {
-        Statement query = cursor.readQuery(
-                token -> token.isWord("insert") && cursor.peekToken(1).isWord("into"));
+        Statement query = new Statement.Query(cursor.readQueryText(
+                token -> token.isWord("insert") && cursor.peekToken(1).isWord("into")));
         if (!cursor.isAtEnd()) {
             throw TokenCursor.createUnsupportedError("WITH before INSERT", "write INSERT INTO name WITH ... SELECT");
         }

@@ -2,8 +2,9 @@ package io.arimadb.sql.statement;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.token.Token;
-import io.arimadb.sql.type.TextValues;
+import io.arimadb.expression.token.Token;
+import io.arimadb.expression.token.TokenCursor;
+import io.arimadb.expression.type.TextValues;
 import org.jspecify.annotations.Nullable;
 
 /** Parses CREATE USER and ALTER USER. */

@@ -2,7 +2,7 @@ package io.arimadb.sql.wire;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
 import io.arimadb.sql.command.Plan;
 import io.arimadb.sql.command.Result;
 import io.arimadb.sql.protocol.ClientChannel;

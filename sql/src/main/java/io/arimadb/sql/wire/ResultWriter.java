@@ -2,14 +2,14 @@ package io.arimadb.sql.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.command.Result;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.protocol.ServerMessage;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.session.Portal;
-import io.arimadb.sql.type.PgType;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.function.IntPredicate;

@@ -2,8 +2,8 @@ package io.arimadb.sql.wire;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.type.TextValues;
 import io.arimadb.sql.protocol.Payload;
-import io.arimadb.sql.type.TextValues;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

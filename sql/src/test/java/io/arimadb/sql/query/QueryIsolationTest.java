@@ -4,11 +4,11 @@ import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
 import io.arimadb.sql.pgcatalog.base.BaseViews;
 import io.arimadb.sql.query.duckdb.EmbeddedDatabase;
-import io.arimadb.sql.token.SqlQuoting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,9 @@ package io.arimadb.sql.token;
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.token.Token;
+import io.arimadb.expression.token.Tokenizer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

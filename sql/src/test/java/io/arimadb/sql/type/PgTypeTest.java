@@ -4,6 +4,9 @@ import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.expression.type.Casts;
+import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.TimeZones;
 import io.arimadb.sql.ByteMutator;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;

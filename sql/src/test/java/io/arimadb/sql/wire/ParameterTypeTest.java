@@ -4,8 +4,8 @@ import static io.arimadb.sql.wire.WireClient.encodeMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.SqlTestBase;
-import io.arimadb.sql.type.PgType;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -8,8 +8,8 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.estimator.SequentialSeries;
+import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.readings.Readings;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -102,7 +102,7 @@ record ModelChecker(Event.Submission search, List<ObservedFit> fits, List<Event.
     /** Returns a description of the difference. A fit may fail only where the sequential fit does. */
     private Optional<String> compareWithSequentialFit(ObservedFit fit, Rows rows) {
         Order order = Order.parse(fit.model());
-        Readings.Series series;
+        PreparedSeries series;
         FittedModel model;
         try {
             series = search.spec().selectSeries(rows, order);

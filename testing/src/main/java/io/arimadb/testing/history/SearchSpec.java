@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ascii;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.gaps.Seasons;
+import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.RowOptions;
-import io.arimadb.model.readings.Seasons;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +42,12 @@ record SearchSpec(String orders, long firstKey, @Nullable OnGap onGap, boolean s
     }
 
     /** Throws {@code INVALID_SERIES} where the fit of {@code order} must fail. */
-    Readings.Series selectSeries(Rows rows, Order order) {
+    PreparedSeries selectSeries(Rows rows, Order order) {
         OnGap resolved = requireNonNullElse(onGap, OnGap.DRAW);
         Seasons seasons = resolved == OnGap.DRAW ? Seasons.of(order) : Seasons.NONE;
-        return rows.toReadings(firstKey)
-                .toSeries(
-                        new RowOptions(firstKey, Long.MAX_VALUE, OnDuplicate.ERROR, resolved, seasons), Long::toString);
+        return PreparedSeries.create(
+                rows.toReadings(firstKey),
+                new RowOptions(firstKey, Long.MAX_VALUE, OnDuplicate.ERROR, resolved, seasons),
+                Long::toString);
     }
 }

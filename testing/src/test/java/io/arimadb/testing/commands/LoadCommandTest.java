@@ -1,6 +1,6 @@
 package io.arimadb.testing.commands;
 
-import static io.arimadb.sql.token.SqlQuoting.quoteIdentifier;
+import static io.arimadb.expression.token.SqlQuoting.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 

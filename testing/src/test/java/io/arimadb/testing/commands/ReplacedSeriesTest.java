@@ -43,7 +43,7 @@ class ReplacedSeriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bug-dotted-identifiers.md")
+    @ExpectedToFail("journal/bugs/loader/dotted-identifiers.md")
     void keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns() throws Exception {
         Path file = writeFile(formatRows("1.10", 0, 1, 3));
         Arimadb.runCommand(cluster.getClientEnvironment(), "load --table dotted_append", file)

@@ -9,8 +9,8 @@ import io.arimadb.model.FitListener;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.readings.Readings;
 import io.arimadb.testing.history.FaultySeries.MergeFault;
 import io.arimadb.testing.history.Violation.Kind;
 import java.util.ArrayList;
@@ -318,7 +318,7 @@ class HistoryCheckerTest {
 
     private ObservedFit fitRows(Rows rows, MergeFault fault) {
         Order order = Order.parse(spec.orders());
-        Readings.Series series = spec.selectSeries(rows, order);
+        PreparedSeries series = spec.selectSeries(rows, order);
         FittedModel model = series.plan()
                 .adjustRowCount(Estimator.fit(
                         new FaultySeries(series.values(), CHUNK_COUNT, fault),

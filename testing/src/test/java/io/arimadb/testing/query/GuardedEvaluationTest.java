@@ -176,13 +176,13 @@ class GuardedEvaluationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-guarded-errors.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/sql/guarded-errors.md", withExceptions = AssertionError.class)
     void outerQueryGuardsAColumnOfItsFromItem() {
         guardsAClause("SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-guarded-errors.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/sql/guarded-errors.md", withExceptions = AssertionError.class)
     void windowFunctionGuardsASubquery() {
         guardsAnExpression("CASE WHEN min(n) OVER (PARTITION BY n) > 0 THEN (SELECT ln(n)) END");
     }

@@ -55,7 +55,7 @@ class QueryPlanningTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-outer-join-shifts-columns.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/sql/outer-join-shifts-columns.md", withExceptions = AssertionError.class)
     void whereGuardsTheConditionOfAnOuterJoinWithASubquery() {
         assertEqualRows("""
                 SELECT l.ts, m.ts FROM loads l LEFT JOIN meters m ON m.ts = l.ts / l.meter AND m.ts < (SELECT max(ts) FROM meters)
@@ -143,7 +143,7 @@ class QueryPlanningTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-planner-internal-errors.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/sql/planner-internal-errors.md", withExceptions = AssertionError.class)
     void joinsAWindowResultThatIsFilteredByAnInList() {
         assertEqualRows("""
                 SELECT first_ts FROM tariffs JOIN (SELECT *, max(demand) OVER (PARTITION BY meter) AS peak FROM peaks) p
@@ -152,7 +152,7 @@ class QueryPlanningTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-planner-internal-errors.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/sql/planner-internal-errors.md", withExceptions = AssertionError.class)
     void lateralQueryJoinsItsCommonTableOnASubqueryAndAnOuterColumn() {
         assertEqualRows("""
                 SELECT 1 FROM loads l JOIN LATERAL (

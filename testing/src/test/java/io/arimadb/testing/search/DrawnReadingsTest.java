@@ -8,11 +8,12 @@ import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.estimator.SequentialSeries;
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.gaps.Seasons;
+import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.RowOptions;
-import io.arimadb.model.readings.Seasons;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.testing.ProcessCluster;
@@ -157,7 +158,8 @@ class DrawnReadingsTest {
             throws SQLException {
         for (SearchSession.Fit fit : session.runSearch(orders, "include_mean => true")) {
             Order order = Order.parse(fit.model());
-            Readings.Series series = readings.toSeries(
+            PreparedSeries series = PreparedSeries.create(
+                    readings,
                     new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, Seasons.of(order)),
                     Long::toString);
             FittedModel expected = new SequentialSeries(

@@ -16,13 +16,14 @@ import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.VarianceMode;
-import io.arimadb.model.readings.LocalTimedSeries;
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.plan.LocalTimedSeries;
+import io.arimadb.model.plan.PreparedSeries;
+import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.RowOptions;
 import io.arimadb.model.readings.SeriesColumns;
-import io.arimadb.model.readings.TimedSeries;
 import io.arimadb.testing.ProcessCluster;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -48,7 +49,7 @@ class MissingReadingsTest {
     void everyFunctionMatchesTheLocalComputationInAnyChunks(int chunkRows, OnGap onGap) throws Exception {
         Readings readings = generateIrregularReadings();
         long lastKey = readings.keys()[5000];
-        Readings.Series fitted = select(readings, lastKey, onGap);
+        PreparedSeries fitted = select(readings, lastKey, onGap);
         Order order = Order.of(1, 1, 1);
         FittedModel model =
                 new SequentialSeries(fitted, SearchSession.findChunks(readings), FitOptions.DEFAULT).fitOrder(order);
@@ -169,8 +170,9 @@ class MissingReadingsTest {
         return forecast.recentVariance().scaleIntervals(forecast.steps(), 0.95);
     }
 
-    private static Readings.Series select(Readings readings, long lastKey, OnGap onGap) {
-        return readings.toSeries(new RowOptions(0, lastKey, OnDuplicate.ERROR, onGap), SeriesColumns.INTEGER_KEYS);
+    private static PreparedSeries select(Readings readings, long lastKey, OnGap onGap) {
+        return PreparedSeries.create(
+                readings, new RowOptions(0, lastKey, OnDuplicate.ERROR, onGap), SeriesColumns.INTEGER_KEYS);
     }
 
     private static <T> void assertColumn(

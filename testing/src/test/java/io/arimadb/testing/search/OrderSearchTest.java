@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.RowOptions;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.search.SearchSession.Fit;
 import java.sql.SQLException;
@@ -80,7 +81,8 @@ class OrderSearchTest {
         for (int i = 1; i < readings.count(); i++) {
             readings.keys()[i] = readings.keys()[i - 1] + 10L * (random.nextInt(10) == 0 ? random.nextInt(8) : 1);
         }
-        Readings.Series expected = readings.toSeries(new RowOptions(-3333, 25_555, onDuplicate, onGap), Long::toString);
+        PreparedSeries expected =
+                PreparedSeries.create(readings, new RowOptions(-3333, 25_555, onDuplicate, onGap), Long::toString);
         try (var cluster = ProcessCluster.start(1, 2, chunkRows);
                 var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);

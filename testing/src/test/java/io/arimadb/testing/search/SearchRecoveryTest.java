@@ -94,7 +94,7 @@ class SearchRecoveryTest {
 
     /** Like snapshots that differ in every chunk, the tables share none. The worker's memory holds one of them. */
     @Test
-    @ExpectedToFail(value = "journal/bug-slow-under-faults.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/searches/slow-under-faults.md", withExceptions = AssertionError.class)
     void concurrentSearchesBuildEachChunkOnce() throws Exception {
         int rowCount = 100_000;
         List<String> tables = List.of("t1", "t2", "t3", "t4", "t5", "t6");

@@ -1,9 +1,9 @@
 package io.arimadb.worker.chunk;
 
 import io.arimadb.common.WorkingMemory;
-import io.arimadb.model.readings.BreakShift;
-import io.arimadb.model.readings.Defect;
-import io.arimadb.model.readings.GridSelection;
+import io.arimadb.model.draw.BreakShift;
+import io.arimadb.model.gaps.Defect;
+import io.arimadb.model.gaps.GridSelection;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.readings.Readings;

@@ -5,7 +5,7 @@ import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
-import io.arimadb.model.readings.GridStatistics;
+import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.series.ChunkChain;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;

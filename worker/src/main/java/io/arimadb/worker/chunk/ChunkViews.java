@@ -2,9 +2,9 @@ package io.arimadb.worker.chunk;
 
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.WorkingMemory;
-import io.arimadb.model.readings.GapFill;
-import io.arimadb.model.readings.GapLayout;
-import io.arimadb.model.readings.GapSampler;
+import io.arimadb.model.draw.GapSampler;
+import io.arimadb.model.gaps.GapFill;
+import io.arimadb.model.gaps.GapLayout;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Reading;

@@ -5,11 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.WorkingMemory;
-import io.arimadb.model.readings.GapFill;
-import io.arimadb.model.readings.GridSelection;
+import io.arimadb.model.gaps.GapFill;
+import io.arimadb.model.gaps.GridSelection;
+import io.arimadb.model.gaps.Seasons;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.Seasons;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.GridMessages;
@@ -107,7 +107,7 @@ class ChunkViewsTest {
     }
 
     private static WorkingMemory getPrecisionMemory() throws ReflectiveOperationException {
-        Field field = Class.forName("io.arimadb.model.readings.ProfileCholesky").getDeclaredField("PRECISION_MEMORY");
+        Field field = Class.forName("io.arimadb.model.draw.ProfileCholesky").getDeclaredField("PRECISION_MEMORY");
         field.setAccessible(true);
         return (WorkingMemory) field.get(null);
     }

@@ -11,7 +11,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 /**
  * Makes a candidate wait for its vote requests until {@link RaftTransport} ends them. Ratis would give up after a follower's election
  * timeout, which is too short for the fsyncs of a slow voter. Only its timeout for the first election can change at run time, so every
- * election counts as the first. See journal/bug-slow-failover-on-slow-disks.md.
+ * election counts as the first. See journal/bugs/catalog/slow-failover-on-slow-disks.md.
  */
 final class CandidateTimeout extends RaftProperties {
     private static final Set<String> KEYS = Set.of(

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.raft.log.LogEntries;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.io.IOException;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -63,7 +64,7 @@ final class FollowerLink {
         for (LogEntryProto entry;
                 firstScannedIndex > nextIndex && (entry = appender.getRaftLog().get(firstScannedIndex - 1)) != null;
                 firstScannedIndex--) {
-            CatalogRecord record = RaftStateMachine.parseRecord(entry);
+            CatalogRecord record = LogEntries.parseRecord(entry);
             if (record.getEpoch() == entry.getTerm()
                     && record.getCommand().getReleaseBlocks().getCatchUpIndex() > 0) {
                 raiseCatchUpIndex(record.getCommand().getReleaseBlocks().getCatchUpIndex());

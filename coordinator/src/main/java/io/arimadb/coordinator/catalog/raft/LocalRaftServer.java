@@ -1,6 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import static io.arimadb.coordinator.catalog.raft.CatalogFiles.GROUP_ID;
+import static io.arimadb.coordinator.catalog.raft.log.CatalogFiles.GROUP_ID;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -9,6 +9,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.raft.admission.Admission;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
+import io.arimadb.coordinator.catalog.raft.log.LogSyncer;
+import io.arimadb.coordinator.catalog.raft.recovery.LogRecovery;
+import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
+import io.arimadb.coordinator.catalog.raft.witness.UnconfirmedChanges;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import java.io.IOException;
 import java.time.Duration;

@@ -4,6 +4,8 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.GuardedTask;
+import io.arimadb.coordinator.catalog.raft.admission.Admission;
+import io.arimadb.coordinator.catalog.raft.witness.PeerClient;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.raft.admission.Admission;
+import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;

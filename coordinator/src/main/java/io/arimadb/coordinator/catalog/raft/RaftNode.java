@@ -1,6 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import static io.arimadb.coordinator.catalog.raft.CatalogFiles.GROUP_ID;
+import static io.arimadb.coordinator.catalog.raft.log.CatalogFiles.GROUP_ID;
 
 import com.google.common.base.Suppliers;
 import io.arimadb.common.ArimadbException;
@@ -10,6 +10,17 @@ import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CoordinatorProgress;
 import io.arimadb.coordinator.catalog.WitnessReports;
+import io.arimadb.coordinator.catalog.raft.admission.Admission;
+import io.arimadb.coordinator.catalog.raft.admission.DivergenceGuard;
+import io.arimadb.coordinator.catalog.raft.admission.RollbackGuard;
+import io.arimadb.coordinator.catalog.raft.admission.StallGuard;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
+import io.arimadb.coordinator.catalog.raft.log.LogEntries;
+import io.arimadb.coordinator.catalog.raft.witness.CommitConfirmation;
+import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
+import io.arimadb.coordinator.catalog.raft.witness.PeerClient;
+import io.arimadb.coordinator.catalog.raft.witness.PeerLogBounds;
+import io.arimadb.coordinator.catalog.raft.witness.WorkerWitnesses;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
@@ -24,7 +35,6 @@ import io.arimadb.rpc.proto.SurveyWitnessesRequest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -63,7 +73,6 @@ import org.slf4j.LoggerFactory;
 /** This coordinator's Ratis server, with its storage directory and its network endpoint. */
 final class RaftNode implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftNode.class);
-    private static final SecureRandom NONCES = new SecureRandom();
     private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(10);
 
     private final CoordinatorConfig config;
@@ -147,11 +156,6 @@ final class RaftNode implements AutoCloseable {
             stallGuard.close();
             throw e;
         }
-    }
-
-    /** Returns a value for {@code CatalogRecord.nonce}. It is odd, since 0 marks a record of format version 1. */
-    static long createNonce() {
-        return NONCES.nextLong() | 1;
     }
 
     void openLog() throws IOException {
@@ -430,7 +434,7 @@ final class RaftNode implements AutoCloseable {
                 .map(current -> current.getRaftLog().getLastCommittedIndex())
                 .orElse(0L);
         byte[] content = record.toBuilder()
-                .setNonce(createNonce())
+                .setNonce(LogEntries.createNonce())
                 .setCommitIndex(commitIndex)
                 .build()
                 .toByteArray();

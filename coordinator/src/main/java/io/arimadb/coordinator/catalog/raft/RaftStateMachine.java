@@ -3,14 +3,19 @@ package io.arimadb.coordinator.catalog.raft;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Futures;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
+import io.arimadb.coordinator.catalog.raft.log.LogEntries;
+import io.arimadb.coordinator.catalog.raft.log.LogSyncer;
+import io.arimadb.coordinator.catalog.raft.log.SnapshotFiles;
+import io.arimadb.coordinator.catalog.raft.recovery.LogRecovery;
+import io.arimadb.coordinator.catalog.raft.witness.CommitConfirmation;
+import io.arimadb.coordinator.catalog.raft.witness.UnconfirmedChanges;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -86,20 +91,6 @@ final class RaftStateMachine extends BaseStateMachine {
         this.roleListener = roleListener;
     }
 
-    static CatalogState applyEntry(CatalogState state, LogEntryProto entry) {
-        return CatalogStateMachine.applyRecord(state, parseRecord(entry), entry.getTerm(), entry.getIndex());
-    }
-
-    /** Ratis's own entries give the empty record. */
-    static CatalogRecord parseRecord(LogEntryProto entry) {
-        try {
-            return CatalogRecord.parseFrom(
-                    entry.getStateMachineLogEntry().getLogData().toByteArray());
-        } catch (InvalidProtocolBufferException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     @Override
     public DataApi data() {
         return syncer;
@@ -118,7 +109,7 @@ final class RaftStateMachine extends BaseStateMachine {
     CatalogState previewLog(RaftLog log) throws IOException {
         CatalogState state = applied.state;
         for (LogEntryProto entry; (entry = log.get(state.getLogIndex() + 1)) != null; ) {
-            state = applyEntry(state, entry);
+            state = LogEntries.applyEntry(state, entry);
         }
         return state;
     }
@@ -164,7 +155,7 @@ final class RaftStateMachine extends BaseStateMachine {
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         appliedBytes.addAndGet(entry.getSerializedSize());
-        applyRecord(parseRecord(entry), entry.getTerm(), entry.getIndex());
+        applyRecord(LogEntries.parseRecord(entry), entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 

@@ -12,6 +12,8 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.RaftStateMachine.SuspectFile;
+import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
+import io.arimadb.coordinator.catalog.raft.witness.PeerClient;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.RatisMessage;
@@ -55,7 +57,7 @@ import org.apache.ratis.util.function.CheckedSupplier;
 
 /**
  * Sends Ratis's messages over the cluster's own gRPC transport, which gives them its TLS, keepalive and fast reconnect,
- * and lets {@link Admission} hold back votes. {@link RaftEndpoint} receives them.
+ * and lets {@code Admission} hold back votes. {@link RaftEndpoint} receives them.
  */
 final class RaftTransport implements RaftServerRpc, ServerFactory {
     private static final Duration SNAPSHOT_POLL_INTERVAL = Duration.ofMillis(50);

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog.raft;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.raft.log.LogEntries;
 import io.arimadb.rpc.proto.CatalogPosition;
 import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -9,7 +10,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
  * Keeps a recovery from overwriting commits that the other coordinators made after it, whose loss the operator has not accepted. No message
- * orders the two, so their ages must, each by the clock of its own coordinator. All times here are converted to the local clock. See journal/bug-recover-start-order.md.
+ * orders the two, so their ages must, each by the clock of its own coordinator. All times here are converted to the local clock. See journal/bugs/recovery/recover-start-order.md.
  */
 final class RecoveryGuard {
     static final String REFUSAL =
@@ -31,7 +32,7 @@ final class RecoveryGuard {
             isOutdated = outdatesRecovery(
                     CatalogPosition.newBuilder()
                             .setTerm(entry.getTerm())
-                            .setTimeMicros(RaftStateMachine.parseRecord(entry).getTimeMicros())
+                            .setTimeMicros(LogEntries.parseRecord(entry).getTimeMicros())
                             .build(),
                     recovery);
         }

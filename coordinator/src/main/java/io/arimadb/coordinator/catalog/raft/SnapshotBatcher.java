@@ -10,7 +10,7 @@ import org.apache.ratis.util.function.CheckedFunction;
 
 /**
  * Joins the parts of one snapshot transfer into requests that take about a heartbeat interval. Keepalives would queue behind larger ones,
- * and smaller ones would spend the transfer on round trips. See journal/bug-snapshot-part-size.md.
+ * and smaller ones would spend the transfer on round trips. See journal/bugs/catalog/snapshot-part-size.md.
  */
 final class SnapshotBatcher {
     private static final int MAX_BATCH_BYTES = 1 << 20;

@@ -1,6 +1,9 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import io.arimadb.coordinator.catalog.Lineage;
+import io.arimadb.coordinator.catalog.raft.admission.RollbackGuard;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
+import io.arimadb.coordinator.catalog.raft.log.SnapshotFiles;
 import io.arimadb.rpc.MessageFile;
 import java.io.IOException;
 import java.nio.channels.Channels;

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog.raft;
 
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.raft.log.SnapshotFiles;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.StoredCatalog;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import io.arimadb.coordinator.catalog.raft.admission.StallGuard;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.time.Duration;
 import java.util.List;

@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.arimadb.coordinator.catalog.raft.witness.Quorum;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.NodeAddress;

@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
+import io.arimadb.coordinator.catalog.raft.log.SegmentFile;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -143,7 +145,7 @@ class CatchUpTest extends RaftCatalogTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-catch-up-on-slow-links.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/catalog/catch-up-on-slow-links.md", withExceptions = AssertionError.class)
     void entriesArriveInRequestsThatASlowLinkCarriesWithinTheElectionTimeout() {
         int recordBytes = 100_000;
         int recordsPerSecond = 3;
@@ -167,7 +169,7 @@ class CatchUpTest extends RaftCatalogTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-catch-up-on-slow-links.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/catalog/catch-up-on-slow-links.md", withExceptions = AssertionError.class)
     void interruptedSnapshotTransferDoesNotBoundTheLogOfTheFollower() {
         appendLargeRecord(3_500_000);
         int leaderId = cluster.waitForLeader();

@@ -10,6 +10,11 @@ import io.arimadb.coordinator.catalog.Lineage;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
+import io.arimadb.coordinator.catalog.raft.recovery.OfflineRecovery;
+import io.arimadb.coordinator.catalog.raft.recovery.StoredLog;
+import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
+import io.arimadb.coordinator.catalog.raft.witness.PeerLogBounds;
 import io.arimadb.coordinator.recovery.UncommittedTail;
 import io.arimadb.coordinator.recovery.WorkerSurvey;
 import io.arimadb.rpc.MessageFile;
@@ -203,7 +208,9 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-recover-drops-committed-fits.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/recovery/recover-drops-committed-fits.md",
+            withExceptions = AssertionError.class)
     void recoveryWithoutCommitIndexOrLineageKeepsACommittedDeletionThatEndsTheLog() throws IOException {
         var _ = startClusterAndDeleteRow();
 

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
+import io.arimadb.coordinator.catalog.raft.log.LogEntries;
+import io.arimadb.coordinator.catalog.raft.log.SnapshotFiles;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -152,7 +155,7 @@ class FollowerLogTest extends FollowerTestBase {
     private byte[] encodeSnapshot(CatalogState previous, TermIndex lastEntry) throws IOException {
         CatalogState state = CatalogStateMachine.applyRecord(
                 previous,
-                CatalogRecord.newBuilder().setNonce(RaftNode.createNonce()).build(),
+                CatalogRecord.newBuilder().setNonce(LogEntries.createNonce()).build(),
                 lastEntry.getTerm(),
                 lastEntry.getIndex());
         return Files.readAllBytes(

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import com.google.common.util.concurrent.Futures;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.rpc.proto.RaftServiceGrpc;

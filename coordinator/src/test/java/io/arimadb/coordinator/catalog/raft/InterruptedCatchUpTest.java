@@ -8,6 +8,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.raft.recovery.OfflineRecovery;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.storage.BlockId;
 import java.io.IOException;

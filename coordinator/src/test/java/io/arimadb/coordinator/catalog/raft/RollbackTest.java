@@ -6,6 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.raft.admission.RollbackGuard;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
+import io.arimadb.coordinator.catalog.raft.log.SnapshotFiles;
+import io.arimadb.coordinator.catalog.raft.recovery.OfflineRecovery;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.storage.BlockId;
 import java.io.IOException;

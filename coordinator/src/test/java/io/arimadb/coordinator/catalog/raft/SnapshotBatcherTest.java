@@ -63,7 +63,7 @@ class SnapshotBatcherTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-snapshot-part-size.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/catalog/snapshot-part-size.md", withExceptions = AssertionError.class)
     void noRequestOutlastsTheElectionTimeoutIfAFastLinkSlowsDown() throws IOException {
         usesTheBandwidthAndNoRequestOutlastsTheElectionTimeout(0.001, 1e5, 5_000_000, 140);
     }

@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
+import io.arimadb.coordinator.catalog.raft.recovery.StoredLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -6,6 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
+import io.arimadb.coordinator.catalog.raft.log.LogSyncer;
+import io.arimadb.coordinator.catalog.raft.log.SnapshotFiles;
+import io.arimadb.coordinator.catalog.raft.recovery.StoredLog;
+import io.arimadb.coordinator.catalog.raft.witness.UnconfirmedChanges;
 import io.arimadb.rpc.proto.CatalogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.coordinator.catalog.raft.recovery.OfflineRecovery;
 import io.arimadb.rpc.proto.CatalogPosition;
 import java.io.IOException;
 import java.time.Duration;

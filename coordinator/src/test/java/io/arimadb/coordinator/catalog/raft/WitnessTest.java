@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.arimadb.coordinator.catalog.raft.recovery.OfflineRecovery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

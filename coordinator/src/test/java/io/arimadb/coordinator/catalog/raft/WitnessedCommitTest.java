@@ -13,6 +13,8 @@ import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.catalog.WitnessReports;
+import io.arimadb.coordinator.catalog.raft.admission.Admission;
+import io.arimadb.coordinator.catalog.raft.recovery.OfflineRecovery;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -453,7 +455,7 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-rollback-without-witness.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/catalog/rollback-without-witness.md", withExceptions = AssertionError.class)
     void singleCoordinatorAnswersNoReadFromAnOldDisk() throws IOException {
         rollBackSingleCoordinatorAndStopWorker(true);
 

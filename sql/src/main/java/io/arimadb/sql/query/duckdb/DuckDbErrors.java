@@ -90,7 +90,7 @@ final class DuckDbErrors {
 
     private DuckDbErrors() {}
 
-    /** Returns a message from which {@link #checkMessage} restores the failure of a {@link ScalarFunction}. */
+    /** Returns a message from which {@link #checkMessage} restores the failure of a {@code ScalarFunction}. */
     static String encodeError(Throwable failure) {
         return ENCODED_PREFIX
                 + switch (failure) {

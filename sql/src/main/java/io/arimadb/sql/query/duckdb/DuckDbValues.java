@@ -2,7 +2,7 @@ package io.arimadb.sql.query.duckdb;
 
 import static java.util.Objects.requireNonNull;
 
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.PgType;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.GuardedTask;
+import io.arimadb.expression.function.ScalarFunction;
 import io.arimadb.sql.query.ResultColumn;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

@@ -1,7 +1,8 @@
 package io.arimadb.sql.query.duckdb;
 
-import io.arimadb.sql.type.PgInterval;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.function.ScalarFunction;
+import io.arimadb.expression.type.PgInterval;
+import io.arimadb.expression.type.PgType;
 import java.lang.foreign.Arena;
 import java.time.ZoneId;
 import java.util.ArrayList;

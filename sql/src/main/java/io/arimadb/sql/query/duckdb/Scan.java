@@ -2,8 +2,8 @@ package io.arimadb.sql.query.duckdb;
 
 import com.google.common.collect.Iterators;
 import io.arimadb.common.Blocking;
+import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.sql.query.RowCursor;
-import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.arimadb.sql.query.duckdb;
 
 import com.google.common.base.Throwables;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.type.PgType;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;

@@ -11,11 +11,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.SqlLimits;
-import io.arimadb.sql.type.Casts;
-import io.arimadb.sql.type.DateTimes;
-import io.arimadb.sql.type.PgInterval;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.type.Casts;
+import io.arimadb.expression.type.DateTimes;
+import io.arimadb.expression.type.PgInterval;
+import io.arimadb.expression.type.PgType;
 import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -1,6 +1,6 @@
 package io.arimadb.sql.query.duckdb;
 
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.PgType;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Predicate;

@@ -10,8 +10,8 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.arimadb.sql.type.ColumnTypes;
-import io.arimadb.sql.type.PgInterval;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.PgInterval;
 import io.arimadb.storage.ColumnVector;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

@@ -3,11 +3,11 @@ package io.arimadb.sql.query.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Scan;
 import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

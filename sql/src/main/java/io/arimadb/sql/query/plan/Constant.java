@@ -1,6 +1,6 @@
 package io.arimadb.sql.query.plan;
 
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.PgType;
 import java.util.function.Function;
 
 /** An expression that has one value per execution of its statement. */

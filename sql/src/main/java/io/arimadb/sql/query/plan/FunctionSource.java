@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.type.Casts;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.FunctionCall;
@@ -13,8 +15,6 @@ import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.SqlType;
-import io.arimadb.sql.type.Casts;
-import io.arimadb.sql.type.PgType;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

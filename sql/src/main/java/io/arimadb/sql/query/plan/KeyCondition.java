@@ -1,7 +1,7 @@
 package io.arimadb.sql.query.plan;
 
-import io.arimadb.sql.type.KeySet;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.KeySet;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.List;

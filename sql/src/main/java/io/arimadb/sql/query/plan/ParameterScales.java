@@ -3,9 +3,9 @@ package io.arimadb.sql.query.plan;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.ImmutableSet;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.Literals;
-import io.arimadb.sql.type.PgType;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,13 +1,13 @@
 package io.arimadb.sql.query.plan;
 
 import com.google.common.collect.ImmutableMap;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.SqlParser;
-import io.arimadb.sql.type.PgType;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

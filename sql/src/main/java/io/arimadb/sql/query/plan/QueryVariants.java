@@ -3,13 +3,13 @@ package io.arimadb.sql.query.plan;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.FromTranslator;
 import io.arimadb.sql.query.translate.GuardRewriter;
 import io.arimadb.sql.query.translate.QueryTranslator;
 import io.arimadb.sql.query.translate.SqlType;
-import io.arimadb.sql.type.PgType;
 import java.util.Optional;
 
 /**

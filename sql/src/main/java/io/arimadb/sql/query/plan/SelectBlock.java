@@ -1,11 +1,11 @@
 package io.arimadb.sql.query.plan;
 
 import com.google.common.collect.ImmutableMap;
+import io.arimadb.expression.type.ComparisonOperator;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.BuiltInFunctions;
-import io.arimadb.sql.type.ComparisonOperator;
-import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.arimadb.sql.query.plan;
 
-import io.arimadb.sql.type.Casts;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.Casts;
+import io.arimadb.expression.type.PgType;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 

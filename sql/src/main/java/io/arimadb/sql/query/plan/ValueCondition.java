@@ -1,11 +1,11 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.KeySet;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.sql.type.ColumnTypes;
-import io.arimadb.sql.type.KeySet;
-import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;

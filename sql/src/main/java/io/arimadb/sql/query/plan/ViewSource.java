@@ -2,10 +2,10 @@ package io.arimadb.sql.query.plan;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.View;
-import io.arimadb.sql.type.PgType;
 import io.arimadb.storage.KeyRange;
 import java.util.HashMap;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.arimadb.sql.query.process;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.protocol.MessageReader;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.arimadb.sql.query.process;
 
 import com.google.common.collect.ImmutableList;
+import io.arimadb.expression.function.ScalarFunction;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.EmbeddedDatabase;
-import io.arimadb.sql.query.duckdb.ScalarFunction;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import java.io.DataInputStream;
 import java.io.File;

@@ -4,7 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
 import io.arimadb.sql.protocol.ConnectionException;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.duckdb.Scan;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A statement that is executed again if another user's statement may have made it fail, or in its guarded form after a data
  * error. Its sources keep their snapshot and repeat no side effect. A cursor continues only if the new execution starts with
  * the rows that were already returned, so its result is always that of one execution. See
- * journal/bug-shared-query-process-memory.md and journal/bug-guarded-errors.md.
+ * journal/bugs/sql/shared-query-process-memory.md and journal/bugs/sql/guarded-errors.md.
  */
 final class RetryingStatement implements RowCursor {
     /** A retry in a dedicated process is the last, so this limit applies only while the pool has none to give. */

@@ -2,10 +2,10 @@ package io.arimadb.sql.query.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.type.PgInterval;
 import io.arimadb.sql.protocol.MessageWriter;
 import io.arimadb.sql.protocol.Payload;
-import io.arimadb.sql.type.PgInterval;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;

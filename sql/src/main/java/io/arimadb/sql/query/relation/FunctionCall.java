@@ -3,7 +3,7 @@ package io.arimadb.sql.query.relation;
 import com.google.common.base.Ascii;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.type.TextValues;
+import io.arimadb.expression.type.TextValues;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.arimadb.sql.query.relation;
 
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.PgType;
 
 /** A parameter of a {@link SqlFunction}. Passing NULL for an optional parameter selects its default. */
 public record Parameter(String name, PgType type, boolean isRequired) {

@@ -1,8 +1,8 @@
 package io.arimadb.sql.query.relation;
 
 import com.google.common.collect.ImmutableSet;
+import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.type.ColumnTypes;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.arimadb.sql.query.syntax;
 
 import com.google.common.collect.ImmutableSet;
-import io.arimadb.sql.SqlLimits;
-import io.arimadb.sql.token.Token;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.token.Token;
 import java.util.BitSet;
 import java.util.List;
 

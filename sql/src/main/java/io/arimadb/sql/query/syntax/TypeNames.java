@@ -2,7 +2,7 @@ package io.arimadb.sql.query.syntax;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.PgType;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;

@@ -2,9 +2,9 @@ package io.arimadb.sql.query.translate;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.TokenRewriter;
-import io.arimadb.sql.type.PgType;
 import java.util.List;
 import java.util.function.BinaryOperator;
 

@@ -1,6 +1,6 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.PgType;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

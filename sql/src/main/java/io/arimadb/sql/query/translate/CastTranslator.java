@@ -2,14 +2,14 @@ package io.arimadb.sql.query.translate;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.function.JavaFunctions;
+import io.arimadb.expression.type.Casts;
+import io.arimadb.expression.type.DateTimes;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
-import io.arimadb.sql.query.builtin.JavaFunctions;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.TypeNames;
-import io.arimadb.sql.type.Casts;
-import io.arimadb.sql.type.DateTimes;
-import io.arimadb.sql.type.PgType;
 import java.util.List;
 import java.util.function.UnaryOperator;
 

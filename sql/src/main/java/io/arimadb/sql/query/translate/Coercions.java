@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.type.Casts;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.Casts;
+import io.arimadb.expression.type.PgType;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

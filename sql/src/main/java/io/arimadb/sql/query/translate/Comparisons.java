@@ -2,8 +2,8 @@ package io.arimadb.sql.query.translate;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.arimadb.sql.query.translate;
 
 import com.google.common.collect.ImmutableMap;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
-import io.arimadb.sql.type.PgType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

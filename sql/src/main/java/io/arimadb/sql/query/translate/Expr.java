@@ -2,8 +2,8 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
-import io.arimadb.sql.SqlLimits;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.type.PgType;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

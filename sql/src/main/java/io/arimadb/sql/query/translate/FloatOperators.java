@@ -1,7 +1,7 @@
 package io.arimadb.sql.query.translate;
 
 import com.google.common.collect.ImmutableMap;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.PgType;
 import java.util.List;
 
 /** The arithmetic operators on floats and inexact numerics. DuckDB's own return infinity or zero for a result out of range. */

@@ -8,11 +8,11 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.sql.token.SqlQuoting;
-import io.arimadb.sql.type.PgType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -308,7 +308,7 @@ public final class FromTranslator {
 
     /**
      * Makes {@code join} a subquery, which replaces the aliases from {@code firstAliasIndex}. Otherwise a subquery in its condition
-     * shifts the columns of a later join (journal/bug-outer-join-shifts-columns.md).
+     * shifts the columns of a later join (journal/bugs/sql/outer-join-shifts-columns.md).
      */
     private Item projectJoin(Item join, int firstAliasIndex) {
         relationAliases.subList(firstAliasIndex, relationAliases.size()).clear();

@@ -3,7 +3,7 @@ package io.arimadb.sql.query.translate;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Strings;
-import io.arimadb.sql.SqlLimits;
+import io.arimadb.expression.SqlLimits;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.Nodes;
 import io.arimadb.sql.query.syntax.SqlParser;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a query so that DuckDB evaluates an expression only for the rows that pass its {@link Guards}. The result is the
- * same, but needs more time and memory, so it runs only after a data error. See journal/bug-guarded-errors.md.
+ * same, but needs more time and memory, so it runs only after a data error. See journal/bugs/sql/guarded-errors.md.
  */
 public final class GuardRewriter {
     /** A field of an aggregate call, whose arguments must be guarded although that repeats a subquery of its FILTER. */

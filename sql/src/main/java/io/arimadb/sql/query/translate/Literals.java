@@ -2,11 +2,11 @@ package io.arimadb.sql.query.translate;
 
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import io.arimadb.sql.query.builtin.JavaFunctions;
+import io.arimadb.expression.function.JavaFunctions;
+import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.duckdb.DuckDbValues;
 import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.sql.token.SqlQuoting;
-import io.arimadb.sql.type.PgType;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.List;

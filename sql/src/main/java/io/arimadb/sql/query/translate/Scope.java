@@ -2,7 +2,7 @@ package io.arimadb.sql.query.translate;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.sql.token.SqlQuoting;
+import io.arimadb.expression.token.SqlQuoting;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.arimadb.sql.query.translate;
 
 import com.google.common.collect.ImmutableSet;
-import io.arimadb.sql.type.Casts;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.type.Casts;
+import io.arimadb.expression.type.PgType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,9 +3,9 @@ package io.arimadb.sql.query.translate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableBiMap;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.DuckDbValues;
-import io.arimadb.sql.type.PgType;
 
 /**
  * The type of an expression. DuckDB has no decimal of unlimited precision, so a {@code numeric} is a DECIMAL where its

@@ -1,7 +1,7 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.sql.query.builtin.TimeKeys;
-import io.arimadb.sql.type.PgType;
+import io.arimadb.expression.function.TimeKeys;
+import io.arimadb.expression.type.PgType;
 
 /**
  * Converts from and to {@link SqlType#TIME_TEXT}. In DuckDB, such a value is its sort key followed by its text, so every

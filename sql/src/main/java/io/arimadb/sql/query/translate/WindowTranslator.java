@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import io.arimadb.expression.type.PgInterval;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.sql.type.PgInterval;
-import io.arimadb.sql.type.PgType;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;

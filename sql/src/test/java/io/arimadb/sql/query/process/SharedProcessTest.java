@@ -8,13 +8,13 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.engine.QueryProcessMain;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Scan;
 import io.arimadb.sql.query.duckdb.ScanSource;
-import io.arimadb.sql.type.PgType;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -95,7 +95,7 @@ class SharedProcessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-shared-query-process-memory.md", withExceptions = ArimadbException.class)
+    @ExpectedToFail(value = "journal/bugs/sql/shared-query-process-memory.md", withExceptions = ArimadbException.class)
     void cursorOfClockTimesSurvivesAKill() {
         assertThat(readValues(killProcessOfCursor(CLOCK_SQL), ROW_COUNT)).hasSize(ROW_COUNT - 1);
     }

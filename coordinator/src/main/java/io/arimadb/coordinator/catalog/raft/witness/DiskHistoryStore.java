@@ -1,0 +1,392 @@
+package io.arimadb.coordinator.catalog.raft.witness;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
+import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.MessageFile;
+import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.ConfirmedCommit;
+import io.arimadb.rpc.proto.DiskHistory;
+import io.arimadb.rpc.proto.StoredDiskHistory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What this coordinator knows that each coordinator's disk once held. Coordinators exchange and persist it, so that one
+ * that returns with an outdated disk can learn this from any peer.
+ */
+public final class DiskHistoryStore {
+    public static final MessageFile<StoredDiskHistory> FORMAT =
+            new MessageFile<>(0x41524448, 5, StoredDiskHistory.parser());
+
+    private static final long UNVERIFIED_COPY = -1;
+
+    private final Path file;
+    private final int coordinatorId;
+    private final DiskHistory.Builder history = DiskHistory.newBuilder();
+    private final Object fileLock = new Object();
+    private final boolean expectsSyncedIndex;
+    private final boolean isNew;
+    private final Map<Integer, Long> logBounds = new HashMap<>();
+    private long ownBootCount;
+    private long positionTimeMicros;
+    private CatalogPosition position;
+    private boolean hasLostEntries;
+    private volatile boolean isUnverifiedCopy;
+    private volatile Optional<IOException> saveFailure = Optional.empty();
+    private StoredDiskHistory saved;
+    /** The bounds that the file has or is about to have. */
+    private final Set<Integer> savedBoundIds = new HashSet<>();
+
+    public DiskHistoryStore(Path file, int coordinatorId, int coordinatorCount) throws IOException {
+        this.file = file;
+        this.coordinatorId = coordinatorId;
+        history.addAllBootCounts(Collections.nCopies(coordinatorCount, 0L))
+                .addAllCommitIndexes(Collections.nCopies(coordinatorCount, -1L))
+                .addAllSavedCommitIndexes(Collections.nCopies(coordinatorCount, -1L));
+        saved = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
+        isUnverifiedCopy = detectCopy(file, saved);
+        expectsSyncedIndex = saved.getHasSyncedIndex();
+        isNew = !saved.hasHistory();
+        position = saved.getPosition();
+        hasLostEntries = saved.getHasLostEntries();
+        ownBootCount = saved.getOwnBootCount();
+        positionTimeMicros = getSavedTimeMicros(saved);
+        logBounds.putAll(saved.getLogBoundsMap());
+        savedBoundIds.addAll(logBounds.keySet());
+        if (saved.hasHistory()) {
+            history.setClusterId(saved.getHistory().getClusterId());
+            mergeHistory(saved.getHistory());
+        }
+    }
+
+    /**
+     * Returns the last commit that a stopped coordinator saved, which is the default instance if its file is absent or damaged. Returns
+     * nothing if it is the only coordinator, whose entries no other leader can have discarded.
+     */
+    public static Optional<CatalogPosition> readPosition(Path file) throws IOException {
+        StoredDiskHistory stored = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
+        return stored.getHistory().getBootCountsCount() == 1 ? Optional.empty() : Optional.of(stored.getPosition());
+    }
+
+    /** Makes a stopped single coordinator's directory count as an original, which no copy of it does. */
+    public static void markAsOriginal(Path file) throws IOException {
+        StoredDiskHistory stored = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
+        if (stored.getHistory().getBootCountsCount() == 1) {
+            writeFile(
+                    file,
+                    stored.toBuilder()
+                            .clearFileCreationMicros()
+                            .setPositionTimeMicros(getSavedTimeMicros(stored))
+                            .build());
+        }
+    }
+
+    /** Returns whether the file was missing or corrupt, and the cluster is still unknown. */
+    public synchronized boolean isNew() {
+        return isNew && getClusterId().isEmpty();
+    }
+
+    /** Returns whether a single coordinator's directory was copied or restored, and may therefore be old. */
+    public boolean isUnverifiedCopy() {
+        return isUnverifiedCopy;
+    }
+
+    public void recordVerification() throws IOException {
+        isUnverifiedCopy = false;
+        saveChanges();
+    }
+
+    /** Merges the history of a coordinator that this one is about to follow, whose cluster it thereby joins. */
+    public synchronized void adoptHistory(DiskHistory other) {
+        if (getClusterId().isEmpty()) {
+            history.setClusterId(other.getClusterId());
+        }
+        mergeHistory(other);
+    }
+
+    public synchronized DiskHistory getHistory() {
+        return history.build();
+    }
+
+    /** Returns whether a boot count increased. Refuses the history of a different cluster, and ignores one that may be. */
+    @CanIgnoreReturnValue
+    public synchronized boolean mergeHistory(DiskHistory other) {
+        if (other.getBootCountsCount() != history.getBootCountsCount()) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "the cluster has %d coordinators, but coordinator %d is configured for %d"
+                            .formatted(other.getBootCountsCount(), coordinatorId, history.getBootCountsCount()));
+        }
+        checkClusterId(other.getClusterId());
+        if (!other.getClusterId().equals(history.getClusterId())) {
+            return false;
+        }
+        boolean hasNewBoot = false;
+        for (int id = 0; id < history.getBootCountsCount(); id++) {
+            hasNewBoot |= other.getBootCounts(id) > history.getBootCounts(id);
+            history.setBootCounts(id, Math.max(history.getBootCounts(id), other.getBootCounts(id)));
+            history.setCommitIndexes(id, Math.max(history.getCommitIndexes(id), other.getCommitIndexes(id)));
+            recordSavedIndex(
+                    id,
+                    other.getSavedCommitIndexesCount() == 0
+                            ? other.getCommitIndexes(id)
+                            : other.getSavedCommitIndexes(id));
+        }
+        recordConfirmation(other.getConfirmedCommit());
+        return hasNewBoot;
+    }
+
+    public synchronized ConfirmedCommit getConfirmedCommit() {
+        return history.getConfirmedCommit();
+    }
+
+    synchronized void recordConfirmation(ConfirmedCommit commit) {
+        if (commit.getLogIndex() > history.getConfirmedCommit().getLogIndex()) {
+            history.setConfirmedCommit(commit);
+        }
+    }
+
+    public synchronized void checkClusterId(String clusterId) {
+        if (!clusterId.isEmpty() && !history.getClusterId().isEmpty() && !clusterId.equals(history.getClusterId())) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the data directory of coordinator %d belongs to cluster %s, not to %s"
+                            .formatted(coordinatorId, history.getClusterId(), clusterId));
+        }
+    }
+
+    public synchronized String getClusterId() {
+        return history.getClusterId();
+    }
+
+    public synchronized CatalogPosition getPosition() {
+        return position;
+    }
+
+    /** Returns when this coordinator reached {@link #getPosition}, by its own clock. */
+    public synchronized long getPositionTimeMicros() {
+        return positionTimeMicros;
+    }
+
+    /** See {@link PeerLogBounds}. */
+    public synchronized Map<Integer, Long> getLogBounds() {
+        return Map.copyOf(logBounds);
+    }
+
+    public synchronized void putLogBound(int peerId, long transactionId) {
+        logBounds.put(peerId, transactionId);
+        savedBoundIds.add(peerId);
+    }
+
+    synchronized void removeLogBound(int peerId) {
+        logBounds.remove(peerId);
+    }
+
+    synchronized boolean hasSavedLogBound(int peerId) {
+        return savedBoundIds.contains(peerId);
+    }
+
+    public synchronized long getOwnCommitIndex() {
+        return history.getCommitIndexes(coordinatorId);
+    }
+
+    /** {@code state} must be durable in the local log. One that lacks the recorded position does not replace it. */
+    public synchronized void recordProgress(CatalogState state, long timeMicros) {
+        recordProgress(state.getClusterId(), state.getLogIndex());
+        if (state.getLineage().accountsFor(position)
+                && !state.getLineage().position().equals(position)) {
+            position = state.getLineage().position();
+            positionTimeMicros = timeMicros;
+        }
+    }
+
+    /** {@code commitIndex} must be durable in the local log. */
+    public synchronized void recordProgress(String clusterId, long commitIndex) {
+        if (!clusterId.isEmpty()) {
+            history.setClusterId(clusterId);
+        }
+        history.setCommitIndexes(coordinatorId, Math.max(getOwnCommitIndex(), commitIndex));
+    }
+
+    /** Makes this coordinator a witness of {@code recovery}, so that it elects no log from before it. */
+    public synchronized void recordRecovery(CatalogPosition recovery) {
+        history.setClusterId(recovery.getClusterId());
+        if (CatalogPositions.isAfter(recovery, position)) {
+            position = recovery;
+        }
+    }
+
+    /** Saves the verdict, which lasts until the next admission, since the repair of the log removes its evidence. */
+    public void recordLostEntries() throws IOException {
+        synchronized (this) {
+            hasLostEntries = true;
+        }
+        saveChanges();
+    }
+
+    /** Without its synced index, a log that was truncated looks intact. Release 0.1.0 never had that index. */
+    public void recordMissingSyncedIndex() throws IOException {
+        synchronized (this) {
+            if (!expectsSyncedIndex) {
+                return;
+            }
+            ownBootCount = 0;
+        }
+        saveChanges();
+    }
+
+    /** Peers learn of the new boot only once it is saved, so that a crash here cannot make an intact disk outdated. */
+    public void recordAdmission() throws IOException {
+        synchronized (this) {
+            ownBootCount = Math.max(ownBootCount, history.getBootCounts(coordinatorId)) + 1;
+            hasLostEntries = false;
+        }
+        saveChanges();
+        synchronized (this) {
+            history.setBootCounts(coordinatorId, ownBootCount);
+        }
+    }
+
+    /** Returns whether the repair of the log has found a loss since the last admission. */
+    public synchronized boolean hasLostEntries() {
+        return hasLostEntries;
+    }
+
+    /** Returns whether a log that ends at {@code lastEntryIndex} lacks entries that this coordinator once held. */
+    public synchronized boolean hasLostEntries(long lastEntryIndex) {
+        return hasLostEntries || lastEntryIndex < getOwnCommitIndex();
+    }
+
+    /** Returns whether the disk is new or contradicts the history. The verdict lasts until the next admission. */
+    public synchronized boolean detectOutdatedDisk(long lastEntryIndex) {
+        if (ownBootCount < history.getBootCounts(coordinatorId) || hasLostEntries(lastEntryIndex)) {
+            ownBootCount = 0;
+        }
+        return ownBootCount == 0;
+    }
+
+    /** Returns the failure of the last {@link #saveChanges}. On a full disk it precedes that of the log, which is preallocated. */
+    public Optional<IOException> findSaveFailure() {
+        return saveFailure;
+    }
+
+    public void saveChanges() throws IOException {
+        synchronized (fileLock) {
+            StoredDiskHistory current = createMessage();
+            if (!current.equals(saved)) {
+                try {
+                    writeFile(file, current);
+                } catch (IOException e) {
+                    saveFailure = Optional.of(e);
+                    throw e;
+                }
+                saved = current;
+                recordSavedIndex(coordinatorId, current.getHistory().getCommitIndexes(coordinatorId));
+            }
+            saveFailure = Optional.empty();
+            recordSavedBounds(current);
+        }
+    }
+
+    /** Makes {@link #removeLogBound} durable. If the disk accepts no new file, it overwrites the old one, which fits in a sector. */
+    void saveBoundRemoval(int peerId) throws IOException {
+        synchronized (fileLock) {
+            try {
+                saveChanges();
+            } catch (IOException _) {
+                StoredDiskHistory stored = FORMAT.readMessage(file);
+                StoredDiskHistory reduced = stored.toBuilder()
+                        .removeLogBounds(peerId)
+                        .clearPadding()
+                        .build();
+                if (stored.containsLogBounds(peerId)) {
+                    // The field's tag and length take one byte each.
+                    byte[] padding = new byte[stored.getSerializedSize() - reduced.getSerializedSize() - 2];
+                    stored = reduced.toBuilder()
+                            .setPadding(ByteString.copyFrom(padding))
+                            .build();
+                }
+                // Even if the bound is absent, since the failure may have been that of a sync.
+                FORMAT.overwriteFile(file, stored);
+                MessageFile.syncPath(file.resolveSibling("."));
+                saved = stored;
+                recordSavedBounds(stored);
+            }
+        }
+    }
+
+    private synchronized void recordSavedBounds(StoredDiskHistory stored) {
+        savedBoundIds.removeIf(id -> !stored.containsLogBounds(id) && !logBounds.containsKey(id));
+    }
+
+    private synchronized void recordSavedIndex(int id, long commitIndex) {
+        history.setSavedCommitIndexes(id, Math.max(history.getSavedCommitIndexes(id), commitIndex));
+    }
+
+    private synchronized StoredDiskHistory createMessage() {
+        return StoredDiskHistory.newBuilder()
+                .setHistory(history)
+                .setOwnBootCount(ownBootCount)
+                .setPosition(position)
+                .setHasLostEntries(hasLostEntries)
+                .setHasSyncedIndex(true)
+                .setFileCreationMicros(isUnverifiedCopy ? UNVERIFIED_COPY : 0)
+                .putAllLogBounds(logBounds)
+                .setPositionTimeMicros(positionTimeMicros)
+                .build();
+    }
+
+    private static long getSavedTimeMicros(StoredDiskHistory stored) {
+        return stored.getPositionTimeMicros() == 0
+                ? stored.getPosition().getTimeMicros()
+                : stored.getPositionTimeMicros();
+    }
+
+    private static boolean detectCopy(Path file, StoredDiskHistory stored) throws IOException {
+        if (stored.getFileCreationMicros() != 0) {
+            return stored.getFileCreationMicros() != readCreationMicros(file);
+        }
+        // Format 3 has no creation time. An original's lock file was created before its last commit, by the same clock.
+        // An incremental restore keeps that file, but backdates the files that it replaces.
+        Path lockFile = file.resolveSibling(CatalogFiles.LOCK_FILE_NAME);
+        return stored.getHistory().getBootCountsCount() == 1
+                && stored.getPositionTimeMicros() == 0
+                && stored.getPosition().getTimeMicros() != 0
+                && (readCreationMicros(file) > Files.getLastModifiedTime(file).to(TimeUnit.MICROSECONDS)
+                        || (!Files.notExists(lockFile)
+                                && readCreationMicros(lockFile)
+                                        > stored.getPosition().getTimeMicros()));
+    }
+
+    private static void writeFile(Path file, StoredDiskHistory message) throws IOException {
+        StoredDiskHistory.Builder stamped = message.toBuilder();
+        if (message.getHistory().getBootCountsCount() == 1 && message.getFileCreationMicros() != UNVERIFIED_COPY) {
+            Path temporaryFile = Files.write(MessageFile.getTemporaryFile(file), new byte[0]);
+            // Java reports this time instead of a creation time that the file system lacks.
+            Files.setLastModifiedTime(temporaryFile, FileTime.fromMillis(0));
+            stamped.setFileCreationMicros(readCreationMicros(temporaryFile));
+        }
+        FORMAT.replaceFile(file, stamped.build());
+    }
+
+    private static long readCreationMicros(Path file) throws IOException {
+        return Files.readAttributes(file, BasicFileAttributes.class)
+                .creationTime()
+                .to(TimeUnit.MICROSECONDS);
+    }
+}

@@ -1,0 +1,102 @@
+package io.arimadb.coordinator.catalog.raft.witness;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.config.CoordinatorConfig;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.NodeIdCheck;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.WorkerIdCheck;
+import io.arimadb.rpc.proto.CoordinatorStatus;
+import io.arimadb.rpc.proto.RaftServiceGrpc;
+import io.arimadb.rpc.proto.WitnessServiceGrpc;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Calls to the other coordinators, and to the workers as witnesses. Replies are handled on network threads, so busy virtual threads cannot delay them. */
+public final class PeerClient implements AutoCloseable {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+    private final CoordinatorConfig config;
+    private final RpcChannels channels;
+
+    public PeerClient(CoordinatorConfig config) {
+        this.config = config;
+        channels = new RpcChannels(config.tls());
+    }
+
+    public void setClusterId(Supplier<String> clusterId) {
+        channels.setClusterId(clusterId);
+    }
+
+    public RaftServiceGrpc.RaftServiceFutureStub createStub(int coordinatorId, Duration timeout) {
+        return RaftServiceGrpc.newFutureStub(NodeIdCheck.attachCoordinatorId(
+                        channels.getChannel(config.peers().get(coordinatorId).raftAddress()), coordinatorId))
+                .withExecutor(MoreExecutors.directExecutor())
+                .withDeadlineAfter(timeout);
+    }
+
+    WitnessServiceGrpc.WitnessServiceFutureStub createWitnessStub(int workerId, NodeAddress address, Duration timeout) {
+        return WitnessServiceGrpc.newFutureStub(WorkerIdCheck.attachWorkerId(channels.getChannel(address), workerId))
+                .withExecutor(MoreExecutors.directExecutor())
+                .withDeadlineAfter(timeout);
+    }
+
+    List<Integer> listPeerIds() {
+        return IntStream.range(0, config.peers().size())
+                .filter(id -> id != config.coordinatorId())
+                .boxed()
+                .toList();
+    }
+
+    /** Sends the local status to every peer, and returns their replies by coordinator id. */
+    public Map<Integer, ListenableFuture<CoordinatorStatus>> exchangeStatus(CoordinatorStatus local) {
+        return Maps.toMap(listPeerIds(), id -> createStub(id, STATUS_TIMEOUT).exchangeStatus(local));
+    }
+
+    /**
+     * Finds, in one round trip, a leader whose commit index covers every acknowledged command. The future fails if the replies
+     * confirm no leader.
+     *
+     * <p>Ratis's linearizable read is not used: it confirms leadership only once per commit index, so an idle leader that
+     * was paused and deposed returns stale state.
+     */
+    public CompletableFuture<CoordinatorStatus> requestReadIndex(CoordinatorStatus local) {
+        CompletableFuture<CoordinatorStatus> readIndex = new CompletableFuture<>();
+        List<ListenableFuture<CoordinatorStatus>> replies =
+                new ArrayList<>(exchangeStatus(local).values());
+        replies.add(Futures.immediateFuture(local));
+        replies.forEach(
+                reply -> reply.addListener(() -> evaluateReplies(replies, readIndex), MoreExecutors.directExecutor()));
+        return readIndex;
+    }
+
+    @Override
+    public void close() {
+        channels.close();
+    }
+
+    private static void evaluateReplies(
+            List<ListenableFuture<CoordinatorStatus>> replies, CompletableFuture<CoordinatorStatus> readIndex) {
+        boolean isLastReply = replies.stream().allMatch(Future::isDone);
+        List<CoordinatorStatus> statuses = replies.stream()
+                .filter(reply -> reply.state() == Future.State.SUCCESS)
+                .map(Future::resultNow)
+                .toList();
+        Quorum.findConfirmedLeader(statuses, replies.size()).ifPresent(readIndex::complete);
+        if (isLastReply && !readIndex.isDone()) {
+            readIndex.completeExceptionally(
+                    new ArimadbException(ErrorCode.UNAVAILABLE, "no majority confirms a leader"));
+        }
+    }
+}

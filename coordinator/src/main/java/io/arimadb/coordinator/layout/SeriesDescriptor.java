@@ -1,0 +1,59 @@
+package io.arimadb.coordinator.layout;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.arimadb.model.Order;
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.gaps.Seasons;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.storage.KeyRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names a series: one column of a table against its time column, under some row options. In one snapshot of the table,
+ * equal keys with a gap policy select the same values.
+ *
+ * @param onGap null for the default, which {@link #resolveFor} chooses
+ * @param seasons those that drawn values reproduce, which {@link #resolveFor} takes from an order
+ */
+public record SeriesDescriptor(
+        String tableName,
+        String valueColumn,
+        KeyRange keyRange,
+        OnDuplicate onDuplicate,
+        @Nullable OnGap onGap,
+        Seasons seasons) {
+
+    public SeriesDescriptor(
+            String tableName, String valueColumn, KeyRange keyRange, OnDuplicate onDuplicate, @Nullable OnGap onGap) {
+        this(tableName, valueColumn, keyRange, onDuplicate, onGap, Seasons.NONE);
+    }
+
+    /** Names a whole column with the default options. */
+    public static SeriesDescriptor of(String tableName, String valueColumn) {
+        return new SeriesDescriptor(tableName, valueColumn, KeyRange.ALL, OnDuplicate.ERROR, null);
+    }
+
+    /** Returns the series that {@code order} is fitted on. */
+    public SeriesDescriptor resolveFor(Order order) {
+        OnGap policy = requireNonNullElse(onGap, OnGap.DRAW);
+        Seasons drawnSeasons = policy == OnGap.DRAW ? Seasons.of(order) : Seasons.NONE;
+        return new SeriesDescriptor(tableName, valueColumn, keyRange, onDuplicate, policy, drawnSeasons);
+    }
+
+    public SeriesDescriptor withOnGap(OnGap policy) {
+        return new SeriesDescriptor(tableName, valueColumn, keyRange, onDuplicate, policy);
+    }
+
+    public SeriesDescriptor withLastKey(long lastKey) {
+        return new SeriesDescriptor(
+                tableName, valueColumn, new KeyRange(keyRange.firstKey(), lastKey), onDuplicate, onGap, seasons);
+    }
+
+    /** The gap policy must be resolved. */
+    public RowOptions toRowOptions() {
+        return new RowOptions(keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap), seasons);
+    }
+}

@@ -1,0 +1,36 @@
+# A follower on a slow link may never catch up (open)
+
+Both cases were found by a model that tested the [resumed transfers](snapshot-part-size.md). No data is lost.
+
+## Entries
+
+Case `slow_link_log_catch_up_without_third.py`. With one coordinator down, a follower that lacks 4 MB of log stores nothing over 250 KB/s, and no statement succeeds.
+
+**Probable cause.** Ratis sends up to 4 MiB of entries in one request. Keepalives queue behind it, the leader steps down, and the request arrives in a later term.
+Entries need requests that adapt to the link, as those of snapshots do. A small fixed limit would cost a round trip and two fsyncs for every 19 KiB.
+
+**Test.** `CatchUpTest.entriesArriveInRequestsThatASlowLinkCarriesWithinTheElectionTimeout` is expected to fail.
+
+## Superseded snapshots
+
+Case `writes_restart_snapshot_transfer.py`. If the link breaks more often than one transfer takes, and tables are compacted meanwhile, each transfer starts at byte 0.
+
+**Cause.** One failed request bounds the follower's log. `BlockReleaser` then raises the catch-up index past the partly sent snapshot, which must no longer be installed.
+
+**Test.** `CatchUpTest.interruptedSnapshotTransferDoesNotBoundTheLogOfTheFollower` is expected to fail.
+
+## Failed attempt
+
+Requests of 19 KiB or more used a second connection, an append had at most 512 KiB or one entry, and a follower's log had no bound for 60 s after each new
+part of a snapshot. Both cases passed. A model that tested the change then found two faults under which the leader kept its term and committed nothing,
+although the other two coordinators were a healthy majority:
+
+- `large_record_blocks_all_writes.py`: the leader's links carry 80 KB/s, and one record has 2.85 MB. gRPC's ping queued behind the record, and its timeout
+  closed the second connection every 20 s, so the record was resent without end.
+- `stalled_bulk_connection_keeps_leader.py`: each of the leader's connections stalls at its first large write.
+
+In both, keepalives on the first connection counted as responses, however often the request had failed. That is worse than this bug, and the change had also
+loosened three tests, so it was reverted. No release has it.
+
+A repair passed all four cases, once each. It added the largest record's transfer time to the second connection's ping timeout, replaced that connection
+after a failed request, and sent no keepalives during the retry. It was not merged: its unit tests had not finished, and one slow record still blocked writes for 39 s.

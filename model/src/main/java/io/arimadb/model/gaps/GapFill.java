@@ -1,0 +1,109 @@
+package io.arimadb.model.gaps;
+
+import io.arimadb.model.readings.KeyRuns;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.TimeGrid;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * How a view fills gaps with rows. A filled row takes the key of the reading that ends its gap, and so belongs to that
+ * reading's chunk.
+ *
+ * @param seasons a shortened gap keeps the phase of the longest
+ * @param maxGapLength for {@link Kind#DRAW}, the number of missing readings above which a gap can get a {@code BreakShift}. It does
+ *     not depend on {@code seasons}, so that all orders of a search lose the same jumps
+ * @param hasSections for {@link Kind#DRAW}, whether the series is long enough for {@code GapSampler} to cut it into sections
+ */
+public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasSections) {
+    public static final GapFill NONE = new GapFill(Kind.NONE, Seasons.NONE, 0, false);
+    public static final GapFill INTERPOLATE = new GapFill(Kind.INTERPOLATE, Seasons.NONE, 0, false);
+    public static final GapFill BRIDGE = new GapFill(Kind.BRIDGE, Seasons.NONE, 0, false);
+
+    private static final int MIN_BRIDGE_LIMIT = 16;
+    private static final int MAX_BRIDGE_LIMIT = 4096;
+
+    private static final int MIN_DRAWN_LENGTH_LIMIT = 32;
+    private static final int MAX_DRAWN_LENGTH_LIMIT = 1024;
+    private static final int MIN_SECTIONED_READING_COUNT = 1 << 18;
+
+    /** Longer than the differencing, AR and autocorrelation lags together, even without one period. */
+    private static final int MAX_MARKED_LENGTH = 1 << 14;
+
+    /** The rows that a gap gets. */
+    public enum Kind {
+        NONE,
+        /** One linearly interpolated row for each missing reading. */
+        INTERPOLATE,
+        /**
+         * As {@link #INTERPOLATE}, but a long gap gets only the square root of its length. The jump then adds about as much
+         * to the sum of squares as the added rows omit from it. See journal/time-grid.md.
+         */
+        BRIDGE,
+        /** One NaN for each missing reading. A gap that is longer than any lag is shortened by whole periods. */
+        MARK,
+        /**
+         * One row for each missing reading, which {@code GapSampler} draws. A long gap is a break, with a fixed number of rows
+         * and a {@code BreakShift}.
+         */
+        DRAW
+    }
+
+    public static GapFill createMarking(int period) {
+        return new GapFill(Kind.MARK, new Seasons(List.of(period), false), 0, false);
+    }
+
+    /** A single gap fills at most a quarter of a short series. The limit changes only when {@code readingCount} doubles. */
+    public static GapFill createDrawing(Seasons seasons, long readingCount) {
+        int limit = Math.clamp(Long.highestOneBit(readingCount) / 4, MIN_DRAWN_LENGTH_LIMIT, MAX_DRAWN_LENGTH_LIMIT);
+        return new GapFill(Kind.DRAW, seasons, limit, readingCount >= MIN_SECTIONED_READING_COUNT);
+    }
+
+    /** A break has at least two seasons, so that its sides can be compared at equal phases. */
+    private int getMaxDrawnLength() {
+        return Math.max(maxGapLength, 8 * getPeriod());
+    }
+
+    /** Returns the least number of rows for a break. */
+    public int getBreakLength() {
+        return getMaxDrawnLength() / 4;
+    }
+
+    /** Returns the longest season, or 1. */
+    public int getPeriod() {
+        return seasons.periods().isEmpty() ? 1 : seasons.periods().getLast();
+    }
+
+    public boolean isBreak(long missingCount) {
+        return canShift(missingCount) && getLength(missingCount) < missingCount;
+    }
+
+    /** Returns whether the gap is a break, or would be one without seasons. */
+    public boolean canShift(long missingCount) {
+        return kind == Kind.DRAW && missingCount > maxGapLength;
+    }
+
+    /** Returns the number of rows for a gap of {@code missingCount} readings. */
+    public long getLength(long missingCount) {
+        int period = getPeriod();
+        long limit = switch (kind) {
+            case NONE -> 0;
+            case INTERPOLATE -> missingCount;
+            case BRIDGE -> Math.clamp((long) Math.sqrt((double) missingCount), MIN_BRIDGE_LIMIT, MAX_BRIDGE_LIMIT);
+            case MARK -> MAX_MARKED_LENGTH - Math.floorMod(MAX_MARKED_LENGTH - missingCount, period);
+            case DRAW ->
+                missingCount <= getMaxDrawnLength()
+                        ? missingCount
+                        : getBreakLength() + Math.floorMod(missingCount - getBreakLength(), period);
+        };
+        return Math.min(missingCount, limit);
+    }
+
+    /** Returns {@code readings}, which have distinct grid times, with a straight line or NaNs across each gap. */
+    public Readings fillGaps(Readings readings, TimeGrid grid) {
+        GapLayout layout = new GapLayout(KeyRuns.of(readings), grid, this, null);
+        double[] values = Arrays.copyOf(readings.values(), layout.getRowCount());
+        layout.insertRows(values);
+        return layout.createRowKeys().toReadings(values);
+    }
+}

@@ -1,0 +1,168 @@
+package io.arimadb.model.grid;
+
+import com.google.common.math.LongMath;
+import com.google.common.primitives.ImmutableIntArray;
+import io.arimadb.model.readings.SeriesColumns.KeyType;
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.readings.TimeGrid.Kind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the {@link Schedule} that explains the times that the last rows of a series skip. */
+public final class ScheduleInference {
+    private static final int MAX_CYCLE_LENGTH = 1 << 20;
+    public static final int MAX_RUN_COUNT = 512;
+
+    /** All candidates are compared on the same times: at most this many of the longest cycle. */
+    private static final int MAX_CYCLE_COUNT = 8;
+
+    /** Without a calendar, the candidates are the distances from the last typical gap to this many earlier ones. */
+    private static final int INTEGER_CANDIDATE_COUNT = 16;
+
+    /** A schedule may mispredict this fraction of the skipped times, and of the rows. */
+    private static final double MAX_MISMATCH = 0.25;
+
+    private record Candidate(Schedule schedule, double mismatchFraction) {}
+
+    private ScheduleInference() {}
+
+    static boolean hasSchedule(TimeGrid grid, long[] keys, KeyType keyType) {
+        return grid.kind() != Kind.NONE && chooseSchedule(grid, keys, keyType) != null;
+    }
+
+    /** Of equally good candidates, the first wins: a clock that explains an earlier shift of the rows, and the shortest cycle. */
+    public static @Nullable Schedule chooseSchedule(TimeGrid grid, long[] keys, KeyType keyType) {
+        long[] runStartKeys = findRunStartKeys(grid, keys);
+        if (runStartKeys.length == 0) {
+            return null;
+        }
+        List<Candidate> candidates = new ArrayList<>();
+        if (keyType == KeyType.TIMESTAMPTZ && !grid.hasClockChanges() && grid.kind() != Kind.MONTHS) {
+            ZoneInference.listZones(runStartKeys, TimeGrid.MICROS_PER_DAY).stream()
+                    .findFirst()
+                    .map(zoneId -> moveToZone(grid, zoneId, keys[keys.length - 1]))
+                    .ifPresent(localGrid -> candidates.addAll(listCandidates(localGrid, keys, runStartKeys)));
+        }
+        candidates.addAll(listCandidates(grid, keys, runStartKeys));
+        // One weekend without rows is too little for a grid or a weekly cycle, but not for rows that skip every night
+        // too.
+        if (grid.kind() == Kind.FIXED
+                && grid.keysPerDay() > 0
+                && grid.keysPerDay() % grid.step() == 0
+                && GridInference.countWeekdayWeeks(
+                                grid, Arrays.stream(keys).map(grid::toLocalKey).toArray())
+                        > 1) {
+            TimeGrid weekdays =
+                    new TimeGrid(Kind.WEEKDAYS, grid.step(), grid.phase(), grid.keysPerDay(), 0, grid.zoneId());
+            candidates.addAll(listCandidates(weekdays, keys, runStartKeys));
+        }
+        return candidates.stream()
+                .min(Comparator.comparingDouble(Candidate::mismatchFraction))
+                .map(Candidate::schedule)
+                .orElse(null);
+    }
+
+    /** Returns the keys that end the gaps of one length: the one whose repetitions skip the most times. */
+    private static long[] findRunStartKeys(TimeGrid grid, long[] keys) {
+        return IntStream.range(1, keys.length)
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        row -> grid.countMissing(keys[row - 1], keys[row]), TreeMap::new, Collectors.toList()))
+                .tailMap(1L)
+                .entrySet()
+                .stream()
+                .max(Comparator.comparingDouble(
+                        entry -> entry.getKey() * (entry.getValue().size() - 1.0)))
+                .stream()
+                .flatMap(entry -> entry.getValue().stream())
+                .mapToLong(row -> keys[row])
+                .toArray();
+    }
+
+    private static TimeGrid moveToZone(TimeGrid grid, String zoneId, long lastKey) {
+        long localKey = TimeGrid.createClock(grid.keysPerDay(), zoneId).toLocalKey(grid.getKey(grid.getIndex(lastKey)));
+        return new TimeGrid(
+                Kind.FIXED, grid.step(), Math.floorMod(localKey, grid.step()), grid.keysPerDay(), 0, zoneId);
+    }
+
+    private static List<Candidate> listCandidates(TimeGrid grid, long[] keys, long[] runStartKeys) {
+        long lastIndex = grid.getIndex(keys[keys.length - 1]);
+        long maxAge = LongMath.saturatedSubtract(lastIndex, grid.getIndex(keys[0]));
+        int[] cycleLengths = listCycleLengths(grid, runStartKeys)
+                .filter(length -> length > 1 && length <= MAX_CYCLE_LENGTH && length <= maxAge)
+                .mapToInt(Math::toIntExact)
+                .sorted()
+                .toArray();
+        if (cycleLengths.length == 0) {
+            return List.of();
+        }
+        int timeCount = (int) Math.min(maxAge, (long) MAX_CYCLE_COUNT * cycleLengths[cycleLengths.length - 1] - 1) + 1;
+        BitSet rowAges = new BitSet(timeCount);
+        Arrays.stream(keys)
+                .map(key -> LongMath.saturatedSubtract(lastIndex, grid.getIndex(key)))
+                .filter(age -> age >= 0 && age < timeCount)
+                .forEach(age -> rowAges.set((int) age));
+        return Arrays.stream(cycleLengths)
+                .mapToObj(length -> createCandidate(grid, length, lastIndex, rowAges, timeCount))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private static LongStream listCycleLengths(TimeGrid grid, long[] runStartKeys) {
+        if (grid.kind() == Kind.MONTHS) {
+            return LongStream.of(12 % grid.step() == 0 ? 12 / grid.step() : 0);
+        }
+        if (grid.keysPerDay() > 0) {
+            return LongStream.of(1, grid.kind() == Kind.WEEKDAYS ? 5 : 7)
+                    .map(dayCount -> dayCount * grid.keysPerDay())
+                    .filter(duration -> duration % grid.step() == 0)
+                    .map(duration -> duration / grid.step());
+        }
+        int last = runStartKeys.length - 1;
+        return IntStream.range(Math.max(0, last - INTEGER_CANDIDATE_COUNT), last)
+                .mapToLong(i -> grid.countMissing(runStartKeys[i], runStartKeys[last]) + 1);
+    }
+
+    /**
+     * Schedules the slots that have a row in at least half of their cycles.
+     *
+     * @param rowAges for each row, the number of grid times from it to {@code lastIndex}
+     */
+    private static Optional<Candidate> createCandidate(
+            TimeGrid grid, int cycleLength, long lastIndex, BitSet rowAges, int timeCount) {
+        ImmutableIntArray.Builder runBounds = ImmutableIntArray.builder();
+        boolean inRun = false;
+        int mismatchCount = 0;
+        for (int slot = 0; slot < cycleLength; slot++) {
+            int rowCount = 0;
+            int skipCount = 0;
+            for (int age = Math.floorMod(lastIndex - slot, cycleLength); age < timeCount; age += cycleLength) {
+                rowCount += rowAges.get(age) ? 1 : 0;
+                skipCount += rowAges.get(age) ? 0 : 1;
+            }
+            // A slot that is seen only once cannot tell a closing time from an outage.
+            mismatchCount += rowCount + skipCount == 1 ? skipCount : Math.min(rowCount, skipCount);
+            if (inRun != rowCount >= skipCount) {
+                inRun = !inRun;
+                runBounds.add(slot);
+            }
+        }
+        ImmutableIntArray bounds = (inRun ? runBounds.add(cycleLength) : runBounds).build();
+        int rowCount = rowAges.cardinality();
+        boolean isValid = rowCount < timeCount
+                && bounds.length() <= 2 * MAX_RUN_COUNT
+                && mismatchCount <= MAX_MISMATCH * Math.min(rowCount, timeCount - rowCount);
+        return isValid
+                ? Optional.of(new Candidate(new Schedule(grid, cycleLength, bounds), (double) mismatchCount / rowCount))
+                : Optional.empty();
+    }
+}

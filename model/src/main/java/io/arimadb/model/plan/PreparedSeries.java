@@ -1,0 +1,63 @@
+package io.arimadb.model.plan;
+
+import io.arimadb.model.draw.GapSampler;
+import io.arimadb.model.gaps.GapFill;
+import io.arimadb.model.gaps.GridSelection;
+import io.arimadb.model.gaps.GridStatistics;
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.grid.KeySample;
+import io.arimadb.model.readings.KeyRuns;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.SeriesColumns;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+
+/**
+ * The values of a whole series that a fit sees.
+ *
+ * @param keys for each value, its reading's time, or for a filled row the time of the reading that ends its gap
+ */
+public record PreparedSeries(long[] keys, double[] values, SeriesPlan plan) {
+    /** As {@link #create(Readings, RowOptions, SeriesColumns)} for a table that has only integer keys and values. */
+    public static PreparedSeries create(Readings readings, RowOptions options, LongFunction<String> keyFormatter) {
+        return create(readings, options, new SeriesColumns(SeriesColumns.KeyType.INTEGER, keyFormatter, List.of()));
+    }
+
+    /** Applies all row options to a whole series, or throws {@code INVALID_SERIES}. */
+    public static PreparedSeries create(Readings readings, RowOptions options, SeriesColumns columns) {
+        Readings.Selection selection = readings.select(options.firstKey(), options.lastKey(), options.onDuplicate());
+        selection.statistics().check(options.onDuplicate(), columns);
+        Readings rows = selection.readings();
+        KeySample.Reader keyReader = windows -> windows.stream()
+                .map(window -> Arrays.copyOfRange(
+                        rows.keys(), (int) window.firstIndex(), (int) window.firstIndex() + window.length()))
+                .toList();
+        SeriesPlan plan = SeriesPlan.create(selection.statistics(), keyReader, options, columns, null, (grid, fill) -> {
+            GridSelection onGrid = new GridSelection(grid, null, null);
+            return onGrid.isComplete(selection.statistics())
+                    ? GridStatistics.createComplete(selection.statistics())
+                    : onGrid.describeRows(KeyRuns.of(rows), row -> rows.values()[row], fill);
+        });
+        Readings kept = plan.statistics().getOmittedCount() == 0
+                ? rows
+                : new GridSelection(plan.grid(), null, null).selectReadings(rows);
+        Readings filled = plan.statistics().filledCount() == 0 ? kept : fillGaps(kept, plan);
+        return filled.count() == filled.keys().length
+                ? new PreparedSeries(filled.keys(), filled.values(), plan)
+                : new PreparedSeries(
+                        Arrays.copyOf(filled.keys(), filled.count()),
+                        Arrays.copyOf(filled.values(), filled.count()),
+                        plan);
+    }
+
+    private static Readings fillGaps(Readings readings, SeriesPlan plan) {
+        return plan.fill().kind() == GapFill.Kind.DRAW
+                ? new GapSampler(plan.grid(), plan.fill()).fillSeries(readings)
+                : plan.fill().fillGaps(readings, plan.grid());
+    }
+
+    public long gapCount() {
+        return plan.statistics().gaps().count();
+    }
+}

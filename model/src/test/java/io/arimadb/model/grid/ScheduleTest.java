@@ -1,0 +1,169 @@
+package io.arimadb.model.grid;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.plan.LocalTimedSeries;
+import io.arimadb.model.plan.PreparedSeries;
+import io.arimadb.model.plan.ScheduleCache;
+import io.arimadb.model.plan.TimedSeries;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.readings.SeriesColumns.KeyType;
+import io.arimadb.model.readings.TimeGrid;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ScheduleTest {
+    private static final LocalDate MONDAY = LocalDate.of(2023, 1, 2);
+    private static final Predicate<LocalDateTime> DAYTIME = time -> time.getHour() >= 9 && time.getHour() < 17;
+    private static final Predicate<LocalDateTime> WEEKDAY =
+            time -> time.getDayOfWeek().getValue() <= 5;
+
+    static Stream<Arguments> listSchedules() {
+        Predicate<LocalDateTime> saturdayMorning = time -> time.getDayOfWeek().getValue() == 6 && time.getHour() < 12;
+        return Stream.of(
+                Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 60, DAYTIME)),
+                Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 60, DAYTIME.and(time -> time.getHour() < 11))),
+                Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 30, DAYTIME.and(WEEKDAY))),
+                Arguments.of(
+                        KeyType.TIMESTAMP,
+                        listKeys("UTC", 1, DAYTIME.and(WEEKDAY).and(time -> time.getHour() != 12))),
+                Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 15, DAYTIME.and(WEEKDAY.or(saturdayMorning)))),
+                Arguments.of(KeyType.TIMESTAMPTZ, listKeys("Europe/Berlin", 30, DAYTIME.and(WEEKDAY))),
+                Arguments.of(KeyType.TIMESTAMPTZ, listKeys("Australia/Sydney", 30, DAYTIME.and(WEEKDAY))),
+                Arguments.of(KeyType.TIMESTAMPTZ, listKeys("Australia/Brisbane", 30, WEEKDAY)),
+                Arguments.of(
+                        KeyType.DATE,
+                        LongStream.range(0, 400).filter(day -> day % 7 != 3).toArray()),
+                Arguments.of(
+                        KeyType.INTEGER,
+                        LongStream.range(-5000, 0)
+                                .filter(hour -> -hour % 24 < 9)
+                                .toArray()),
+                Arguments.of(
+                        KeyType.INTEGER,
+                        LongStream.range(0, 9000)
+                                .filter(hour -> hour % 24 < 9 && hour % 168 < 120)
+                                .toArray()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSchedules")
+    void continuesTheScheduleDespiteMissingRows(KeyType keyType, long[] keys) {
+        int rowCount = keys.length / 2 + 3;
+        int stepCount = Math.min(5000, keys.length - rowCount);
+        Random random = new Random(1);
+        long[] fittedKeys = IntStream.range(0, rowCount)
+                .filter(row -> row == rowCount - 1 || random.nextInt(100) > 0)
+                .mapToLong(row -> keys[row])
+                .toArray();
+
+        TimedSeries series = toSeries(fittedKeys, keyType, OnGap.CONSECUTIVE);
+        Schedule schedule = ScheduleCache.inferSchedule(series);
+
+        // Rows on all times of the weekdays have a grid of their own, and need no schedule.
+        TimeGrid grid = series.getPlan().grid();
+        assertThat(schedule == null)
+                .isEqualTo(grid.kind() == TimeGrid.Kind.WEEKDAYS
+                        && grid.countMissing(keys[0], keys[keys.length - 1]) == keys.length - 2);
+        assertThat(IntStream.rangeClosed(1, stepCount)
+                        .mapToLong(step -> schedule == null
+                                ? series.getPlan().grid().getKeyAfter(keys[rowCount - 1], step)
+                                : schedule.getKeyAfter(keys[rowCount - 1], step))
+                        .toArray())
+                .isEqualTo(Arrays.copyOfRange(keys, rowCount, rowCount + stepCount));
+    }
+
+    /** Each working day crosses midnight in UTC, and many zones have no row on a weekend. */
+    @ParameterizedTest
+    @CsvSource({
+        "Australia/Brisbane, 9, 17",
+        "America/Los_Angeles, 9, 17",
+        "Pacific/Auckland, 9, 17",
+        "Australia/Sydney, 8, 18",
+        "Asia/Tokyo, 8, 18",
+        "America/New_York, 6, 22"
+    })
+    void officeHoursKeepTheirOwnClock(String zoneId, int firstHour, int endHour) {
+        long[] keys =
+                listKeys(zoneId, 60, WEEKDAY.and(time -> time.getHour() >= firstHour && time.getHour() < endHour));
+        // Auckland differs from Sydney only from the end of September.
+        int rowCount = keys.length * 4 / 5;
+
+        Schedule schedule = ScheduleCache.inferSchedule(
+                toSeries(Arrays.copyOf(keys, rowCount), KeyType.TIMESTAMPTZ, OnGap.CONSECUTIVE));
+
+        assertThat(IntStream.rangeClosed(1, keys.length - rowCount)
+                        .mapToLong(step -> schedule.getKeyAfter(keys[rowCount - 1], step))
+                        .toArray())
+                .isEqualTo(Arrays.copyOfRange(keys, rowCount, keys.length));
+    }
+
+    @Test
+    void twoWeeksOfOfficeHoursContinueOnMonday() {
+        long[] keys = listKeys("UTC", 60, DAYTIME.and(WEEKDAY));
+        int rowCount = 2 * 5 * 8;
+
+        Schedule schedule = ScheduleCache.inferSchedule(
+                toSeries(Arrays.copyOf(keys, rowCount), KeyType.TIMESTAMP, OnGap.CONSECUTIVE));
+
+        assertThat(IntStream.rangeClosed(1, rowCount)
+                        .mapToLong(step -> schedule.getKeyAfter(keys[rowCount - 1], step))
+                        .toArray())
+                .isEqualTo(Arrays.copyOfRange(keys, rowCount, 2 * rowCount));
+    }
+
+    @Test
+    void outagesAndRandomGapsAreNoSchedule() {
+        Random random = new Random(2);
+        LocalDateTime start = MONDAY.atStartOfDay();
+        for (Predicate<LocalDateTime> hasRow : List.<Predicate<LocalDateTime>>of(
+                _ -> random.nextInt(20) > 0,
+                _ -> random.nextBoolean(),
+                WEEKDAY.or(time -> time.isAfter(start.plusWeeks(1))).and(time -> time.isBefore(start.plusDays(12))))) {
+            assertThat(ScheduleCache.inferSchedule(
+                            toSeries(listKeys("UTC", 30, hasRow), KeyType.TIMESTAMP, OnGap.CONSECUTIVE)))
+                    .isNull();
+        }
+    }
+
+    @Test
+    void skippedTimesAreMissingReadingsUnlessTheRowsAreConsecutive() {
+        assertThat(ScheduleCache.inferSchedule(toSeries(listKeys("UTC", 60, DAYTIME), KeyType.TIMESTAMP, OnGap.IGNORE)))
+                .isNull();
+    }
+
+    /** Returns the times of one year at which {@code hasRow} holds on the clock of {@code zoneId}. */
+    private static long[] listKeys(String zoneId, int minuteCount, Predicate<LocalDateTime> hasRow) {
+        return LongStream.range(0, 364 * 1440 / minuteCount)
+                .mapToObj(i -> MONDAY.atStartOfDay().plusMinutes(i * minuteCount))
+                .filter(hasRow)
+                .mapToLong(time -> time.atZone(ZoneId.of(zoneId)).toEpochSecond() * 1_000_000)
+                .toArray();
+    }
+
+    private static TimedSeries toSeries(long[] keys, KeyType keyType, OnGap onGap) {
+        return new LocalTimedSeries(
+                PreparedSeries.create(
+                        new Readings(keys, new double[keys.length], keys.length),
+                        new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, onGap),
+                        new SeriesColumns(keyType, Long::toString, List.of())),
+                1);
+    }
+}
