@@ -9,8 +9,21 @@ import org.jspecify.annotations.Nullable;
  * @param seedStates whether a chunk may derive its start state from the rows before it when the recurrence decays fast
  */
 public record FitOptions(
-        @Nullable Boolean includeMean, InitialValues initialValues, Lagging lagging, boolean seedStates) {
-    public static final FitOptions DEFAULT = new FitOptions(null, InitialValues.SUMMARY, Lagging.CORRECTED, true);
+        Method method,
+        @Nullable Boolean includeMean,
+        InitialValues initialValues,
+        Lagging lagging,
+        boolean seedStates) {
+    public static final FitOptions DEFAULT =
+            new FitOptions(Method.CSS, null, InitialValues.SUMMARY, Lagging.CORRECTED, true);
+
+    /** How the likelihood treats the first rows. The names are those of R's {@code arima}. */
+    public enum Method {
+        /** The first rows serve only as lags. Without missing readings, this is conditional sum of squares. */
+        CSS,
+        /** The exact likelihood: the differenced series starts from its stationary distribution. */
+        ML
+    }
 
     /** Where the iteration on the rows starts. */
     public enum InitialValues {
@@ -37,19 +50,23 @@ public record FitOptions(
         return includeMean == null ? order.getDifferencingLag() == 0 : includeMean;
     }
 
+    public FitOptions withMethod(Method value) {
+        return new FitOptions(value, includeMean, initialValues, lagging, seedStates);
+    }
+
     public FitOptions withIncludeMean(@Nullable Boolean value) {
-        return new FitOptions(value, initialValues, lagging, seedStates);
+        return new FitOptions(method, value, initialValues, lagging, seedStates);
     }
 
     public FitOptions withInitialValues(InitialValues value) {
-        return new FitOptions(includeMean, value, lagging, seedStates);
+        return new FitOptions(method, includeMean, value, lagging, seedStates);
     }
 
     public FitOptions withLagging(Lagging value) {
-        return new FitOptions(includeMean, initialValues, value, seedStates);
+        return new FitOptions(method, includeMean, initialValues, value, seedStates);
     }
 
     public FitOptions withSeedStates(boolean value) {
-        return new FitOptions(includeMean, initialValues, lagging, value);
+        return new FitOptions(method, includeMean, initialValues, lagging, value);
     }
 }

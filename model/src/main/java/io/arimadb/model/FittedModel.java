@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
  *
  * @param coefficients in the layout that {@link Order} describes
  * @param standardErrors in the same layout; NaN where the Hessian gives none, as it may on the boundary
- * @param rowCount the length of the series before differencing
+ * @param rowCount the length of the series before differencing; a fit by likelihood counts only its readings
  * @param atBoundary whether a partial autocorrelation ended on the stationarity or invertibility bound
  * @param iterationCount the optimizer steps taken on the rows
  * @param passCount the passes that evaluated the objective on the rows
@@ -20,12 +20,41 @@ public record FittedModel(
         double[] coefficients,
         double[] standardErrors,
         long rowCount,
-        double sumOfSquares,
+        LikelihoodSums sums,
         boolean atBoundary,
         int iterationCount,
         int passCount,
         double[] lastValues,
         double[] lastResiduals) {
+
+    /** Creates the model of a conditional sum of squares on rows without gaps. */
+    public FittedModel(
+            Order order,
+            double[] coefficients,
+            double[] standardErrors,
+            long rowCount,
+            double sumOfSquares,
+            boolean atBoundary,
+            int iterationCount,
+            int passCount,
+            double[] lastValues,
+            double[] lastResiduals) {
+        this(
+                order,
+                coefficients,
+                standardErrors,
+                rowCount,
+                LikelihoodSums.ofCompleteRows(order, rowCount, sumOfSquares),
+                atBoundary,
+                iterationCount,
+                passCount,
+                lastValues,
+                lastResiduals);
+    }
+
+    public double sumOfSquares() {
+        return sums.sumOfSquares();
+    }
 
     /** Returns this model with its residual variance and likelihood spread over {@code count} rows. */
     public FittedModel withRowCount(long count) {
@@ -34,7 +63,7 @@ public record FittedModel(
                 coefficients,
                 standardErrors,
                 count,
-                sumOfSquares,
+                sums.adjustRows(count - rowCount, 1),
                 atBoundary,
                 iterationCount,
                 passCount,
@@ -58,7 +87,7 @@ public record FittedModel(
                         .mapToDouble(i -> standardErrors[i] * errorFactors[i] * Math.sqrt(1 / share + 1 - share))
                         .toArray(),
                 readingCount,
-                sumOfSquares * share,
+                sums.adjustRows(readingCount - rowCount, share),
                 atBoundary,
                 iterationCount,
                 passCount,
@@ -97,11 +126,11 @@ public record FittedModel(
     }
 
     public double getResidualVariance() {
-        return sumOfSquares / (rowCount - order.getConditioningRowCount());
+        return sums.getResidualVariance();
     }
 
     public double getLogLikelihood() {
-        return -0.5 * getDifferencedRowCount() * (1 + StrictMath.log(2 * Math.PI * getResidualVariance()));
+        return sums.getLogLikelihood();
     }
 
     /** Returns the number of coefficients, the mean included, plus 1 for the residual variance, as R counts it. */
@@ -114,11 +143,7 @@ public record FittedModel(
     }
 
     public double getBic() {
-        return -2 * getLogLikelihood() + StrictMath.log((double) getDifferencedRowCount()) * getParameterCount();
-    }
-
-    private long getDifferencedRowCount() {
-        return rowCount - order.getDifferencingLag();
+        return -2 * getLogLikelihood() + StrictMath.log((double) sums.observationCount()) * getParameterCount();
     }
 
     private double[] copyArRange(double[] vector, int factorIndex) {
