@@ -21,27 +21,27 @@ public enum Precision {
     }
 
     /** Returns the number of doubles that encode one number. */
-    int getWidth() {
+    public int getWidth() {
         return width;
     }
 
     /** Returns the counterpart in this precision of a relative tolerance for {@link #DOUBLE}. */
-    double scaleTolerance(double tolerance) {
+    public double scaleTolerance(double tolerance) {
         return tolerance * toleranceScale;
     }
 
-    DD readNumber(double[] encoded, int index) {
+    public DD readNumber(double[] encoded, int index) {
         return this == DOUBLE ? DD.of(encoded[index]) : DD.ofSum(encoded[2 * index], encoded[2 * index + 1]);
     }
 
-    void writeNumber(double[] encoded, int index, DD number) {
+    public void writeNumber(double[] encoded, int index, DD number) {
         encoded[width * index] = number.hi();
         if (this == COMPENSATED) {
             encoded[2 * index + 1] = number.lo();
         }
     }
 
-    double[] encodeNumbers(DD[] numbers) {
+    public double[] encodeNumbers(DD[] numbers) {
         double[] encoded = new double[numbers.length * width];
         for (int i = 0; i < numbers.length; i++) {
             writeNumber(encoded, i, numbers[i]);
@@ -49,7 +49,7 @@ public enum Precision {
         return encoded;
     }
 
-    DD[] decodeNumbers(double[] encoded) {
+    public DD[] decodeNumbers(double[] encoded) {
         DD[] numbers = new DD[encoded.length / width];
         Arrays.setAll(numbers, i -> readNumber(encoded, i));
         return numbers;

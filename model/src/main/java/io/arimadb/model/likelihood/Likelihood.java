@@ -1,0 +1,26 @@
+package io.arimadb.model.likelihood;
+
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.kernel.Precision;
+import java.util.List;
+import org.apache.commons.numbers.core.DD;
+
+/** Evaluates the likelihood that a {@link LikelihoodSpec} defines on one series. An instance serves one fit, on one thread. */
+public interface Likelihood {
+    /**
+     * Returns the sums at each of {@code candidates}, which share their passes over the rows.
+     *
+     * @param candidates coefficient vectors in the layout of {@code Order}; an element after the AR and MA coefficients is the
+     *     mean of the differenced series
+     * @param minPrecision an implementation raises it where doubles would be inaccurate
+     */
+    List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision);
+
+    default LikelihoodSums evaluate(DD[] coefficients, Precision minPrecision) {
+        return evaluateAll(List.<DD[]>of(coefficients), minPrecision).getFirst();
+    }
+
+    default LikelihoodSums evaluate(double[] coefficients) {
+        return evaluate(DoubleDoubles.fromDoubles(coefficients), Precision.DOUBLE);
+    }
+}

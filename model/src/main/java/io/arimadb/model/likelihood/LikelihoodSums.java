@@ -1,0 +1,67 @@
+package io.arimadb.model.likelihood;
+
+import io.arimadb.model.DoubleDoubles;
+import java.util.Arrays;
+import org.apache.commons.numbers.core.DD;
+
+/**
+ * The terms of a likelihood, with their gradients by the coefficients. A fit minimizes {@code residualCount * ln(sse) +
+ * logDeterminant}. The SSE is not finite if the recurrence overflows, or if a stationary start has a non-stationary model.
+ *
+ * @param sse the sum of the squared innovations, each divided by its variance relative to the residual variance
+ * @param logDeterminant the sum of the logarithms of those variances
+ * @param residualCount the number of readings after the lag rows, less one for each lag row with a prior variance
+ * @param boundaryMismatch the relative mismatch of the states between chunks and lanes: 0 without either, and infinite if
+ *     they did not converge, which makes the other components meaningless
+ */
+public record LikelihoodSums(
+        DD sse,
+        DD logDeterminant,
+        long residualCount,
+        DD[] sseGradient,
+        DD[] logDeterminantGradient,
+        double boundaryMismatch) {
+    /** Returns the sums of no rows. */
+    public static LikelihoodSums createZero(int coefficientCount) {
+        DD[] zeros = DoubleDoubles.createZeros(coefficientCount);
+        return new LikelihoodSums(DD.ZERO, DD.ZERO, 0, zeros, zeros, 0);
+    }
+
+    public LikelihoodSums add(LikelihoodSums other) {
+        return addMultiple(other, 1);
+    }
+
+    public LikelihoodSums subtract(LikelihoodSums other) {
+        return addMultiple(other, -1);
+    }
+
+    public LikelihoodSums withBoundaryMismatch(double value) {
+        return new LikelihoodSums(sse, logDeterminant, residualCount, sseGradient, logDeterminantGradient, value);
+    }
+
+    /** Returns the residual variance that maximizes the likelihood. */
+    public double getResidualVariance() {
+        return sse.hi() / residualCount;
+    }
+
+    /** Returns the log-likelihood at {@link #getResidualVariance}. */
+    public double getLogLikelihood() {
+        return -0.5 * (residualCount * (1 + StrictMath.log(2 * Math.PI * getResidualVariance())) + logDeterminant.hi());
+    }
+
+    private LikelihoodSums addMultiple(LikelihoodSums other, int factor) {
+        return new LikelihoodSums(
+                sse.add(other.sse.multiply(factor)),
+                logDeterminant.add(other.logDeterminant.multiply(factor)),
+                residualCount + factor * other.residualCount,
+                addMultiple(sseGradient, other.sseGradient, factor),
+                addMultiple(logDeterminantGradient, other.logDeterminantGradient, factor),
+                Math.max(boundaryMismatch, other.boundaryMismatch));
+    }
+
+    private static DD[] addMultiple(DD[] left, DD[] right, int factor) {
+        DD[] sums = new DD[left.length];
+        Arrays.setAll(sums, i -> left[i].add(right[i].multiply(factor)));
+        return sums;
+    }
+}
