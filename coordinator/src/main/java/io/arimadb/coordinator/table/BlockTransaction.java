@@ -1,18 +1,8 @@
 package io.arimadb.coordinator.table;
 
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Futures;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.Blocking;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.common.IdleMemoryReclaimer;
-import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
-import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogRestore;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Grant;
@@ -28,51 +18,21 @@ import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
-import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
-import io.arimadb.storage.block.BlockEncoder;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
-import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Collects statements and the blocks that they write, and commits them as one catalog record. */
 final class BlockTransaction implements Transaction {
-    /** A savepoint copies a buffer up to this size, so that a driver's savepoint per row does not cause a block per row. */
-    private static final int MAX_COPIED_BUFFER_BYTES = 64 << 10;
-
-    /** Later savepoints write their buffers as blocks, which bounds the memory of the copies. */
-    private static final int MAX_COPYING_SAVEPOINT_COUNT = 64;
-
     /** An idle transaction keeps this much, so that a slow series of small statements does not cause a block for each. */
     private static final int MAX_IDLE_BUFFER_BYTES = 64 << 10;
-
-    /** A commit is sent again while nearby writes conflict with it in the change log, but not in their rows. */
-    private static final int MAX_COMMIT_ATTEMPT_COUNT = 20;
-
-    private record Savepoint(
-            int statementCount,
-            List<BufferCopy> buffers,
-            @Nullable ArimadbException failure) {}
-
-    private record BufferCopy(TableSnapshot table, RowBatch rows) {}
-
-    private record HeldSnapshot(CatalogState state, SnapshotPins.Reader pins) {}
 
     private final Catalog catalog;
     private final BlockClient client;
@@ -80,26 +40,18 @@ final class BlockTransaction implements Transaction {
     private final ReplicatedTables tables;
     private final UserIdentity user;
     private final List<TableStatement> statements = new ArrayList<>();
-    /** For each table, the rows appended after its last statement in {@link #statements}. */
-    private final Map<String, PendingRows> pendingByTable = new LinkedHashMap<>();
-
-    private final List<Savepoint> savepoints = new ArrayList<>();
+    private final CatalogTransaction transaction;
+    private final WriteBuffers buffers;
+    private final Savepoints savepoints;
+    private final TransactionReader reader;
+    private final TransactionCommitter committer;
     private final IdleMemoryReclaimer.Timer idleTimer;
     private final Removals removals;
     private final TransactionMemory memory;
 
-    private @Nullable HeldSnapshot snapshot;
-    private @Nullable Long transactionId;
-    private @Nullable ReplicaVerifier verifier;
-    /** Why rows that earlier statements appended are lost. Only a rollback to before those statements clears it. */
-    private @Nullable ArimadbException writeFailure;
-
     private int viewCount;
     /** Whether the keys of a removal may depend on rows, so that it is valid only for the state that it has read. */
     private boolean hasDependentRemoval;
-
-    private int blockCount;
-    private boolean isClosed;
 
     BlockTransaction(
             Catalog catalog, BlockClient client, BlockPlacement placement, ReplicatedTables tables, UserIdentity user) {
@@ -110,22 +62,27 @@ final class BlockTransaction implements Transaction {
         this.user = user;
         idleTimer = tables.getReclaimer().createTimer(this::writeIdleBuffers);
         memory = new TransactionMemory(tables.getBudget(), user);
-        removals = new Removals(tables.getPins(), this::hasSameRows);
+        transaction = new CatalogTransaction(catalog, () -> new ReplicaVerifier(catalog, client, placement));
+        buffers = new WriteBuffers(tables, user, transaction, statements::add);
+        savepoints = new Savepoints(statements, buffers, memory);
+        reader = new TransactionReader(catalog, client, tables, user);
+        removals = new Removals(tables.getPins(), reader::hasSameRows);
+        committer = new TransactionCommitter(catalog, transaction, user, reader, removals);
     }
 
     @Override
     public synchronized void createTable(String tableName, TableSchema schema) {
         // Rows for a concurrently dropped table of this name must conflict, and its schema must not outlive it.
-        Optional.ofNullable(pendingByTable.get(tableName)).ifPresent(PendingRows::flush);
+        buffers.findRows(tableName).ifPresent(PendingRows::flush);
         addCheckedStatement(TableStatements.createTable(tableName, schema));
-        pendingByTable.remove(tableName);
+        buffers.removeTable(tableName);
     }
 
     @Override
     public synchronized void dropTable(String tableName) {
         TableSnapshot table = getOwnedRows(tableName).flush();
         addRemoval(readSnapshot(), table, KeyRangeSet.ALL, List.of(TableStatements.dropTable(table)));
-        pendingByTable.remove(tableName);
+        buffers.removeTable(tableName);
     }
 
     @Override
@@ -142,7 +99,7 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized TableSchema getWritableSchema(String tableName, Privilege privilege) {
-        return getPendingRows(tableName, privilege).table.schema();
+        return getPendingRows(tableName, privilege).getTable().schema();
     }
 
     @Override
@@ -170,13 +127,13 @@ final class BlockTransaction implements Transaction {
                         !statement.hasDelete() || keys.overlaps(BlockMessages.fromMessage(statement.getDelete())))
                 .toList();
         CatalogState state = readSnapshot();
-        try (SnapshotView view = createView(state.previewStatements(user, relevantStatements))) {
+        try (SnapshotView view = reader.createView(state.previewStatements(user, relevantStatements))) {
             long storedRowCount = DeletionCounter.countRows(view.openReader(tableName, keys));
             addRemoval(
                     state,
-                    pending.table,
+                    pending.getTable(),
                     keys,
-                    Lists.transform(keys.ranges(), range -> TableStatements.deleteRange(pending.table, range)));
+                    Lists.transform(keys.ranges(), range -> TableStatements.deleteRange(pending.getTable(), range)));
             return storedRowCount + pending.deleteBufferedRows(keys);
         }
     }
@@ -202,7 +159,7 @@ final class BlockTransaction implements Transaction {
     @Override
     public synchronized void addBlock(String tableName, WrittenBlock block) {
         if (block.getRowCount() > 0) {
-            getPendingRows(tableName, Privilege.INSERT).writes.add(Futures.immediateFuture(block));
+            getPendingRows(tableName, Privilege.INSERT).addWrittenBlock(block);
             tables.getRegistrar().addBlock(tableName, block);
         }
     }
@@ -215,8 +172,7 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized boolean hasWritten(String tableName) {
-        PendingRows pending = pendingByTable.get(tableName);
-        return (pending != null && !pending.isEmpty())
+        return !buffers.findRows(tableName).map(PendingRows::isEmpty).orElse(true)
                 || statements.stream()
                         .anyMatch(statement -> statement.getTableName().equals(tableName)
                                 && !statement.hasGrant()
@@ -225,28 +181,26 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized boolean isEmpty() {
-        return statements.isEmpty() && pendingByTable.values().stream().allMatch(PendingRows::isEmpty);
+        return statements.isEmpty() && buffers.getAllRows().stream().allMatch(PendingRows::isEmpty);
     }
 
     @Override
     public synchronized ReadView openView() {
         checkUsable();
         viewCount++;
-        pendingByTable.values().forEach(PendingRows::flush);
+        buffers.flushAll();
         // The view confirms each table that is read.
-        ReadView view = createView(
+        ReadView view = reader.createView(
                 statements.isEmpty()
                         ? readSnapshot(state -> state.findUser(user))
                         : readSnapshot().previewStatements(user, statements));
-        if (transactionId != null) {
-            tables.getRegistrar().flushBlocks(transactionId);
-        }
+        transaction.findId().ifPresent(tables.getRegistrar()::flushBlocks);
         return view;
     }
 
     @Override
     public <T> T runOnOneSnapshot(Supplier<T> statement) {
-        boolean wasHeld = snapshot != null;
+        boolean wasHeld = reader.isSnapshotHeld();
         int earlierViewCount = viewCount;
         holdSnapshot();
         try {
@@ -254,84 +208,38 @@ final class BlockTransaction implements Transaction {
         } finally {
             hasDependentRemoval |= viewCount > earlierViewCount;
             if (!wasHeld) {
-                requireNonNull(snapshot).pins().close();
-                snapshot = null;
+                reader.close();
             }
         }
     }
 
     @Override
     public synchronized void holdSnapshot() {
-        if (snapshot == null) {
-            CatalogState state = catalog.read();
-            snapshot = new HeldSnapshot(state, tables.getPins().openReader(state));
-            for (TableSnapshot table : state.getTables()) {
-                snapshot.pins().addTable(table.id());
-            }
-        }
+        reader.holdSnapshot();
     }
 
     @Override
     public synchronized void addSavepoint() {
-        List<BufferCopy> buffers = List.of();
-        try {
-            buffers = writeFailure == null ? copyBuffers() : buffers;
-        } catch (ArimadbException e) {
-            writeFailure = e;
-        }
-        savepoints.add(new Savepoint(statements.size(), buffers, writeFailure));
+        savepoints.addSavepoint();
     }
 
-    /** Makes statements of all appended rows except those of small buffers, and returns copies of these. */
-    private List<BufferCopy> copyBuffers() {
-        List<BufferCopy> buffers = new ArrayList<>();
-        for (PendingRows pending : pendingByTable.values()) {
-            if (pending.buffer.getByteSize() > MAX_COPIED_BUFFER_BYTES
-                    || savepoints.size() >= MAX_COPYING_SAVEPOINT_COUNT
-                    || !memory.tryReserveCopy(pending.buffer.getByteSize())) {
-                pending.cutBlock();
-            }
-            pending.awaitWrites();
-            if (pending.buffer.getRowCount() > 0) {
-                RowBatch rows = pending.buffer.build();
-                pending.buffer.appendRows(rows, 0, rows.getRowCount());
-                buffers.add(new BufferCopy(pending.table, rows));
-            }
-        }
-        return buffers;
-    }
-
-    /** The discarded blocks are in no statement, so they become garbage when the transaction ends. */
     @Override
     public synchronized void rollBackToSavepoint(int index) {
-        Savepoint savepoint = savepoints.get(index);
-        pendingByTable.values().forEach(PendingRows::discard);
-        pendingByTable.clear();
-        statements.subList(savepoint.statementCount(), statements.size()).clear();
-        removals.truncateRemovals(savepoint.statementCount());
-        releaseSavepoint(index + 1);
-        writeFailure = savepoint.failure();
-        savepoint.buffers().forEach(copy -> openPendingRows(copy.table()).append(copy.rows()));
+        removals.truncateRemovals(savepoints.getStatementCount(index));
+        savepoints.rollBackTo(index);
         idleTimer.start();
     }
 
     @Override
     public synchronized void releaseSavepoint(int index) {
-        savepoints.subList(index, savepoints.size()).clear();
-        memory.shrinkTo(
-                statements,
-                savepoints.stream()
-                        .limit(MAX_COPYING_SAVEPOINT_COUNT)
-                        .flatMap(savepoint -> savepoint.buffers().stream())
-                        .mapToLong(copy -> copy.rows().getByteSize())
-                        .sum());
+        savepoints.releaseFrom(index);
     }
 
     @Override
     public synchronized void commit() {
         prepareCommit();
-        if (!statements.isEmpty() || transactionId != null) {
-            commitCheckedStatements();
+        if (!statements.isEmpty() || transaction.findId().isPresent()) {
+            committer.commitCheckedStatements(statements);
         }
         markClosed();
     }
@@ -343,15 +251,9 @@ final class BlockTransaction implements Transaction {
             return OptionalLong.empty();
         }
         prepareCommit();
-        CommitObserver observer = new CommitObserver(getTransactionId());
-        try (var _ = catalog.addChangeListener(observer)) {
-            catalog.execute(CatalogCommands.commitTransaction(getTransactionId(), user, statements));
-            observer.accept(catalog.getLocalState());
-        }
+        CommitObserver observer = committer.commitUncheckedStatements(statements);
         try {
-            return statements.getLast().hasDelete()
-                    ? recountRows(removals.findLastRemoval().orElseThrow(), observer)
-                    : OptionalLong.empty();
+            return statements.getLast().hasDelete() ? committer.recountRows(observer) : OptionalLong.empty();
         } finally {
             markClosed();
         }
@@ -359,73 +261,43 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void createRestoredTable(TableSnapshot emptyTable) {
-        pendingByTable.values().forEach(PendingRows::flush);
-        pendingByTable.clear();
+        buffers.flushAll();
+        buffers.removeAllTables();
         statements.add(TableStatements.createTable(emptyTable.name(), emptyTable.schema()));
-        openPendingRows(emptyTable).checkedPrivileges.add(Privilege.INSERT);
+        buffers.openRows(emptyTable).markChecked(Privilege.INSERT);
     }
 
     @Override
     public synchronized void stageRestoredOutcomes(List<FitOutcome> outcomes) {
-        CatalogRestore.stageOutcomes(catalog, getTransactionId(), outcomes);
+        CatalogRestore.stageOutcomes(catalog, transaction.getId(), outcomes);
     }
 
     @Override
     public synchronized void commitRestore(StoredCatalog backup) {
         prepareCommit();
-        CatalogRestore.publishBackup(
-                catalog,
-                CatalogCommands.commitTransaction(getTransactionId(), user, statements)
-                        .getCommitTransaction(),
-                backup);
+        committer.commitRestore(statements, backup);
         markClosed();
     }
 
-    /** If a commit's outcome is unknown, the log orders it against the abort, so exactly one of them takes effect. */
     @Override
     public synchronized void abort() {
-        pendingByTable.values().forEach(PendingRows::discard);
-        if (!isClosed && transactionId != null) {
-            LoggedTransactions.abortInBackground(catalog, transactionId);
-        }
+        buffers.discardAll();
+        transaction.abort();
         markClosed();
     }
 
     private synchronized void writeIdleBuffers() {
-        if (!isClosed) {
-            writeLargestBuffers(MAX_IDLE_BUFFER_BYTES);
-        }
-    }
-
-    /** Starts writing buffers as blocks until the others total at most {@code maxRetainedBytes}. */
-    private void writeLargestBuffers(long maxRetainedBytes) {
-        long retainedBytes = 0;
-        for (PendingRows pending : ImmutableList.sortedCopyOf(
-                Comparator.comparingLong(rows -> rows.buffer.getByteSize()), pendingByTable.values())) {
-            retainedBytes += pending.buffer.getByteSize();
-            if (retainedBytes > maxRetainedBytes) {
-                pending.startWrite();
-            }
+        if (!transaction.isClosed()) {
+            buffers.writeLargestBuffers(MAX_IDLE_BUFFER_BYTES);
         }
     }
 
     private void markClosed() {
-        isClosed = true;
+        transaction.markClosed();
         idleTimer.stop();
         removals.close();
         memory.close();
-        if (snapshot != null) {
-            snapshot.pins().close();
-        }
-    }
-
-    private SnapshotView createView(CatalogState state) {
-        return new SnapshotView(
-                catalog,
-                state,
-                client,
-                tables.getPins().openReader(state),
-                (reader, request) -> tables.openScan(user, reader, request));
+        reader.close();
     }
 
     /** Replays only the statements of {@code tableName}, so that a command on many tables does not replay all for each. */
@@ -444,73 +316,13 @@ final class BlockTransaction implements Transaction {
 
     private CatalogState readSnapshot(Function<CatalogState, ?> selector) {
         checkUsable();
-        Blocking.checkInterrupted();
-        CatalogState state = catalog.read(selector);
-        state.checkUserExists(user);
-        return snapshot != null ? snapshot.state() : state;
+        return reader.readState(selector);
     }
 
     private void addRemoval(CatalogState state, TableSnapshot table, KeyRangeSet keys, List<TableStatement> added) {
         memory.reserveStatements(statements, added);
         removals.addRemoval(state, table, keys, statements.size(), statements.size() + added.size());
         statements.addAll(added);
-    }
-
-    /** A refused commit leaves the transaction open. */
-    private void commitCheckedStatements() {
-        for (int attempt = 1; ; attempt++) {
-            try {
-                catalog.execute(CatalogCommands.commitTransaction(
-                        getTransactionId(), user, removals.addSnapshotVersions(statements)));
-                return;
-            } catch (ArimadbException e) {
-                if (e.getCode() != ErrorCode.SERIALIZATION_FAILURE
-                        || attempt == MAX_COMMIT_ATTEMPT_COUNT
-                        || !removals.advanceRemovals(catalog.getLocalState())) {
-                    throw e;
-                }
-            }
-        }
-    }
-
-    private boolean hasSameRows(TableSnapshot first, TableSnapshot second, KeyRangeSet keys) {
-        try (SnapshotView view = createView(catalog.getLocalState())) {
-            TableReader firstReader = view.openReader(first, keys);
-            TableReader secondReader = view.openReader(second, keys);
-            return DeletionCounter.countRows(firstReader) == DeletionCounter.countRows(secondReader)
-                    && computeDigest(firstReader).equals(computeDigest(secondReader));
-        }
-    }
-
-    private RowDigest computeDigest(TableReader reader) {
-        TableSnapshot table = reader.getTable();
-        ScanRequest request = new ScanRequest(
-                table.name(),
-                IntStream.range(0, table.schema().columns().size()).boxed().toList(),
-                reader.getRange(),
-                ScanRequest.RowOrder.UNORDERED,
-                ScanRequest.NO_LIMIT);
-        try (RowCursor cursor = tables.openScan(user, reader, request)) {
-            return RowDigest.computeDigest(cursor);
-        }
-    }
-
-    /** Counts the rows that a committed DELETE has removed, unless they are those that it counted before. */
-    private OptionalLong recountRows(Removals.Removal removal, CommitObserver observer) {
-        String tableName = removal.table().name();
-        try (SnapshotView view = createView(observer.findPreviousState(removal.table())
-                .orElseThrow(() -> new ArimadbException(
-                        ErrorCode.UNAVAILABLE, "this coordinator has skipped the version that it changed")))) {
-            return removal.findChangedKeys(view.getCatalogState().getTable(tableName))
-                            .isEmpty()
-                    ? OptionalLong.empty()
-                    : OptionalLong.of(DeletionCounter.countRows(view.openReader(tableName, removal.keys())));
-        } catch (ArimadbException e) {
-            throw new ArimadbException(
-                    ErrorCode.OUTCOME_UNKNOWN,
-                    "the DELETE has committed, but its row count is unknown: " + e.getMessage(),
-                    e);
-        }
     }
 
     private void addCheckedStatement(TableStatement statement) {
@@ -527,12 +339,12 @@ final class BlockTransaction implements Transaction {
     /** Reads the catalog only at the first use of {@code privilege} on the table. */
     private PendingRows getPendingRows(String tableName, Privilege privilege) {
         checkUsable();
-        PendingRows pending = pendingByTable.get(tableName);
-        if (pending == null || !pending.checkedPrivileges.contains(privilege)) {
+        PendingRows pending = buffers.findRows(tableName).orElse(null);
+        if (pending == null || !pending.isChecked(privilege)) {
             CatalogState state = previewTable(readSnapshot(), tableName);
             state.checkPrivilege(user, state.getTable(tableName), privilege);
-            pending = openPendingRows(state.getTable(tableName));
-            pending.checkedPrivileges.add(privilege);
+            pending = buffers.openRows(state.getTable(tableName));
+            pending.markChecked(privilege);
         }
         return pending;
     }
@@ -540,173 +352,21 @@ final class BlockTransaction implements Transaction {
     private PendingRows getOwnedRows(String tableName) {
         CatalogState state = previewTable(readSnapshot(), tableName);
         state.checkOwner(user, state.getTable(tableName));
-        return openPendingRows(state.getTable(tableName));
-    }
-
-    private PendingRows openPendingRows(TableSnapshot table) {
-        checkState(!isClosed, "the transaction has ended");
-        return pendingByTable.computeIfAbsent(table.name(), _ -> new PendingRows(table));
+        return buffers.openRows(state.getTable(tableName));
     }
 
     private void checkUsable() {
-        checkState(!isClosed, "the transaction has ended");
-        if (writeFailure != null) {
-            throw new ArimadbException(
-                    ErrorCode.SERIALIZATION_FAILURE,
-                    "the rows of an earlier statement could not be written, so roll back and repeat the transaction: "
-                            + writeFailure.getMessage(),
-                    writeFailure);
-        }
+        transaction.checkOpen();
+        savepoints.checkNoRowsLost();
     }
 
     private void prepareCommit() {
         checkUsable();
-        pendingByTable.values().forEach(PendingRows::flush);
-        if (verifier != null) {
-            verifier.verifyReplicas(statements);
-        }
+        buffers.flushAll();
+        transaction.verifyReplicas(statements);
     }
 
     private synchronized BlockId createBlockId() {
-        if (verifier == null) {
-            verifier = new ReplicaVerifier(catalog, client, placement);
-        }
-        return new BlockId(getTransactionId(), blockCount++);
-    }
-
-    private long getTransactionId() {
-        checkState(!isClosed, "the transaction has ended");
-        if (transactionId == null) {
-            transactionId = LoggedTransactions.begin(catalog, CatalogCommands.beginTransaction());
-        }
-        return transactionId;
-    }
-
-    private final class PendingRows {
-        /** Rows are appended in slices, so that a block of wide rows ends near its target size. */
-        private static final int SLICE_BYTES = 1 << 20;
-
-        /** While memory is short, a transaction's buffers are written as blocks when they total more than this. */
-        private static final long MIN_BUFFER_BYTES = 2 * SLICE_BYTES;
-        /** A string's two objects, apart from its characters. */
-        private static final long TEXT_OVERHEAD_BYTES = 40;
-
-        private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
-
-        final TableSnapshot table;
-        final RowBatch.Builder buffer;
-        final long rowOverheadBytes;
-        final Set<Privilege> checkedPrivileges = EnumSet.noneOf(Privilege.class);
-        final List<Future<WrittenBlock>> writes = new ArrayList<>();
-
-        MemoryBudget.Reservation reservation = openReservation();
-        Future<?> lastAdmission = Futures.immediateVoidFuture();
-
-        PendingRows(TableSnapshot table) {
-            this.table = table;
-            this.buffer = RowBatch.builder(table.schema().getColumnTypes());
-            rowOverheadBytes = TEXT_OVERHEAD_BYTES
-                    * table.schema().getColumnTypes().stream()
-                            .filter(ColumnType::isStoredAsText)
-                            .count();
-        }
-
-        void append(RowBatch rows) {
-            long sliceRowCount = Math.max(1, (long) rows.getRowCount() * SLICE_BYTES / (rows.getByteSize() + 1));
-            for (int offset = 0; offset < rows.getRowCount(); ) {
-                int count = (int) Math.min(
-                        sliceRowCount,
-                        Math.min(rows.getRowCount() - offset, BlockEncoder.MAX_ROW_COUNT - buffer.getRowCount()));
-                reserveBuffer(count, rows.getByteSize() * count / rows.getRowCount());
-                tables.appendRows(user, buffer, rows, offset, count);
-                offset += count;
-                if (buffer.getRowCount() == BlockEncoder.MAX_ROW_COUNT
-                        || buffer.getByteSize() >= BlockEncoder.TARGET_BYTE_SIZE) {
-                    cutBlock();
-                }
-            }
-        }
-
-        /** Waits until the rows are durable, makes them a statement, and returns their table. */
-        TableSnapshot flush() {
-            cutBlock();
-            awaitWrites();
-            return table;
-        }
-
-        /** Makes a statement of the blocks that have been cut, and leaves the buffer as it is. */
-        void awaitWrites() {
-            if (!writes.isEmpty()) {
-                statements.add(TableStatements.appendBlocks(
-                        table, writes.stream().map(Blocking::await).toList()));
-                writes.clear();
-            }
-        }
-
-        int deleteBufferedRows(KeyRangeSet deletedKeys) {
-            RowBatch rows = buffer.build();
-            long[] keys = rows.getColumn(table.schema().timeColumnIndex()).getLongs();
-            RowBatch retained = rows.selectRows(IntStream.range(0, rows.getRowCount())
-                    .filter(index -> !deletedKeys.contains(keys[index]))
-                    .toArray());
-            buffer.appendRows(retained, 0, retained.getRowCount());
-            return rows.getRowCount() - retained.getRowCount();
-        }
-
-        void discard() {
-            reservation.close();
-            writes.forEach(write -> write.cancel(true));
-        }
-
-        boolean isEmpty() {
-            return writes.isEmpty() && buffer.getRowCount() == 0;
-        }
-
-        private MemoryBudget.Reservation openReservation() {
-            return tables.getBudget().openReservation(user, "a write buffer");
-        }
-
-        /** Waits only after all of the transaction's buffers are being written, so that transactions cannot deadlock. */
-        private void reserveBuffer(int addedRowCount, long addedBytes) {
-            long byteCount = estimateHeapBytes(addedRowCount, addedBytes);
-            if (byteCount <= reservation.getByteCount() || reservation.tryResizeOptional(byteCount)) {
-                return;
-            }
-            checkWrites();
-            writeLargestBuffers(MIN_BUFFER_BYTES);
-            Blocking.await(lastAdmission);
-            if (!reservation.tryResizeInShare(estimateHeapBytes(addedRowCount, addedBytes))) {
-                writeLargestBuffers(0);
-                reservation.close();
-                reservation.resize(estimateHeapBytes(addedRowCount, addedBytes), MEMORY_TIMEOUT);
-            }
-        }
-
-        /** Counts twice the size of the rows, because a column's array doubles when it grows. */
-        private long estimateHeapBytes(int addedRowCount, long addedBytes) {
-            return 2 * (buffer.getByteSize() + addedBytes) + rowOverheadBytes * (buffer.getRowCount() + addedRowCount);
-        }
-
-        private void checkWrites() {
-            writes.stream().filter(Future::isDone).forEach(Blocking::await);
-        }
-
-        /** Blocks while too many bytes are in flight. */
-        private void cutBlock() {
-            checkWrites();
-            startWrite();
-            Blocking.await(lastAdmission);
-        }
-
-        void startWrite() {
-            if (buffer.getRowCount() > 0) {
-                var write = tables.startWrite(createBlockId(), buffer.build(), table, reservation);
-                writes.add(write.result());
-                lastAdmission = write.admission();
-                reservation = openReservation();
-            } else {
-                reservation.close();
-            }
-        }
+        return transaction.createBlockId();
     }
 }

@@ -1,0 +1,77 @@
+package io.arimadb.coordinator.table;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogRestore;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.StoredCatalog;
+import io.arimadb.rpc.proto.TableStatement;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Sends the commit record of a transaction whose blocks are durable, and resolves the conflicts of its removals. */
+record TransactionCommitter(
+        Catalog catalog,
+        CatalogTransaction transaction,
+        UserIdentity user,
+        TransactionReader reader,
+        Removals removals) {
+    /** A commit is sent again while nearby writes conflict with it in the change log, but not in their rows. */
+    private static final int MAX_COMMIT_ATTEMPT_COUNT = 20;
+
+    /** Commits unless a removal conflicts with a concurrent write. A refused commit leaves the transaction open. */
+    void commitCheckedStatements(List<TableStatement> statements) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                catalog.execute(createCommand(removals.addSnapshotVersions(statements)));
+                return;
+            } catch (ArimadbException e) {
+                if (e.getCode() != ErrorCode.SERIALIZATION_FAILURE
+                        || attempt == MAX_COMMIT_ATTEMPT_COUNT
+                        || !removals.advanceRemovals(catalog.getLocalState())) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Commits whatever other transactions have written, and returns the observer that {@link #recountRows} needs. */
+    CommitObserver commitUncheckedStatements(List<TableStatement> statements) {
+        CommitObserver observer = new CommitObserver(transaction.getId());
+        try (var _ = catalog.addChangeListener(observer)) {
+            catalog.execute(createCommand(statements));
+            observer.accept(catalog.getLocalState());
+        }
+        return observer;
+    }
+
+    void commitRestore(List<TableStatement> statements, StoredCatalog backup) {
+        CatalogRestore.publishBackup(catalog, createCommand(statements).getCommitTransaction(), backup);
+    }
+
+    /** Counts the rows that a committed DELETE has removed, unless they are those that it counted before. */
+    OptionalLong recountRows(CommitObserver observer) {
+        Removals.Removal removal = removals.findLastRemoval().orElseThrow();
+        String tableName = removal.table().name();
+        try (SnapshotView view = reader.createView(observer.findPreviousState(removal.table())
+                .orElseThrow(() -> new ArimadbException(
+                        ErrorCode.UNAVAILABLE, "this coordinator has skipped the version that it changed")))) {
+            return removal.findChangedKeys(view.getCatalogState().getTable(tableName))
+                            .isEmpty()
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(DeletionCounter.countRows(view.openReader(tableName, removal.keys())));
+        } catch (ArimadbException e) {
+            throw new ArimadbException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "the DELETE has committed, but its row count is unknown: " + e.getMessage(),
+                    e);
+        }
+    }
+
+    private CatalogCommand createCommand(List<TableStatement> statements) {
+        return CatalogCommands.commitTransaction(transaction.getId(), user, statements);
+    }
+}
