@@ -15,6 +15,7 @@ import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.plan.SeriesPlan;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.summary.SummaryTask;
@@ -123,8 +124,13 @@ final class DistributedSeries implements TableSeries {
     }
 
     @Override
-    public double[] readValues(long firstRowIndex, int count) {
-        return shared.runner.readValues(firstRowIndex, count);
+    public SeriesRows readRows(long firstRowIndex, int count) {
+        return SeriesRows.of(shared.runner.readValues(firstRowIndex, count));
+    }
+
+    @Override
+    public long getFilledRowCount() {
+        return 0;
     }
 
     @Override

@@ -22,6 +22,7 @@ import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.proto.BlockTarget;
@@ -173,8 +174,13 @@ final class LocalSeriesSource implements SeriesSource {
         }
 
         @Override
-        public double[] readValues(long firstRowIndex, int count) {
-            return rows.readValues(firstRowIndex, count);
+        public SeriesRows readRows(long firstRowIndex, int count) {
+            return rows.readRows(firstRowIndex, count);
+        }
+
+        @Override
+        public long getFilledRowCount() {
+            return rows.getFilledRowCount();
         }
 
         @Override

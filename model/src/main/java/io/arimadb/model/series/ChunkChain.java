@@ -70,7 +70,7 @@ public final class ChunkChain {
 
     private static TaskInput continueFrom(double[] handedOutput, TaskInput input) {
         double[] state = ((StatefulTask) input.task()).getEndState(handedOutput);
-        return new TaskInput(input.task(), input.firstRowIndex(), input.history(), state);
+        return new TaskInput(input.task(), input.firstRowIndex(), input.historyRows(), state);
     }
 
     private static TaskResult linkResult(ChunkTask task, int chunkIndex, double[] handedOutput, TaskResult result) {

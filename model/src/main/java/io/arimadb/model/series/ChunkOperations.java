@@ -41,7 +41,10 @@ public final class ChunkOperations {
         for (TaskInput input : inputs) {
             if (input.task().isEvaluation()) {
                 long workingBytes = input.task().estimateSize(1, 0).workingBytes();
-                if (batches.isEmpty() || batchBytes + workingBytes > MAX_SHARED_WORKING_BYTES) {
+                if (batches.isEmpty()
+                        || batches.getLast().getFirst().task().getClass()
+                                != input.task().getClass()
+                        || batchBytes + workingBytes > MAX_SHARED_WORKING_BYTES) {
                     batches.add(new ArrayList<>());
                     batchBytes = 0;
                 }

@@ -1,10 +1,13 @@
 package io.arimadb.model.series;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import io.arimadb.common.BudgetedCache;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -12,7 +15,7 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /**
- * The immutable values of one chunk, interleaved for the vector kernel. Thread-safe; the caller owns the memory.
+ * The immutable rows of one chunk: one or more columns and a validity mask, each interleaved for the vector kernel. Thread-safe; the caller owns the memory.
  *
  * <p>The rows are cut into {@link #LANE_COUNT} consecutive lanes of {@link #getLaneLength} rows each. Row {@code lane *
  * laneLength + step} is stored at element {@code step * LANE_COUNT + lane}. The remaining rows follow in row order.
@@ -30,21 +33,56 @@ public final class ChunkValues {
     /** Short enough for the lanes to be read as eight concurrent streams. */
     private static final int WRITE_TILE_LENGTH = 32;
 
+    private static final MemorySegment NO_MASK = MemorySegment.ofArray(SeriesRows.NO_MASK);
+
+    private final List<MemorySegment> columns;
     private final MemorySegment segment;
+    private final MemorySegment mask;
     private final int rowCount;
     private final BiFunction<StatisticKey, Supplier<?>, Object> statistics;
 
     /** The key of a statistic in the cache of {@link #withCache}. */
     public record CacheKey(Object chunkId, StatisticKey statistic) {}
 
-    private ChunkValues(MemorySegment segment, int rowCount, BiFunction<StatisticKey, Supplier<?>, Object> statistics) {
-        this.segment = segment.asSlice(0, getByteSize(rowCount));
+    private ChunkValues(
+            List<MemorySegment> columns,
+            MemorySegment mask,
+            int rowCount,
+            BiFunction<StatisticKey, Supplier<?>, Object> statistics) {
+        this.columns = columns;
+        this.segment = columns.getFirst();
+        this.mask = mask;
         this.rowCount = rowCount;
         this.statistics = statistics;
     }
 
     public static long getByteSize(int rowCount) {
         return (long) rowCount * Double.BYTES;
+    }
+
+    /** Returns the size of the target of {@link #write(SeriesRows, MemorySegment)}. */
+    public static long getByteSize(SeriesRows rows) {
+        return rows.columns().size() * getByteSize(rows.getRowCount()) + rows.mask().length;
+    }
+
+    /** Interleaves {@code rows} into {@code target}. */
+    public static ChunkValues write(SeriesRows rows, MemorySegment target) {
+        int rowCount = rows.getRowCount();
+        List<MemorySegment> columns = new ArrayList<>();
+        for (double[] column : rows.columns()) {
+            columns.add(write(column, rowCount, target.asSlice(columns.size() * getByteSize(rowCount))).segment);
+        }
+        MemorySegment mask = NO_MASK;
+        if (rows.countFilledRows() > 0) {
+            mask = target.asSlice(columns.size() * getByteSize(rowCount), rowCount)
+                    .fill(RowMask.READING);
+            for (int row = 0; row < rowCount; row++) {
+                if (rows.mask()[row] != RowMask.READING) {
+                    mask.set(JAVA_BYTE, getElementIndex(row, rowCount / LANE_COUNT), rows.mask()[row]);
+                }
+            }
+        }
+        return new ChunkValues(List.copyOf(columns), mask, rowCount, (_, computation) -> computation.get());
     }
 
     /** Interleaves the first {@code rowCount} of {@code values} into {@code target}. */
@@ -67,18 +105,32 @@ public final class ChunkValues {
 
     /** Copies {@code values} to native memory that the garbage collector frees. */
     public static ChunkValues copyOf(double[] values) {
-        return write(values, values.length, Arena.ofAuto().allocate(getByteSize(values.length), Double.BYTES));
+        return copyOf(SeriesRows.of(values));
     }
 
-    /** Wraps the bytes that {@link #write} produced. */
+    /** Copies {@code rows} to native memory that the garbage collector frees. */
+    public static ChunkValues copyOf(SeriesRows rows) {
+        return write(rows, Arena.ofAuto().allocate(getByteSize(rows), Double.BYTES));
+    }
+
+    static ChunkValues copyToHeap(SeriesRows rows) {
+        return write(rows, MemorySegment.ofArray(new double[(int) Math.ceilDiv(getByteSize(rows), Double.BYTES)]));
+    }
+
+    /** Wraps the bytes that {@link #write(double[], int, MemorySegment)} produced. */
     public static ChunkValues wrap(MemorySegment segment, int rowCount) {
-        return new ChunkValues(segment, rowCount, (_, computation) -> computation.get());
+        return new ChunkValues(
+                List.of(segment.asSlice(0, getByteSize(rowCount))),
+                NO_MASK,
+                rowCount,
+                (_, computation) -> computation.get());
     }
 
     /** Returns the same values, whose statistics are kept in {@code cache}. {@code chunkId} identifies the values. */
     public ChunkValues withCache(BudgetedCache cache, Object chunkId) {
         return new ChunkValues(
-                segment,
+                columns,
+                mask,
                 rowCount,
                 (key, computation) -> cache.getValue(new CacheKey(chunkId, key), key.estimateBytes(), computation));
     }
@@ -91,8 +143,45 @@ public final class ChunkValues {
         return rowCount / LANE_COUNT;
     }
 
+    /** Returns the interleaved values: the first column. */
     public MemorySegment getSegment() {
         return segment;
+    }
+
+    /** Returns whether any row is not a reading. */
+    public boolean hasMask() {
+        return mask.byteSize() > 0;
+    }
+
+    /** Returns the {@link RowMask} code of each row, one byte each and interleaved like the values. Requires {@link #hasMask}. */
+    public MemorySegment getMaskSegment() {
+        return mask;
+    }
+
+    /** Returns {@code count} rows in row order, starting at row {@code firstIndex} of this chunk. */
+    public SeriesRows readRows(int firstIndex, int count) {
+        return new SeriesRows(
+                columns.stream()
+                        .map(column -> wrap(column, rowCount).readValues(firstIndex, count))
+                        .toList(),
+                hasMask() ? readMask(firstIndex, count) : SeriesRows.NO_MASK);
+    }
+
+    /** Returns the {@link RowMask} codes of {@code count} rows in row order, starting at row {@code firstIndex} of this chunk. */
+    public byte[] readMask(int firstIndex, int count) {
+        Objects.checkFromIndexSize(firstIndex, count, rowCount);
+        byte[] codes = new byte[count];
+        int laneLength = getLaneLength();
+        for (int index = 0; index < count && hasMask(); ) {
+            int row = firstIndex + index;
+            long element = getElementIndex(row, laneLength);
+            int end =
+                    row < laneLength * LANE_COUNT ? Math.min(count, index + laneLength - row % laneLength) : index + 1;
+            for (; index < end; element += LANE_COUNT) {
+                codes[index++] = mask.get(JAVA_BYTE, element);
+            }
+        }
+        return codes;
     }
 
     /** Returns {@code count} values in row order, starting at row {@code firstIndex} of this chunk. */
@@ -131,6 +220,18 @@ public final class ChunkValues {
      */
     public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
         return type.cast(statistics.apply(key, computation));
+    }
+
+    int countFilledRows() {
+        int count = 0;
+        for (long element = 0; element < mask.byteSize(); element++) {
+            count += mask.get(JAVA_BYTE, element) == RowMask.READING ? 0 : 1;
+        }
+        return count;
+    }
+
+    private static long getElementIndex(int row, int laneLength) {
+        return row < laneLength * LANE_COUNT ? (long) (row % laneLength) * LANE_COUNT + row / laneLength : row;
     }
 
     private static void spreadLane(double[] values, int firstIndex, int count, double[] tile, int lane) {

@@ -4,13 +4,17 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * An immutable series of finite values, cut into consecutive, non-empty chunks that may be on other machines.
+ * An immutable series of finite values, cut into consecutive, non-empty chunks that may be on other machines. If it has
+ * {@linkplain #getFilledRowCount filled rows}, a {@link RowMask} tells them from the readings. Its first and last rows are readings.
  *
  * <p>Implementations are thread-safe. Calls block, retry machine failures themselves, and throw an
  * {@code ArimadbException} on timeout or when the calling thread is interrupted.
  */
 public interface ChunkedSeries {
     long getRowCount();
+
+    /** Returns the number of rows that are not {@link RowMask#READING}. */
+    long getFilledRowCount();
 
     int getChunkCount();
 
@@ -30,8 +34,12 @@ public interface ChunkedSeries {
      */
     TaskResult runTask(ChunkTask task, List<double[]> chunkInputs);
 
-    /** Returns the {@code count} values that start at {@code firstRowIndex}. */
-    double[] readValues(long firstRowIndex, int count);
+    /** Returns the {@code count} rows that start at {@code firstRowIndex}. */
+    SeriesRows readRows(long firstRowIndex, int count);
+
+    default double[] readValues(long firstRowIndex, int count) {
+        return readRows(firstRowIndex, count).values();
+    }
 
     /**
      * Computes a statistic of the rows once for all fits of this series. Concurrent callers with an equal

@@ -30,7 +30,7 @@ public final class ReferenceSeries implements ChunkedSeries {
 
     private ReferenceSeries(ChunkedSeries source, int[] rowCounts) {
         this.source = source;
-        chunks = new LocalSeries(source::readValues, rowCounts, false);
+        chunks = new LocalSeries(source::readRows, rowCounts, source.getFilledRowCount(), false);
         this.rowCounts = ImmutableIntArray.copyOf(rowCounts);
         maxChunkRowCount = Arrays.stream(rowCounts).max().orElse(0);
     }
@@ -82,8 +82,13 @@ public final class ReferenceSeries implements ChunkedSeries {
     }
 
     @Override
-    public double[] readValues(long firstRowIndex, int count) {
-        return source.readValues(firstRowIndex, count);
+    public SeriesRows readRows(long firstRowIndex, int count) {
+        return source.readRows(firstRowIndex, count);
+    }
+
+    @Override
+    public long getFilledRowCount() {
+        return source.getFilledRowCount();
     }
 
     @Override

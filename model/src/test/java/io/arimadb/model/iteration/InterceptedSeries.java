@@ -2,6 +2,7 @@ package io.arimadb.model.iteration;
 
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskResult;
 import java.util.List;
@@ -39,8 +40,13 @@ public record InterceptedSeries(ChunkedSeries delegate, BiFunction<ChunkTask, Li
     }
 
     @Override
-    public double[] readValues(long firstRowIndex, int count) {
-        return delegate.readValues(firstRowIndex, count);
+    public SeriesRows readRows(long firstRowIndex, int count) {
+        return delegate.readRows(firstRowIndex, count);
+    }
+
+    @Override
+    public long getFilledRowCount() {
+        return delegate.getFilledRowCount();
     }
 
     @Override

@@ -44,8 +44,13 @@ class ReferenceSeriesTest {
         }
 
         @Override
-        public double[] readValues(long firstRowIndex, int count) {
-            return delegate.readValues(firstRowIndex, count);
+        public SeriesRows readRows(long firstRowIndex, int count) {
+            return delegate.readRows(firstRowIndex, count);
+        }
+
+        @Override
+        public long getFilledRowCount() {
+            return delegate.getFilledRowCount();
         }
 
         @Override

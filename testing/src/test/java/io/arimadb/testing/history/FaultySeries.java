@@ -5,6 +5,7 @@ import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
@@ -72,8 +73,13 @@ final class FaultySeries implements ChunkedSeries {
     }
 
     @Override
-    public double[] readValues(long firstRowIndex, int count) {
-        return series.readValues(firstRowIndex, count);
+    public SeriesRows readRows(long firstRowIndex, int count) {
+        return series.readRows(firstRowIndex, count);
+    }
+
+    @Override
+    public long getFilledRowCount() {
+        return series.getFilledRowCount();
     }
 
     @Override
