@@ -45,9 +45,10 @@ public record FitOptions(
         PLAIN
     }
 
-    /** Returns whether a fit of {@code order} has a mean. */
-    public boolean includesMean(Order order) {
-        return includeMean == null ? order.getDifferencingLag() == 0 : includeMean;
+    /** Returns what a fit of {@code order} estimates. */
+    public ModelSpec getSpec(Order order) {
+        boolean hasMean = includeMean == null ? order.getDifferencingLag() == 0 : includeMean;
+        return hasMean ? ModelSpec.ofMean(order) : ModelSpec.of(order);
     }
 
     public FitOptions withMethod(Method value) {

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 /**
  * A complete fit. The components are all that needs storing: the model forecasts without its table.
  *
- * @param coefficients in the layout that {@link Order} describes
+ * @param coefficients in the layout of {@link #getSpec}
  * @param standardErrors in the same layout; NaN where the Hessian gives none, as it may on the boundary
  * @param rowCount the length of the series before differencing; a fit by likelihood counts only its readings
  * @param atBoundary whether a partial autocorrelation ended on the stationarity or invertibility bound
@@ -20,7 +20,7 @@ public record FittedModel(
         double[] coefficients,
         double[] standardErrors,
         long rowCount,
-        LikelihoodSums sums,
+        FitSums sums,
         boolean atBoundary,
         int iterationCount,
         int passCount,
@@ -44,7 +44,7 @@ public record FittedModel(
                 coefficients,
                 standardErrors,
                 rowCount,
-                LikelihoodSums.ofCompleteRows(order, rowCount, sumOfSquares),
+                FitSums.ofCompleteRows(order, rowCount, sumOfSquares),
                 atBoundary,
                 iterationCount,
                 passCount,
@@ -95,18 +95,22 @@ public record FittedModel(
                 lastResiduals);
     }
 
+    public ModelSpec getSpec() {
+        return ModelSpec.inferLayout(order, coefficients.length);
+    }
+
     public boolean hasMean() {
-        return coefficients.length > order.getCoefficientCount();
+        return getSpec().hasMean();
     }
 
     /** Returns the mean of the differenced series, or 0 if none was fitted. */
     public double getMean() {
-        return hasMean() ? coefficients[order.getCoefficientCount()] : 0;
+        return getSpec().getMean(coefficients);
     }
 
     /** Returns NaN if no mean was fitted. */
     public double getMeanStandardError() {
-        return hasMean() ? standardErrors[order.getCoefficientCount()] : Double.NaN;
+        return hasMean() ? standardErrors[getSpec().getRegressorOffset()] : Double.NaN;
     }
 
     public double[] getArCoefficients(int factorIndex) {

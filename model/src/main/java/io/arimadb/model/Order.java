@@ -12,8 +12,8 @@ import java.util.stream.Collectors;
 /**
  * A multiplicative ARIMA order, such as {@code (2,0,1)(1,0,1)[48](0,1,1)[336]}.
  *
- * <p>A coefficient vector lists each factor's AR and then MA coefficients, factor by factor, and ends with the mean if
- * one is fitted. This is R's layout.
+ * <p>A coefficient vector lists each factor's AR and then MA coefficients, factor by factor. {@link ModelSpec} appends
+ * those of the regressors.
  *
  * @param factors the non-seasonal factor, whose period is 1, then the seasonal factors by increasing period
  */
@@ -96,7 +96,7 @@ public record Order(List<Factor> factors) {
         return factors.size() > 1;
     }
 
-    /** Returns the number of AR and MA coefficients, which is also the index of the mean. */
+    /** Returns the number of AR and MA coefficients. */
     public int getCoefficientCount() {
         return getArOffset(factors.size());
     }

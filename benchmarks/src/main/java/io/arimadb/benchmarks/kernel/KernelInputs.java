@@ -28,8 +28,7 @@ final class KernelInputs {
 
     /** Returns invertible coefficients, with a mean if a default fit of {@code order} has one. */
     static double[] createCoefficients(Order order) {
-        double[] coefficients =
-                new double[order.getCoefficientCount() + (FitOptions.DEFAULT.includesMean(order) ? 1 : 0)];
+        double[] coefficients = new double[FitOptions.DEFAULT.getSpec(order).getCoefficientCount()];
         Arrays.fill(coefficients, 0.6 / Math.max(1, order.factors().getFirst().q()));
         return coefficients;
     }

@@ -156,9 +156,9 @@ public final class Estimator {
     }
 
     private SummaryLevels summarizeSeries(ChunkedSeries series, Order order) {
-        SeriesChecks.checkRowCount(series.getRowCount(), order, options.includesMean(order));
-        SummaryLevels levels = new SummaryLevels(series, order, options.includesMean(order));
-        SeriesChecks.checkVariationForFit(levels.getSummary(), order, options.includesMean(order));
+        SeriesChecks.checkRowCount(series.getRowCount(), options.getSpec(order));
+        SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
+        SeriesChecks.checkVariationForFit(levels.getSummary(), options.getSpec(order));
         return levels;
     }
 
@@ -195,10 +195,7 @@ public final class Estimator {
     private Minimization findMinimization(ChunkedSeries series, Order order) {
         return getMemo(minimizations, order)
                 .get(() -> dropDerivatives(minimizeOnChunks(
-                        series,
-                        order,
-                        new SummaryLevels(series, order, options.includesMean(order)),
-                        FitListener.NONE)));
+                        series, order, new SummaryLevels(series, options.getSpec(order)), FitListener.NONE)));
     }
 
     /** A search keeps hundreds of minimizations as starts, and a Hessian takes up to 600 KB. */

@@ -146,7 +146,7 @@ final class FoldedEvaluation {
             case GRADIENT -> 2;
             case HESSIAN -> 3;
         };
-        double mean = recurrence.getShape().hasMean() ? -weights[order.getCoefficientCount()] : 0;
+        double mean = recurrence.getShape().spec().hasMean() ? -weights[order.getCoefficientCount()] : 0;
         return new PeriodFold.Parameters(folded.period(), weights[folded.offset()], chainLength, mean);
     }
 

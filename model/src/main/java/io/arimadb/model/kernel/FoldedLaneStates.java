@@ -44,7 +44,7 @@ final class FoldedLaneStates {
         return task.seeding() == Seeding.LANES
                 && recurrence.getPrecision() == Precision.DOUBLE
                 && shape.derivativeOrder() == DerivativeOrder.HESSIAN
-                && !shape.hasMean()
+                && !shape.spec().hasMean()
                 && task.decayLength() > (long) LANE_COUNT * laneLength
                 && FoldedEvaluation.supportsOrder(shape.order())
                 && MIN_SEEDS_PER_LANE * FoldedEvaluation.getSeedLength(recurrence) <= laneLength;

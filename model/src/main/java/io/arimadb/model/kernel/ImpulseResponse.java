@@ -69,7 +69,7 @@ final class ImpulseResponse {
     /** Returns whether the state of {@code recurrence} is short, in doubles, and linear in its differenced rows. */
     static boolean supportsRecurrence(Recurrence recurrence) {
         return recurrence.getPrecision() == Precision.DOUBLE
-                && !recurrence.getShape().hasMean()
+                && !recurrence.getShape().spec().hasMean()
                 && !recurrence.getShape().order().isSeasonal()
                 && recurrence.getGraphs().exact().getStateLength() <= MAX_STATE_LENGTH;
     }

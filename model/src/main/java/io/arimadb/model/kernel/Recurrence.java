@@ -1,11 +1,10 @@
 package io.arimadb.model.kernel;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.FilterGraph.StateBlock;
 import io.arimadb.model.kernel.RecurrenceDefinition.Gain;
@@ -59,8 +58,6 @@ public final class Recurrence {
 
     /** Creates the recurrence at {@code coefficients}, rounded to {@code precision}. */
     public Recurrence(Order order, DD[] coefficients, DerivativeOrder derivativeOrder, Precision precision) {
-        int meanCount = coefficients.length - order.getCoefficientCount();
-        checkArgument(meanCount == 0 || meanCount == 1, "%s coefficients for order %s", coefficients.length, order);
         this.precision = precision;
         this.coefficients = precision.decodeNumbers(precision.encodeNumbers(coefficients));
         parameters = new Parameters(
@@ -68,7 +65,7 @@ public final class Recurrence {
                 ImmutableDoubleArray.copyOf(precision.encodeNumbers(this.coefficients)),
                 derivativeOrder,
                 precision);
-        shape = new RecurrenceShape(order, meanCount == 1, derivativeOrder);
+        shape = new RecurrenceShape(ModelSpec.inferLayout(order, coefficients.length), derivativeOrder);
         graphs = FilterGraph.getVariants(shape);
         DD[] weighted = DoubleDoubles.createZeros(order.getCoefficientCount() + 1);
         System.arraycopy(coefficients, 0, weighted, 0, coefficients.length);

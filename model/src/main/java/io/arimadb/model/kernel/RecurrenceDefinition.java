@@ -205,7 +205,7 @@ final class RecurrenceDefinition {
     private Operand defineCenteredSeries() {
         Operand series = new Operand(Program.INPUT, 0);
         Term mean = new Term(ONE, order.getCoefficientCount());
-        return shape.hasMean() || isCenteringFused() ? addFilter(series, List.of(mean)) : series;
+        return shape.spec().hasMean() || isCenteringFused() ? addFilter(series, List.of(mean)) : series;
     }
 
     /**
@@ -333,7 +333,7 @@ final class RecurrenceDefinition {
                 coefficients.add(new Coefficient(Kind.MA, factorIndex, degree));
             }
         }
-        if (shape.hasMean()) {
+        if (shape.spec().hasMean()) {
             coefficients.add(new Coefficient(Kind.MEAN, 0, 0));
         }
         return coefficients;

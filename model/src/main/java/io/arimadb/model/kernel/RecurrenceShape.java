@@ -1,37 +1,42 @@
 package io.arimadb.model.kernel;
 
+import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
 import java.util.List;
 
 /** Everything but the coefficients' values that determines a recurrence. */
-record RecurrenceShape(Order order, boolean hasMean, DerivativeOrder derivativeOrder) {
+record RecurrenceShape(ModelSpec spec, DerivativeOrder derivativeOrder) {
     static final int MAX_COMMON_P = 5;
     static final int MAX_COMMON_Q = 3;
 
+    Order order() {
+        return spec.order();
+    }
+
     /** Returns whether {@link KernelWarmUp} compiles this shape's vector loops ahead of time. */
     boolean isCommon() {
-        Factor factor = order.factors().getFirst();
+        Factor factor = order().factors().getFirst();
         return derivativeOrder == DerivativeOrder.GRADIENT
-                && order.factors().size() == 1
+                && order().factors().size() == 1
                 && factor.p() <= MAX_COMMON_P
                 && factor.q() <= MAX_COMMON_Q;
     }
 
     /** Returns whether this shape's vector loops are those that all seasonal orders share (journal/seasonal-seeding.md). */
     boolean isSeasonalGradient() {
-        return derivativeOrder == DerivativeOrder.GRADIENT && order.isSeasonal();
+        return derivativeOrder == DerivativeOrder.GRADIENT && order().isSeasonal();
     }
 
     RecurrenceShape withoutDifferencing() {
-        List<Factor> factors = order.factors().stream()
+        List<Factor> factors = order().factors().stream()
                 .map(factor -> new Factor(factor.p(), 0, factor.q(), factor.period()))
                 .toList();
-        return new RecurrenceShape(new Order(factors), hasMean, derivativeOrder);
+        return new RecurrenceShape(spec.withOrder(new Order(factors)), derivativeOrder);
     }
 
     int getCoefficientCount() {
-        return order.getCoefficientCount() + (hasMean ? 1 : 0);
+        return spec.getCoefficientCount();
     }
 
     /** Returns the number of sums: the SSE, then the gradient, then the Hessian's lower triangle by rows. */

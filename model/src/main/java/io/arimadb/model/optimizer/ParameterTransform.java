@@ -2,7 +2,7 @@ package io.arimadb.model.optimizer;
 
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.LagPolynomials;
-import io.arimadb.model.Order;
+import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order.Polynomial;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,16 +48,15 @@ public final class ParameterTransform {
     /** The factor from a polynomial's Durbin-Levinson coefficient, or the mean's coordinate, to the coefficient. */
     private final double[] scales;
 
-    private ParameterTransform(
-            Order order, boolean includeMean, double sampleMean, double standardDeviation, long rowCount) {
-        this.meanIndex = order.getCoefficientCount();
+    private ParameterTransform(ModelSpec spec, double sampleMean, double standardDeviation, long rowCount) {
+        meanIndex = spec.getRegressorOffset();
         this.sampleMean = sampleMean;
         this.standardDeviation = standardDeviation;
-        arPolynomials = order.getArPolynomials();
-        maPolynomials = order.getMaPolynomials();
+        arPolynomials = spec.order().getArPolynomials();
+        maPolynomials = spec.order().getMaPolynomials();
         polynomials.addAll(arPolynomials);
         polynomials.addAll(maPolynomials);
-        scales = new double[meanIndex + (includeMean ? 1 : 0)];
+        scales = new double[spec.getCoefficientCount()];
         Arrays.fill(scales, 0, meanIndex, 1);
         Arrays.fill(scales, meanIndex, scales.length, standardDeviation);
         bounds = new double[scales.length];
@@ -71,8 +70,8 @@ public final class ParameterTransform {
 
     /** Creates the transform for a differenced series of {@code rowCount} rows with the given sample moments. */
     public static ParameterTransform create(
-            Order order, boolean includeMean, double sampleMean, double standardDeviation, long rowCount) {
-        return new ParameterTransform(order, includeMean, sampleMean, standardDeviation, rowCount);
+            ModelSpec spec, double sampleMean, double standardDeviation, long rowCount) {
+        return new ParameterTransform(spec, sampleMean, standardDeviation, rowCount);
     }
 
     public int getDimension() {

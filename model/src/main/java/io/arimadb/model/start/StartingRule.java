@@ -97,7 +97,7 @@ public final class StartingRule {
      * @param nestedMinima by the orders of {@link #listNestedOrders}, in that sequence and in their own coordinates
      */
     public Starts chooseStarts(ChunkedSeries series, Order order, Map<Order, Start> nestedMinima) {
-        SummaryLevels levels = new SummaryLevels(series, order, options.includesMean(order));
+        SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
         Start zero = Start.ofZero(levels.getTransform().getDimension());
         if (options.initialValues() == InitialValues.ZERO) {
             return new Starts(List.of(zero), null);
@@ -196,7 +196,7 @@ public final class StartingRule {
      */
     private End approximateMinimum(ChunkedSeries series, Order order) {
         return approximateMinima.computeIfAbsent(order, _ -> new Memo<>()).get(() -> {
-            SummaryLevels levels = new SummaryLevels(series, order, options.includesMean(order));
+            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
             End best =
                     levels.approximateMinimum(findBestRun(series, order).end().point());
             for (Order nested : NestedOrders.listWithSmallerQ(order)) {
@@ -218,7 +218,7 @@ public final class StartingRule {
     /** Compares runs on the first level of the summary, from the nested orders' best runs and from fixed points. */
     private Exploration findExploration(ChunkedSeries series, Order order) {
         return runs.computeIfAbsent(order, _ -> new Memo<>()).get(() -> {
-            SummaryLevels levels = new SummaryLevels(series, order, options.includesMean(order));
+            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
             Candidates candidates = new Candidates(levels);
             for (double[] point :
                     FixedStarts.listPoints(order, levels.getTransform().getDimension())) {

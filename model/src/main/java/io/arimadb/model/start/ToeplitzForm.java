@@ -5,6 +5,7 @@ import static io.arimadb.model.summary.LagSequences.dotShifted;
 import static io.arimadb.model.summary.LagSequences.reverse;
 
 import io.arimadb.model.LagPolynomials;
+import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Polynomial;
 import io.arimadb.model.kernel.DerivativeOrder;
@@ -81,8 +82,8 @@ final class ToeplitzForm {
             SeriesSummary.Interior interior,
             double[] taper,
             DerivativeOrder derivativeOrder) {
-        boolean hasMean = coefficients.length > order.getCoefficientCount();
-        double shift = (hasMean ? coefficients[coefficients.length - 1] : 0) - interior.center();
+        ModelSpec spec = ModelSpec.inferLayout(order, coefficients.length);
+        double shift = spec.getMean(coefficients) - interior.center();
         double[] products = LagSequences.mirror(Arrays.copyOf(interior.products(), taper.length / 2 + 1));
         double productShift = shift * (interior.rowCount() * shift - 2 * interior.sum());
         for (int k = 0; k < products.length; k++) {
@@ -93,7 +94,7 @@ final class ToeplitzForm {
         if (derivativeOrder != DerivativeOrder.VALUE) {
             form.maPolynomials.forEach(form::differentiateMa);
             form.arPolynomials.forEach(form::differentiateAr);
-            if (hasMean) {
+            if (spec.hasMean()) {
                 form.differentiateMean(2 * (interior.rowCount() * shift - interior.sum()), 2.0 * interior.rowCount());
             }
         }

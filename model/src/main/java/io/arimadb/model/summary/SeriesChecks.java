@@ -3,6 +3,7 @@ package io.arimadb.model.summary;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
+import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 
 /** Rejects the series on which an order has no estimate. */
@@ -14,16 +15,18 @@ public final class SeriesChecks {
 
     private SeriesChecks() {}
 
-    /** Requires more residuals after the longest MA lag than there are coefficients. */
-    public static void checkRowCount(long rowCount, Order order, boolean includeMean) {
-        int coefficientCount = order.getCoefficientCount() + (includeMean ? 1 : 0);
-        int requiredCount = order.getConditioningRowCount() + order.getMaLag() + coefficientCount + 1;
+    /** Requires more residuals than there are coefficients, and two that are the longest MA lag apart. */
+    public static void checkRowCount(long rowCount, ModelSpec spec) {
+        Order order = spec.order();
+        int requiredCount =
+                order.getConditioningRowCount() + Math.max(order.getMaLag(), spec.getCoefficientCount()) + 1;
         Arguments.checkRowCount("order " + order, rowCount, requiredCount);
     }
 
     /** Without AR coefficients or a mean, nothing can reproduce constant differences, so they must only not be zero. */
-    public static void checkVariationForFit(SeriesSummary summary, Order order, boolean includeMean) {
-        boolean fitsLevel = includeMean || order.getConditioningRowCount() > order.getDifferencingLag();
+    public static void checkVariationForFit(SeriesSummary summary, ModelSpec spec) {
+        Order order = spec.order();
+        boolean fitsLevel = spec.hasMean() || order.getConditioningRowCount() > order.getDifferencingLag();
         checkMeanSquare(
                 summary, order, summary.getVariance() + (fitsLevel ? 0 : summary.getMean() * summary.getMean()));
     }

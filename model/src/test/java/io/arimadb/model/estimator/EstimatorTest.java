@@ -27,6 +27,7 @@ import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.LocalSeries;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -135,10 +136,26 @@ class EstimatorTest {
                 .isEqualTo(fitChunked(values, "(2,1,2)", FitOptions.DEFAULT, 13));
     }
 
+    /** The expected values are those of R's {@code arima(method = "CSS")} at tightened tolerances. */
+    @Test
+    void seasonalOrderIsFittedOnceTwoResidualsAreTheLongestMaLagApart() {
+        double[] months = {
+            242.9, 235.6, 217.8, 201.9, 189.3, 166.1, 158.1, 157.0, 174.5, 192.5, 213.1, 231.8, 233.5, 232.3, 223.4,
+            196.5, 165.3, 160.5, 154.8, 160.1, 172.2, 200.6, 218.6, 230.6, 234.4, 227.4, 225.8
+        };
+        String order = "(0,1,1)(0,1,1)[12]";
+        double[] expected = {-0.74317627, 0.05751577};
+
+        assertRelativelyClose("sequential", fitSequential(months, order).coefficients(), expected, TOLERANCE);
+        assertRelativelyClose(
+                "chunked", fitChunked(months, order, FitOptions.DEFAULT, 4).coefficients(), expected, TOLERANCE);
+        assertRejected(Arrays.copyOf(months, 26), order, "needs at least 27, but the series has 26");
+    }
+
     @Test
     void rejectsSeriesWithoutAnEstimate() {
         assertRejected(new double[0], "(0,0,0)", "too few rows");
-        assertRejected(new double[] {1, 3, 2, 5}, "(1,1,1)", "order (1,1,1) needs at least 6, but the series has 4");
+        assertRejected(new double[] {1, 3, 2, 5}, "(1,1,1)", "order (1,1,1) needs at least 5, but the series has 4");
         assertRejected(tabulateValues(_ -> 0), "(1,0,1)", "the series is constant");
         assertRejected(tabulateValues(_ -> 0.1), "(1,0,1)", "the series is constant: every value is 0.1");
         assertRejected(tabulateValues(t -> 0.1 * t), "(1,1,1)", "constant after the differencing of order (1,1,1)");

@@ -14,6 +14,7 @@ import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.Lagging;
+import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
 import io.arimadb.model.kernel.ChunkMomentsTask;
@@ -206,7 +207,7 @@ class ChunkedObjectiveTest {
         Objective objective = new ChunkedObjective(series, OVER_DIFFERENCED, UNSEEDED, PassListener.NONE);
         assertThat(objective.evaluate(NEAR_UNIT_ROOT, GRADIENT).boundaryMismatch())
                 .isInfinite();
-        ParameterTransform transform = ParameterTransform.create(OVER_DIFFERENCED, false, 0, 1, 20_000);
+        ParameterTransform transform = ParameterTransform.create(ModelSpec.of(OVER_DIFFERENCED), 0, 1, 20_000);
         RowIteration.Result result = new RowIteration(
                         listener -> new ChunkedObjective(series, OVER_DIFFERENCED, UNSEEDED, listener),
                         20_000,

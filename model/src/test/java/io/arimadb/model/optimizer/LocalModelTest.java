@@ -2,6 +2,7 @@ package io.arimadb.model.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.TestSeries;
 import io.arimadb.model.iteration.Evaluation;
@@ -16,7 +17,8 @@ import net.jqwik.api.Property;
 class LocalModelTest {
     private static final Order ORDER = Order.parse("(3,0,3)(1,0,1)[4]");
     private static final double[] VALUES = TestSeries.simulateArma22(60, 1);
-    private static final ParameterTransform TRANSFORM = ParameterTransform.create(ORDER, true, 0.1, 1.5, VALUES.length);
+    private static final ParameterTransform TRANSFORM =
+            ParameterTransform.create(ModelSpec.ofMean(ORDER), 0.1, 1.5, VALUES.length);
     private static final int SECOND_MA_INDEX = 4;
 
     /** A wrong second derivative would leave an error that shrinks with the square of the step, not its cube. */

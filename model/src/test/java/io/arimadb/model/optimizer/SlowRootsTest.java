@@ -8,6 +8,7 @@ import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
+import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesGenerator;
@@ -115,7 +116,7 @@ class SlowRootsTest {
     }
 
     private static double[] minimizeWithCompensation(LocalSeries series, FittedModel model) {
-        ParameterTransform transform = new SummaryLevels(series, model.order(), false).getTransform();
+        ParameterTransform transform = new SummaryLevels(series, ModelSpec.of(model.order())).getTransform();
         NewtonOptimizer.Result minimum = NewtonOptimizer.minimize(
                 coefficients -> evaluateWithCompensation(series, model.order(), coefficients),
                 transform,

@@ -8,10 +8,10 @@ package io.arimadb.model;
  * @param residualCount the number of one-step errors in the sums
  * @param observationCount {@code residualCount} plus the readings that serve only as AR lags, which is R's {@code nobs}
  */
-public record LikelihoodSums(double sumOfSquares, double logDeterminant, long residualCount, long observationCount) {
+public record FitSums(double sumOfSquares, double logDeterminant, long residualCount, long observationCount) {
     /** Returns the sums of a conditional sum of squares on {@code rowCount} rows without gaps. */
-    public static LikelihoodSums ofCompleteRows(Order order, long rowCount, double sumOfSquares) {
-        return new LikelihoodSums(
+    public static FitSums ofCompleteRows(Order order, long rowCount, double sumOfSquares) {
+        return new FitSums(
                 sumOfSquares, 0, rowCount - order.getConditioningRowCount(), rowCount - order.getDifferencingLag());
     }
 
@@ -26,8 +26,8 @@ public record LikelihoodSums(double sumOfSquares, double logDeterminant, long re
     }
 
     /** Returns these sums for {@code rowCountChange} more rows, with {@code sumOfSquares} times {@code scale}. */
-    LikelihoodSums adjustRows(long rowCountChange, double scale) {
-        return new LikelihoodSums(
+    FitSums adjustRows(long rowCountChange, double scale) {
+        return new FitSums(
                 sumOfSquares * scale,
                 logDeterminant,
                 residualCount + rowCountChange,

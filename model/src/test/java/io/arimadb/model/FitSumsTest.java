@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
 
-class LikelihoodSumsTest {
+class FitSumsTest {
     @Test
     void logLikelihoodIsTheSumOfNormalLogDensities() {
         // The errors 2 and -3 have the relative variances 4 and 1, so the best residual variance is 5.
-        LikelihoodSums sums = new LikelihoodSums(4.0 / 4 + 9, Math.log(4), 2, 2);
+        FitSums sums = new FitSums(4.0 / 4 + 9, Math.log(4), 2, 2);
 
         assertThat(sums.getResidualVariance()).isEqualTo(5);
         assertThat(sums.getLogLikelihood())
@@ -22,8 +22,8 @@ class LikelihoodSumsTest {
     }
 
     private static double computeUnitEffect(Order order) {
-        return LikelihoodSums.ofCompleteRows(order, 100, 7e6).getLogLikelihood()
-                - LikelihoodSums.ofCompleteRows(order, 100, 7).getLogLikelihood();
+        return FitSums.ofCompleteRows(order, 100, 7e6).getLogLikelihood()
+                - FitSums.ofCompleteRows(order, 100, 7).getLogLikelihood();
     }
 
     private static double computeLogDensity(double error, double variance) {
