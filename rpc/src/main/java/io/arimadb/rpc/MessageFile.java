@@ -33,6 +33,11 @@ public record MessageFile<T extends MessageLite>(int magic, int version, Parser<
     private static final Logger LOGGER = LoggerFactory.getLogger(MessageFile.class);
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
+    /** Returns this format for writing at {@code earlierVersion}, which the cluster version may still require. */
+    public MessageFile<T> withVersion(int earlierVersion) {
+        return new MessageFile<>(magic, earlierVersion, parser);
+    }
+
     public static long getFileSize(MessageLite message) {
         return (long) HEADER_BYTES + message.getSerializedSize() + Integer.BYTES;
     }

@@ -2,7 +2,6 @@ package io.arimadb.rpc;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.model.draw.GapSampler;
 import io.grpc.ClientCall;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
@@ -12,19 +11,15 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The headers by which both ends of a call verify each other. Protobuf ignores unknown fields, so a node of another release
- * would misread a request without any error, and an address may come to belong to another node.
+ * The headers by which both ends of a call verify each other. Protobuf ignores unknown fields, so a node that shares no cluster version
+ * with the caller would misread a request without any error, and an address may come to belong to another node.
  */
 final class RpcProtocol {
-    /**
-     * Increase the first number with every release that changes a message or its meaning. All nodes must also draw the same missing values.
-     * Releases up to 0.4.0 send no version.
-     */
-    static final String VERSION = "3." + GapSampler.VERSION;
-
+    /** The sender's {@link VersionRange}. Releases 0.5.0 to 0.5.2 send a number instead, and earlier ones nothing. */
     static final Metadata.Key<String> VERSION_KEY = createKey("arimadb-protocol-version");
     /** Absent while the caller does not know its cluster. */
     static final Metadata.Key<String> CLUSTER_KEY = createKey("arimadb-cluster-id");
@@ -39,7 +34,7 @@ final class RpcProtocol {
         return Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER);
     }
 
-    /** Refuses a call of another protocol version, and names the version in the reply to any other. */
+    /** Refuses a caller that shares no cluster version with this node, and names this node's range in every reply. */
     static <Q, R> ServerCall.Listener<Q> checkRequest(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         ServerCall<Q, R> versionedCall = new SimpleForwardingServerCall<>(call) {
@@ -53,10 +48,9 @@ final class RpcProtocol {
                 super.close(status, addVersion(trailers));
             }
         };
-        String version = headers.get(VERSION_KEY);
-        return VERSION.equals(version)
-                ? next.startCall(versionedCall, headers)
-                : refuseCall(versionedCall, describeVersionMismatch("the calling node", version));
+        return findVersionMismatch("the calling node", headers)
+                .map(mismatch -> refuseCall(versionedCall, mismatch))
+                .orElseGet(() -> next.startCall(versionedCall, headers));
     }
 
     /** Ends a call that this node must not handle, and makes the caller resolve its address again. */
@@ -68,7 +62,7 @@ final class RpcProtocol {
         return new ServerCall.Listener<>() {};
     }
 
-    /** Returns a call that names its caller's cluster and version, and fails if the reply has another version. */
+    /** Returns a call that names its caller's cluster and version range, and fails if the reply's range does not overlap it. */
     static <Q, R> ClientCall<Q, R> checkReplies(
             ClientCall<Q, R> call, NodeAddress address, String clusterId, Runnable mismatchListener) {
         return new SimpleForwardingClientCall<>(call) {
@@ -87,13 +81,21 @@ final class RpcProtocol {
     }
 
     private static Metadata addVersion(Metadata headers) {
-        headers.put(VERSION_KEY, VERSION);
+        headers.put(VERSION_KEY, VersionRange.SUPPORTED.toString());
         return headers;
     }
 
-    private static String describeVersionMismatch(String peerName, @Nullable String version) {
-        return "%s runs another release: it has protocol version %s, expected %s; run the same release on all nodes"
-                .formatted(peerName, version == null ? "0" : version, VERSION);
+    private static Optional<String> findVersionMismatch(String peerName, Metadata headers) {
+        Optional<VersionRange> range =
+                Optional.ofNullable(headers.get(VERSION_KEY)).flatMap(VersionRange::tryParse);
+        if (range.isEmpty()) {
+            return Optional.of(peerName
+                    + " runs another release, which has no cluster version; stop all nodes, and upgrade them together");
+        }
+        return range.filter(peerRange -> !peerRange.overlaps(VersionRange.SUPPORTED))
+                .map(peerRange ->
+                        "%s runs another release: it supports cluster versions %s, and the other end of the call %s; run releases that share a version"
+                                .formatted(peerName, peerRange, VersionRange.SUPPORTED));
     }
 
     private static StatusRuntimeException createRefusal(String reason) {
@@ -144,10 +146,8 @@ final class RpcProtocol {
         }
 
         private void checkVersion(Metadata headers) {
-            String version = headers.get(VERSION_KEY);
-            if (!VERSION.equals(version)) {
-                refusal = createRefusal(describeVersionMismatch("the node at " + address, version));
-            }
+            findVersionMismatch("the node at " + address, headers)
+                    .ifPresent(mismatch -> refusal = createRefusal(mismatch));
         }
     }
 }

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.model.draw.GapSampler;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.WitnessServiceGrpc;
@@ -38,6 +37,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both ends of a call verify the release, the cluster and the node, and a channel to the wrong node is replaced. */
@@ -135,21 +135,25 @@ class NodeIdentityTest {
         }
     }
 
-    /** Release 0.5.1 sends version 2. */
-    @Test
-    void callOfANodeThatDrawsOtherValuesIsRefused() {
-        String otherDrawVersion = RpcProtocol.VERSION.replace("." + GapSampler.VERSION, "." + (GapSampler.VERSION + 1));
-        try (RpcServer server =
-                RpcServer.start(HOST, 0, null, List.of(new WitnessServiceGrpc.WitnessServiceImplBase() {}))) {
-            for (String version : List.of("2", otherDrawVersion)) {
-                Metadata headers = new Metadata();
-                headers.put(RpcProtocol.VERSION_KEY, version);
+    /** Release 0.5.1 sends 2, and 0.5.2 also the version of its drawn values. */
+    @ParameterizedTest
+    @CsvSource({
+        "2, which has no cluster version",
+        "3.4, which has no cluster version",
+        "1000 to 1001, it supports cluster versions 1000 to 1001"
+    })
+    void callerWithoutASharedClusterVersionIsRefused(String versionHeader, String expectedMessage) {
+        try (RpcServer server = RpcServer.start(HOST, 0, null, List.of(createService(false)))) {
+            assertRefused(overrideVersion(getChannel(server), versionHeader), expectedMessage);
+        }
+    }
 
-                assertRefused(
-                        ClientInterceptors.intercept(
-                                getChannel(server), MetadataUtils.newAttachHeadersInterceptor(headers)),
-                        "runs another release: it has protocol version " + version);
-            }
+    @Test
+    void callerOfALaterReleaseThatSharesAClusterVersionIsServed() {
+        VersionRange laterRange = new VersionRange(VersionRange.SUPPORTED.maxVersion(), 1000);
+        try (RpcServer server = RpcServer.start(HOST, 0, null, List.of(createService(false)))) {
+            assertThat(getLogIndex(overrideVersion(getChannel(server), laterRange.toString())))
+                    .isEqualTo(7);
         }
     }
 
@@ -190,8 +194,14 @@ class NodeIdentityTest {
     /** Stands for a host name that resolves to the server of {@code channel}. */
     private static Channel overrideAddress(Channel channel, String address) {
         Metadata headers = new Metadata();
-        headers.put(RpcProtocol.VERSION_KEY, RpcProtocol.VERSION);
+        headers.put(RpcProtocol.VERSION_KEY, VersionRange.SUPPORTED.toString());
         headers.put(RpcProtocol.ADDRESS_KEY, address);
+        return ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(headers));
+    }
+
+    private static Channel overrideVersion(Channel channel, String versionHeader) {
+        Metadata headers = new Metadata();
+        headers.put(RpcProtocol.VERSION_KEY, versionHeader);
         return ClientInterceptors.intercept(channel, MetadataUtils.newAttachHeadersInterceptor(headers));
     }
 

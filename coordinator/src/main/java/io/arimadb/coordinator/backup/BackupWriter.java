@@ -18,8 +18,8 @@ final class BackupWriter {
     /** "ADBK". */
     static final int MAGIC = 0x4144424B;
 
-    /** Also covers the encodings of {@code RowBatchCodec} and {@code StoredFit}, which the records contain. */
-    static final int FORMAT_VERSION = 6;
+    /** Also covers the encodings of {@code RowBatchCodec} and {@code StoredFit}, which the records contain. A later format needs a new cluster version. */
+    static final int FORMAT_VERSION = 7;
 
     /** The rows of a record come from one block, so they are well below this limit. */
     static final int MAX_RECORD_BYTES = 256 << 20;

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CommandOutcome;
@@ -110,15 +111,16 @@ public abstract class AbstractCatalog implements Catalog {
         return () -> listeners.remove(listener);
     }
 
-    /** Logs this boot, which aborts the transactions of earlier boots. No other command is accepted before it. */
+    /** Logs this boot with its version range, which aborts the transactions of earlier boots. No other command is accepted before it. */
     protected final void startSession() {
         long previousBootId = CatalogStateMachine.getBootId(state, coordinatorId);
         if (previousBootId != bootId) {
             executeInSession(
                     0,
                     CatalogCommand.newBuilder()
-                            .setStartSession(
-                                    CatalogCommand.StartSession.newBuilder().setPreviousBootId(previousBootId))
+                            .setStartSession(CatalogCommand.StartSession.newBuilder()
+                                    .setPreviousBootId(previousBootId)
+                                    .setSupportedVersions(VersionRange.SUPPORTED.toMessage()))
                             .build());
         }
     }
@@ -196,7 +198,7 @@ public abstract class AbstractCatalog implements Catalog {
     private synchronized CatalogRecord createRecord(long epoch, CatalogCommand command) {
         pendingSequences.add(++lastSequence);
         return CatalogRecord.newBuilder()
-                .setFormatVersion(CatalogStateMachine.FORMAT_VERSION)
+                .setFormatVersion(state.getClusterVersion().getCatalogFormat())
                 .setCoordinatorId(coordinatorId)
                 .setBootId(bootId)
                 .setSequence(lastSequence)

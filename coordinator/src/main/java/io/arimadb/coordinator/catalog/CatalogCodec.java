@@ -19,6 +19,7 @@ public final class CatalogCodec {
         StoredCatalog.Builder message = encodeUsersAndIds(state)
                 .setLogIndex(state.logIndex)
                 .setLineage(state.lineage.toMessage())
+                .setVersions(state.versions.toMessage())
                 .setReplicationFactor(state.getReplicationFactor())
                 .setChunkRows(state.getChunkRows())
                 .setLastTransactionId(state.transactions.lastId());
@@ -48,6 +49,7 @@ public final class CatalogCodec {
         StateBuilder state = new StateBuilder();
         state.logIndex = message.getLogIndex();
         state.lineage = Lineage.decodeLineage(message.getLineage());
+        state.versions = VersionRegistry.fromMessage(message.getVersions());
         state.settings =
                 new ClusterSettings(message.getClusterId(), message.getReplicationFactor(), message.getChunkRows());
         state.transactions = new TransactionRegistry(TreePMap.empty(), message.getLastTransactionId());

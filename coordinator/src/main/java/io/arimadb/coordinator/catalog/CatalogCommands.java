@@ -1,7 +1,9 @@
 package io.arimadb.coordinator.catalog;
 
 import com.google.common.collect.Lists;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.FitOutcome;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogCommands {
     private CatalogCommands() {}
 
-    /** Sets the cluster's identity and creates its first administrator. It has no effect on an existing cluster. */
+    /** Sets the cluster's identity, gives it this release's latest version and creates its first administrator. It has no effect on an existing cluster. */
     public static CatalogCommand createCluster(
             String clusterId, int replicationFactor, int chunkRows, String administratorVerifier) {
         return CatalogCommand.newBuilder()
@@ -28,7 +30,26 @@ public final class CatalogCommands {
                         .setClusterId(clusterId)
                         .setReplicationFactor(replicationFactor)
                         .setChunkRows(chunkRows)
+                        .setClusterVersion(VersionRange.SUPPORTED.maxVersion())
                         .setAdministratorVerifier(administratorVerifier))
+                .build();
+    }
+
+    /** Refused unless every node of {@link CatalogState#getNodeVersions} supports {@code version}. */
+    public static CatalogCommand raiseClusterVersion(UserIdentity actor, ClusterVersion version) {
+        return CatalogCommand.newBuilder()
+                .setRaiseClusterVersion(CatalogCommand.RaiseClusterVersion.newBuilder()
+                        .setActor(actor.name())
+                        .setActorId(actor.id())
+                        .setClusterVersion(version.number()))
+                .build();
+    }
+
+    public static CatalogCommand reportWorkerVersions(int workerId, VersionRange supportedVersions) {
+        return CatalogCommand.newBuilder()
+                .setReportWorkerVersions(CatalogCommand.ReportWorkerVersions.newBuilder()
+                        .setWorkerId(workerId)
+                        .setSupportedVersions(supportedVersions.toMessage()))
                 .build();
     }
 

@@ -2,12 +2,15 @@ package io.arimadb.coordinator.catalog;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.BlockId;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 
 /** The immutable catalog after some prefix of the log. Successive states share structure, so holding one is cheap. */
@@ -17,6 +20,7 @@ public final class CatalogState {
     final long logIndex;
     final Lineage lineage;
     final ClusterSettings settings;
+    final VersionRegistry versions;
     final PSortedMap<Integer, Session> sessions;
     final UserRegistry users;
     final WorkerRegistry workers;
@@ -30,6 +34,7 @@ public final class CatalogState {
         logIndex = builder.logIndex;
         lineage = builder.lineage;
         settings = builder.settings;
+        versions = builder.versions;
         sessions = builder.sessions;
         users = builder.users;
         workers = builder.workers;
@@ -61,6 +66,32 @@ public final class CatalogState {
     /** Returns the maximum number of rows in a chunk, which never changes. */
     public int getChunkRows() {
         return settings.chunkRows();
+    }
+
+    public ClusterVersion getClusterVersion() {
+        return versions.clusterVersion();
+    }
+
+    /** Returns the coordinators that have ever joined, and then the workers that are not removed. */
+    public List<NodeVersions> getNodeVersions() {
+        return Stream.concat(
+                        sessions.keySet().stream()
+                                .map(id -> new NodeVersions(
+                                        NodeVersions.NodeType.COORDINATOR,
+                                        id,
+                                        versions.coordinatorRanges().get(id))),
+                        getWorkers().stream()
+                                .filter(worker -> worker.state() != WorkerState.REMOVED)
+                                .map(worker -> new NodeVersions(
+                                        NodeVersions.NodeType.WORKER,
+                                        worker.id(),
+                                        versions.workerRanges().get(worker.id()))))
+                .toList();
+    }
+
+    /** Returns whether {@code range} is the one that the worker has last reported. */
+    public boolean hasWorkerVersions(int workerId, VersionRange range) {
+        return range.equals(versions.workerRanges().get(workerId));
     }
 
     public Collection<User> getUsers() {

@@ -2,6 +2,8 @@ package io.arimadb.coordinator.catalog;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
@@ -14,8 +16,9 @@ import org.slf4j.LoggerFactory;
 
 /** The catalog's transition function. It is pure: the next state depends only on the state and the log entry. */
 public final class CatalogStateMachine {
-    /** Increase this whenever a record could be applied differently, such as when a command is added. */
-    public static final int FORMAT_VERSION = 7;
+    /** The latest format that this release applies. A record that could be applied differently needs a new {@link ClusterVersion}. */
+    public static final int MAX_FORMAT_VERSION =
+            VersionRange.SUPPORTED.getLatestVersion().getCatalogFormat();
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CatalogStateMachine.class);
 
@@ -33,11 +36,11 @@ public final class CatalogStateMachine {
      * @throws ArimadbException if a newer release wrote the record; skipping it would make the replicas diverge
      */
     public static CatalogState applyRecord(CatalogState state, CatalogRecord record, long term, long logIndex) {
-        if (record.getFormatVersion() > FORMAT_VERSION) {
+        if (record.getFormatVersion() > MAX_FORMAT_VERSION) {
             throw new ArimadbException(
                     ErrorCode.UNSUPPORTED_FORMAT_VERSION,
                     "catalog record %d has format version %d; this release reads up to %d"
-                            .formatted(logIndex, record.getFormatVersion(), FORMAT_VERSION));
+                            .formatted(logIndex, record.getFormatVersion(), MAX_FORMAT_VERSION));
         }
         CatalogState previous = record.getNonce() == 0 ? state : advanceLineage(state, record, term, logIndex);
         Session session = findSession(previous, record);

@@ -1,6 +1,8 @@
 package io.arimadb.coordinator.catalog;
 
 import com.google.protobuf.ByteString;
+import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogRecord;
@@ -37,7 +39,9 @@ final class CommandExecutor {
     private void dispatchCommand(CatalogCommand command) {
         switch (command.getKindCase()) {
             case CREATE_CLUSTER -> createCluster(command.getCreateCluster());
-            case START_SESSION -> next.transactions = next.transactions.closeTransactionsOf(record.getCoordinatorId());
+            case START_SESSION -> startSession(command.getStartSession());
+            case RAISE_CLUSTER_VERSION -> raiseClusterVersion(command.getRaiseClusterVersion());
+            case REPORT_WORKER_VERSIONS -> reportWorkerVersions(command.getReportWorkerVersions());
             case CREATE_USER -> next.users = next.users.createUser(command.getCreateUser());
             case ALTER_USER -> next.users = next.users.alterUser(command.getAlterUser());
             case DROP_USER -> dropUser(command.getDropUser());
@@ -71,9 +75,30 @@ final class CommandExecutor {
         if (previous.getClusterId().isEmpty()) {
             next.settings =
                     new ClusterSettings(command.getClusterId(), command.getReplicationFactor(), command.getChunkRows());
+            next.versions = next.versions.withClusterVersion(ClusterVersion.fromMessage(command.getClusterVersion()));
             next.users = next.users.putUser(
                     new User(UserIdentity.FIRST_ADMINISTRATOR, command.getAdministratorVerifier(), true));
         }
+    }
+
+    private void startSession(CatalogCommand.StartSession command) {
+        next.transactions = next.transactions.closeTransactionsOf(record.getCoordinatorId());
+        if (command.hasSupportedVersions()) {
+            next.versions = next.versions.putCoordinatorRange(
+                    record.getCoordinatorId(), VersionRange.fromMessage(command.getSupportedVersions()));
+        }
+    }
+
+    private void reportWorkerVersions(CatalogCommand.ReportWorkerVersions command) {
+        next.versions = next.versions.putWorkerRange(
+                command.getWorkerId(), VersionRange.fromMessage(command.getSupportedVersions()));
+    }
+
+    private void raiseClusterVersion(CatalogCommand.RaiseClusterVersion command) {
+        previous.users.checkAdministrator(
+                new UserIdentity(command.getActor(), command.getActorId()), "raise the cluster version");
+        next.versions =
+                next.versions.raiseVersion(new ClusterVersion(command.getClusterVersion()), previous.getNodeVersions());
     }
 
     private void dropUser(CatalogCommand.ChangeUser change) {

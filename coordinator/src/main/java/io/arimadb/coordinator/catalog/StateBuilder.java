@@ -10,6 +10,7 @@ final class StateBuilder {
     long logIndex;
     Lineage lineage = Lineage.EMPTY;
     ClusterSettings settings = new ClusterSettings("", 0, 0);
+    VersionRegistry versions = VersionRegistry.EMPTY;
     PSortedMap<Integer, Session> sessions = TreePMap.empty();
     UserRegistry users = UserRegistry.EMPTY;
     WorkerRegistry workers = WorkerRegistry.EMPTY;
@@ -25,6 +26,7 @@ final class StateBuilder {
         logIndex = state.logIndex;
         lineage = state.lineage;
         settings = state.settings;
+        versions = state.versions;
         sessions = state.sessions;
         users = state.users;
         workers = state.workers;

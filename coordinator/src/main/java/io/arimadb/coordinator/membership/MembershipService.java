@@ -8,6 +8,7 @@ import io.arimadb.coordinator.catalog.Lineage;
 import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.WorkerState;
 import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.DirectoryUpdate;
@@ -72,11 +73,13 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
     }
 
     private boolean isRegistered(Heartbeat heartbeat) {
-        return catalog.getLocalState()
-                .findWorker(heartbeat.getWorkerId())
+        CatalogState state = catalog.getLocalState();
+        return state.findWorker(heartbeat.getWorkerId())
                 .filter(worker -> worker.state() != WorkerState.REMOVED
                         && worker.diskId().equals(heartbeat.getDiskId())
-                        && worker.address().toString().equals(heartbeat.getAddress()))
+                        && worker.address().toString().equals(heartbeat.getAddress())
+                        && state.hasWorkerVersions(
+                                worker.id(), VersionRange.fromMessage(heartbeat.getSupportedVersions())))
                 .isPresent();
     }
 
@@ -98,6 +101,7 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
         private @Nullable Integer workerId;
         private boolean ended;
         private long sentIncarnation;
+        private int sentClusterVersion;
 
         HeartbeatObserver(StreamObserver<DirectoryUpdate> updates) {
             this.updates = updates;
@@ -121,6 +125,13 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
             }
             workerId = heartbeat.getWorkerId();
             membership.recordHeartbeat(streamId, heartbeat);
+            int clusterVersion = catalog.getLocalState().getClusterVersion().number();
+            if (clusterVersion != sentClusterVersion) {
+                sentClusterVersion = clusterVersion;
+                updates.onNext(DirectoryUpdate.newBuilder()
+                        .setClusterVersion(clusterVersion)
+                        .build());
+            }
             if (snapshot.version > heartbeat.getDirectoryVersion()) {
                 updates.onNext(snapshot.getUpdateSince(heartbeat.getDirectoryVersion()));
             }

@@ -11,6 +11,7 @@ import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.WorkerState;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.JoinClusterRequest;
@@ -37,6 +38,19 @@ record WorkerRegistrar(Catalog catalog, Membership membership, WorkerDirectory d
     JoinClusterResponse registerWorker(JoinClusterRequest request) {
         CatalogState state = catalog.readUnconfirmed();
         checkClusterId(state, request);
+        VersionRange range = VersionRange.fromMessage(request.getSupportedVersions());
+        String workerName = "the worker at " + request.getAddress();
+        range.checkSupport(workerName, state.getClusterVersion());
+        JoinClusterResponse response = assignIdentity(state, request);
+        if (!catalog.getLocalState().hasWorkerVersions(response.getWorkerId(), range)) {
+            catalog.execute(CatalogCommands.reportWorkerVersions(response.getWorkerId(), range));
+            // The version may have been raised since the read.
+            range.checkSupport(workerName, catalog.getLocalState().getClusterVersion());
+        }
+        return response;
+    }
+
+    private JoinClusterResponse assignIdentity(CatalogState state, JoinClusterRequest request) {
         NodeAddress address = NodeAddress.parse(request.getAddress());
         // Derived rather than random, so that a repeated request finds the registration that it has made.
         String newDiskId = UUID.nameUUIDFromBytes((request.getDiskId() + '@' + address).getBytes(UTF_8))

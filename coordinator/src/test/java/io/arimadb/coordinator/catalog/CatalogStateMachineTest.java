@@ -263,7 +263,7 @@ class CatalogStateMachineTest {
     @Test
     void recordOfNewerReleaseStopsTheReplica() {
         CatalogRecord record = CatalogRecord.newBuilder()
-                .setFormatVersion(CatalogStateMachine.FORMAT_VERSION + 1)
+                .setFormatVersion(CatalogStateMachine.MAX_FORMAT_VERSION + 1)
                 .build();
         assertRefused(
                 ErrorCode.UNSUPPORTED_FORMAT_VERSION,

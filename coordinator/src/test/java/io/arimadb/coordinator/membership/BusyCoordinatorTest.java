@@ -9,6 +9,7 @@ import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.DirectoryUpdate;
 import io.arimadb.rpc.proto.Heartbeat;
@@ -34,6 +35,7 @@ class BusyCoordinatorTest {
             .setWorkerId(1)
             .setDiskId("disk")
             .setAddress(WORKER_ADDRESS.toString())
+            .setSupportedVersions(VersionRange.SUPPORTED.toMessage())
             .build();
 
     private final InMemoryCatalog catalog = new InMemoryCatalog(1);
@@ -43,6 +45,7 @@ class BusyCoordinatorTest {
 
     BusyCoordinatorTest() {
         catalog.execute(CatalogCommands.replaceDiskId(WORKER_ADDRESS, "", "disk"));
+        catalog.execute(CatalogCommands.reportWorkerVersions(1, VersionRange.SUPPORTED));
     }
 
     @AfterEach

@@ -12,6 +12,7 @@ import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.WorkerIdCheck;
 import io.arimadb.rpc.proto.BlockData;
@@ -339,6 +340,7 @@ class MembershipTest {
                         .setClusterId(clusterId)
                         .setDiskId(diskId)
                         .setAddress(HOST + ":9")
+                        .setSupportedVersions(VersionRange.SUPPORTED.toMessage())
                         .build());
     }
 }

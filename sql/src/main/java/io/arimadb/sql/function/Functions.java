@@ -27,7 +27,8 @@ public final class Functions {
                     GenerateFunction.GENERATE,
                     MadlibFunctions.TRAIN,
                     MadlibFunctions.FORECAST,
-                    ClusterFunctions.DECOMMISSION_WORKER),
+                    ClusterFunctions.DECOMMISSION_WORKER,
+                    ClusterFunctions.RAISE_CLUSTER_VERSION),
             SqlFunction::name);
 
     private Functions() {}

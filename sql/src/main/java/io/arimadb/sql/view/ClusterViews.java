@@ -2,14 +2,18 @@ package io.arimadb.sql.view;
 
 import com.google.common.collect.ImmutableList;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.NodeVersions;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.maintenance.TableReplication;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.relation.View;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,7 +99,21 @@ final class ClusterViews {
                     .withColumn("chunk_rows", PgType.INT4, CatalogState::getChunkRows),
             scope -> Stream.of(scope.getCoordinator().getCatalog().readUnconfirmed()));
 
-    static final ImmutableList<View<?>> VIEWS = ImmutableList.of(CLUSTER, COORDINATORS, WORKERS, SEGMENTS, REPLICATION);
+    private static final View<VersionRow> VERSIONS = new View<>(
+            "arimadb_versions",
+            new RowType<VersionRow>()
+                    .withColumn("node_type", PgType.TEXT, row -> row.node().type())
+                    .withColumn("node_id", PgType.INT4, row -> row.node().nodeId())
+                    .withColumn("min_version", PgType.INT4, row -> row.getBound(VersionRange::minVersion))
+                    .withColumn("max_version", PgType.INT4, row -> row.getBound(VersionRange::maxVersion))
+                    .withColumn(
+                            "cluster_version",
+                            PgType.INT4,
+                            row -> row.clusterVersion().number()),
+            ClusterViews::listVersions);
+
+    static final ImmutableList<View<?>> VIEWS =
+            ImmutableList.of(CLUSTER, VERSIONS, COORDINATORS, WORKERS, SEGMENTS, REPLICATION);
 
     /** {@code index} is null for a worker whose segments are unknown. */
     record Segment(WorkerStatus worker, @Nullable Integer index) {
@@ -105,7 +123,20 @@ final class ClusterViews {
         }
     }
 
+    private record VersionRow(NodeVersions node, ClusterVersion clusterVersion) {
+        @Nullable
+        Integer getBound(ToIntFunction<VersionRange> getter) {
+            VersionRange range = node.range();
+            return range == null ? null : getter.applyAsInt(range);
+        }
+    }
+
     private ClusterViews() {}
+
+    private static Stream<VersionRow> listVersions(StatementScope scope) {
+        CatalogState state = scope.getCoordinator().getCatalog().readUnconfirmed();
+        return state.getNodeVersions().stream().map(node -> new VersionRow(node, state.getClusterVersion()));
+    }
 
     private static Stream<WorkerStatus> listWorkers(StatementScope scope) {
         // A lagging coordinator would omit a worker that has just joined, as if it had been removed.

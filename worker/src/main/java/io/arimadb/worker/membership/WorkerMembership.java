@@ -4,9 +4,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.DirectoryUpdate;
 import io.arimadb.rpc.proto.Heartbeat;
@@ -58,6 +60,7 @@ public final class WorkerMembership implements AutoCloseable {
     private final LongSupplier lostBlockCount;
     private volatile long directoryVersion;
     private volatile boolean isAccepted;
+    private volatile ClusterVersion clusterVersion = new ClusterVersion(VersionRange.SUPPORTED.minVersion());
 
     /** The retry loops whose latest attempt was refused as decommissioned. A recovery of the catalog can undo the removal. */
     private final Set<String> refusedLoopNames = ConcurrentHashMap.newKeySet();
@@ -114,6 +117,11 @@ public final class WorkerMembership implements AutoCloseable {
         return identityFile.getIdentity().getClusterId();
     }
 
+    /** Returns the version whose formats this worker may write. It may lag, and starts at the lowest one that this release supports. */
+    public ClusterVersion getClusterVersion() {
+        return clusterVersion;
+    }
+
     public String getDiskId() {
         return identityFile.getIdentity().getDiskId();
     }
@@ -162,6 +170,7 @@ public final class WorkerMembership implements AutoCloseable {
                 .setClusterId(identity.getClusterId())
                 .setDiskId(identity.getDiskId())
                 .setAddress(address.toString())
+                .setSupportedVersions(VersionRange.SUPPORTED.toMessage())
                 .setCatalogPosition(witness.getLatestPosition())
                 .build();
         JoinClusterResponse response = directory
@@ -201,6 +210,7 @@ public final class WorkerMembership implements AutoCloseable {
                 .setWorkerId(identity.getWorkerId())
                 .setDiskId(identity.getDiskId())
                 .setAddress(address.toString())
+                .setSupportedVersions(VersionRange.SUPPORTED.toMessage())
                 .setBootId(bootId)
                 .setCoreCount(Runtime.getRuntime().availableProcessors())
                 .addAllSegments(segmentUsage.get())
@@ -212,6 +222,10 @@ public final class WorkerMembership implements AutoCloseable {
 
     /** An update that is older than the directory comes from a lagging coordinator, and is ignored. */
     private synchronized void applyUpdate(DirectoryUpdate update) {
+        if (update.getClusterVersion() > clusterVersion.number()) {
+            clusterVersion = new ClusterVersion(update.getClusterVersion());
+            LOGGER.info("The cluster has version {}", clusterVersion.number());
+        }
         if (update.getVersion() > directoryVersion) {
             Map<Integer, NodeAddress> addresses = new HashMap<>(directory.getAddresses());
             update.getAddressesMap().forEach((workerId, text) -> addresses.put(workerId, NodeAddress.parse(text)));

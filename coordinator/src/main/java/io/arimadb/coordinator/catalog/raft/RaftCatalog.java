@@ -340,7 +340,9 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         GuardedTask task = new GuardedTask("catalog session", this::checkSession);
         while (!closed) {
             Blocking.sleep(joined.isDone() ? WITNESS_CHECK_INTERVAL : RETRY_CHECK_INTERVAL);
-            if (!closed && node.getAdmission().getStage() == Admission.Stage.VOTING) {
+            if (!closed
+                    && node.getAdmission().getStage() == Admission.Stage.VOTING
+                    && node.getVersionGuard().findMismatch().isEmpty()) {
                 task.run();
             }
         }
@@ -396,6 +398,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                             config.chunkRows(),
                             config.administratorVerifier()));
         }
+        node.getVersionGuard().checkCurrentVersion(getLocalState().getClusterVersion());
         LOGGER.info(
                 "Joined cluster {} at log index {}",
                 getLocalState().getClusterId(),

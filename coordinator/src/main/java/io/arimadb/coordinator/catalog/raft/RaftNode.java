@@ -14,6 +14,7 @@ import io.arimadb.coordinator.catalog.raft.admission.Admission;
 import io.arimadb.coordinator.catalog.raft.admission.DivergenceGuard;
 import io.arimadb.coordinator.catalog.raft.admission.RollbackGuard;
 import io.arimadb.coordinator.catalog.raft.admission.StallGuard;
+import io.arimadb.coordinator.catalog.raft.admission.VersionGuard;
 import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
 import io.arimadb.coordinator.catalog.raft.log.LogEntries;
 import io.arimadb.coordinator.catalog.raft.witness.CommitConfirmation;
@@ -80,6 +81,7 @@ final class RaftNode implements AutoCloseable {
     private final CatalogFiles files;
     private final RollbackGuard rollbackGuard;
     private final StallGuard stallGuard;
+    private final VersionGuard versionGuard;
     private final Consumer<CatalogState> stateListener;
     private final DivergenceGuard divergenceGuard;
     private final WorkerWitnesses witnesses;
@@ -124,6 +126,7 @@ final class RaftNode implements AutoCloseable {
         MessageFile.createDirectories(directory);
         files = new CatalogFiles(directory.toRealPath());
         history = new DiskHistoryStore(files.getHistoryFile(), config.coordinatorId(), coordinatorCount);
+        versionGuard = new VersionGuard(config.coordinatorId(), history);
         peers.setClusterId(history::getClusterId);
         logBounds = new PeerLogBounds(history, coordinatorCount);
         reports = catalog.getWitnessReports();
@@ -160,6 +163,7 @@ final class RaftNode implements AutoCloseable {
 
     void openLog() throws IOException {
         directoryLock = files.lockDirectory();
+        versionGuard.checkSavedVersion();
         recovery = CatalogPositions.FILE_FORMAT.findMessage(files.getRecoveryFile());
         server.start();
     }
@@ -262,14 +266,19 @@ final class RaftNode implements AutoCloseable {
         return history.getClusterId();
     }
 
+    VersionGuard getVersionGuard() {
+        return versionGuard;
+    }
+
     RollbackGuard getRollbackGuard() {
         return rollbackGuard;
     }
 
     /** Describes why this coordinator must refuse statements and cannot lead. */
     Optional<String> findFailure() {
-        return divergenceGuard
-                .findDivergence()
+        return versionGuard
+                .findMismatch()
+                .or(divergenceGuard::findDivergence)
                 .or(rollbackGuard::findRollback)
                 .or(() -> stallGuard.findWithdrawal().map(this::describeStall));
     }
@@ -358,7 +367,8 @@ final class RaftNode implements AutoCloseable {
         RaftServer.Division current = getDivision();
         // In this order, the commit index is at least that of the epoch's start, and the term at least that of
         // admission.
-        boolean isVoter = admission.getStage() == Admission.Stage.VOTING;
+        boolean isVoter = admission.getStage() == Admission.Stage.VOTING
+                && versionGuard.findMismatch().isEmpty();
         long epoch = getLeaderEpoch();
         long commitIndex = current.getRaftLog().getLastCommittedIndex();
         long term = current.getInfo().getCurrentTerm();
@@ -469,7 +479,10 @@ final class RaftNode implements AutoCloseable {
     }
 
     private Optional<String> findWithdrawal() {
-        return divergenceGuard.isOutvoted() ? divergenceGuard.findDivergence() : stallGuard.findWithdrawal();
+        return versionGuard
+                .findMismatch()
+                .or(() ->
+                        divergenceGuard.isOutvoted() ? divergenceGuard.findDivergence() : stallGuard.findWithdrawal());
     }
 
     /** Only the latest log is certain to list workers that have seen any later commit, so the coordinator that has it surveys. */

@@ -29,7 +29,7 @@ record SnapshotSource(TermIndex lastEntry, long byteCount, CheckedConsumer<Outpu
         return new SnapshotSource(
                 lastEntry,
                 MessageFile.getFileSize(message),
-                output -> SnapshotFiles.FORMAT.writeContent(output, message));
+                output -> SnapshotFiles.getWriteFormat(state).writeContent(output, message));
     }
 
     /** Returns the reply to the last part, or the first refusal. */

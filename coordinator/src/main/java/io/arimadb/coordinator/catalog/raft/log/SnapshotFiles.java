@@ -19,7 +19,7 @@ import org.apache.ratis.util.MD5FileUtil;
 /** Catalog snapshots as Ratis stores them: a file named by its last entry, beside its MD5 digest. */
 public final class SnapshotFiles {
     public static final MessageFile<StoredCatalog> FORMAT =
-            new MessageFile<>(0x41524353, CatalogStateMachine.FORMAT_VERSION, StoredCatalog.parser());
+            new MessageFile<>(0x41524353, CatalogStateMachine.MAX_FORMAT_VERSION, StoredCatalog.parser());
 
     /** A snapshot that is durable under a temporary name. */
     public record WrittenSnapshot(Path file, MD5Hash digest) {
@@ -29,6 +29,11 @@ public final class SnapshotFiles {
     }
 
     private SnapshotFiles() {}
+
+    /** Returns the format of the cluster version of {@code state}, which every coordinator reads. */
+    public static MessageFile<StoredCatalog> getWriteFormat(CatalogState state) {
+        return FORMAT.withVersion(state.getClusterVersion().getCatalogFormat());
+    }
 
     /** Returns the latest first. */
     public static List<Path> listSnapshots(CatalogFiles files) throws IOException {
@@ -63,7 +68,7 @@ public final class SnapshotFiles {
     public static WrittenSnapshot writeSnapshot(CatalogFiles files, CatalogState state) throws IOException {
         Path file = files.createTemporarySnapshotPath();
         try {
-            FORMAT.writeMessage(file, CatalogCodec.encodeState(state));
+            getWriteFormat(state).writeMessage(file, CatalogCodec.encodeState(state));
             return WrittenSnapshot.of(file);
         } catch (IOException e) {
             Files.deleteIfExists(file);

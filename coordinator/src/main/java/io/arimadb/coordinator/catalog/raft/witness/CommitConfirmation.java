@@ -69,7 +69,12 @@ public final class CommitConfirmation {
     /** The other records are acknowledged to no client. Their work is repeated if they are lost. */
     public static boolean isRequired(CatalogRecord record) {
         return switch (record.getCommand().getKindCase()) {
-            case CREATE_CLUSTER, START_SESSION, REGISTER_WORKER, BEGIN_TRANSACTION, ABORT_TRANSACTION -> false;
+            case CREATE_CLUSTER,
+                    START_SESSION,
+                    REGISTER_WORKER,
+                    REPORT_WORKER_VERSIONS,
+                    BEGIN_TRANSACTION,
+                    ABORT_TRANSACTION -> false;
             default -> record.getEpoch() == 0;
         };
     }

@@ -7,6 +7,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
 import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.MessageFile;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.ConfirmedCommit;
@@ -31,7 +32,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class DiskHistoryStore {
     public static final MessageFile<StoredDiskHistory> FORMAT =
-            new MessageFile<>(0x41524448, 5, StoredDiskHistory.parser());
+            new MessageFile<>(0x41524448, 6, StoredDiskHistory.parser());
 
     private static final long UNVERIFIED_COPY = -1;
 
@@ -148,6 +149,7 @@ public final class DiskHistoryStore {
                             : other.getSavedCommitIndexes(id));
         }
         recordConfirmation(other.getConfirmedCommit());
+        recordClusterVersion(other.getClusterVersion());
         return hasNewBoot;
     }
 
@@ -168,6 +170,11 @@ public final class DiskHistoryStore {
                     "the data directory of coordinator %d belongs to cluster %s, not to %s"
                             .formatted(coordinatorId, history.getClusterId(), clusterId));
         }
+    }
+
+    /** Returns a lower bound of the cluster version. */
+    public synchronized ClusterVersion getClusterVersion() {
+        return ClusterVersion.fromMessage(history.getClusterVersion());
     }
 
     public synchronized String getClusterId() {
@@ -208,6 +215,7 @@ public final class DiskHistoryStore {
     /** {@code state} must be durable in the local log. One that lacks the recorded position does not replace it. */
     public synchronized void recordProgress(CatalogState state, long timeMicros) {
         recordProgress(state.getClusterId(), state.getLogIndex());
+        recordClusterVersion(state.getClusterVersion().number());
         if (state.getLineage().accountsFor(position)
                 && !state.getLineage().position().equals(position)) {
             position = state.getLineage().position();
@@ -328,6 +336,10 @@ public final class DiskHistoryStore {
                 recordSavedBounds(stored);
             }
         }
+    }
+
+    private synchronized void recordClusterVersion(int number) {
+        history.setClusterVersion(Math.max(history.getClusterVersion(), number));
     }
 
     private synchronized void recordSavedBounds(StoredDiskHistory stored) {
