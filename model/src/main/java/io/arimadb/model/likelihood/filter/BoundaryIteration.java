@@ -1,0 +1,112 @@
+package io.arimadb.model.likelihood.filter;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Doubles;
+import io.arimadb.model.kernel.Precision;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * Finds the boundaries between consecutive ranges of rows that are filtered at once: the chunks of a series, or the lanes of a
+ * chunk. A round {@linkplain #correct corrects} them from the ranges' transfers, and {@linkplain #check checks} them against a
+ * sweep. One round is exact up to rounding errors, which the next one reduces, since it starts closer to the true states.
+ */
+final class BoundaryIteration {
+    /** A relative mismatch moves a coefficient by about that many standard errors. */
+    static final double TOLERANCE = 1e-8;
+
+    /** A mismatch up to this is the filter's own rounding error, if another round does not reduce it. */
+    private static final double MAX_STALLED_MISMATCH = 1e-6;
+
+    private static final double MIN_REDUCTION = 10;
+    private static final int MAX_ROUND_COUNT = 6;
+
+    private final Precision precision;
+    private final int size;
+
+    // Encoded as they are sent, which also rounds them to the precision.
+    private final List<double[]> startStates;
+    private final List<double[]> endAdjoints;
+
+    private int roundCount;
+    private double relativeMismatch = Double.POSITIVE_INFINITY;
+    private boolean isFinished;
+
+    /** Takes the state before the first range and the adjoint after the last one. The other boundaries start at zero. */
+    BoundaryIteration(Precision precision, int rangeCount, Boundary startState, Boundary endAdjoint) {
+        this.precision = precision;
+        size = startState.vector().length;
+        List<double[]> zeros = Collections.nCopies(rangeCount, encodeBoundary(Boundary.createZero(size)));
+        startStates = new ArrayList<>(zeros);
+        endAdjoints = new ArrayList<>(zeros);
+        startStates.set(0, encodeBoundary(startState));
+        endAdjoints.set(rangeCount - 1, encodeBoundary(endAdjoint));
+    }
+
+    List<Boundary> getStartStates() {
+        return Lists.transform(startStates, this::decodeBoundary);
+    }
+
+    List<Boundary> getEndAdjoints() {
+        return Lists.transform(endAdjoints, this::decodeBoundary);
+    }
+
+    /** Returns the start state of the range at {@code index}, and optionally its end adjoint, in the precision's encoding. */
+    double[] encodeBoundaries(int index, boolean hasAdjoint) {
+        return hasAdjoint ? Doubles.concat(startStates.get(index), endAdjoints.get(index)) : startStates.get(index);
+    }
+
+    /** Scans the {@code transfers} of all ranges forward for the states, and then backward for the adjoints. */
+    void correct(IntFunction<Transfer> transfers) {
+        List<Transfer> corrected = new ArrayList<>();
+        Boundary state = decodeBoundary(startStates.getFirst());
+        for (int index = 0; index < startStates.size(); index++) {
+            corrected.add(transfers.apply(index).withStart(state));
+            state = corrected.getLast().end();
+        }
+        Boundary adjoint = decodeBoundary(endAdjoints.getLast());
+        for (int index = corrected.size() - 1; index > 0; index--) {
+            adjoint = corrected.get(index).propagateAdjoint(adjoint);
+            startStates.set(index, encodeBoundary(corrected.get(index).start()));
+            endAdjoints.set(index - 1, encodeBoundary(adjoint));
+        }
+    }
+
+    /** Ends a round with a sweep from the current boundaries, and returns the largest mismatch between and within the ranges. */
+    BoundaryMismatch check(SweepResult sweep, BoundaryMismatch innerMismatch) {
+        BoundaryMismatch mismatch = innerMismatch;
+        for (int index = 1; index < startStates.size(); index++) {
+            mismatch = mismatch.max(BoundaryMismatch.measure(
+                    decodeBoundary(startStates.get(index)),
+                    sweep.endStates().get(index - 1),
+                    decodeBoundary(endAdjoints.get(index - 1)),
+                    sweep.startAdjoints().get(index)));
+        }
+        double previous = relativeMismatch;
+        relativeMismatch = mismatch.toRelativeError(sweep.sums());
+        roundCount++;
+        isFinished = relativeMismatch <= precision.scaleTolerance(TOLERANCE)
+                || !(relativeMismatch * MIN_REDUCTION < previous)
+                || roundCount == MAX_ROUND_COUNT;
+        return mismatch;
+    }
+
+    /** Returns whether another round is unnecessary or useless. */
+    boolean isFinished() {
+        return isFinished;
+    }
+
+    boolean isConverged() {
+        return relativeMismatch <= MAX_STALLED_MISMATCH;
+    }
+
+    private double[] encodeBoundary(Boundary boundary) {
+        return precision.encodeNumbers(boundary.pack());
+    }
+
+    private Boundary decodeBoundary(double[] encoded) {
+        return Boundary.unpack(size, index -> precision.readNumber(encoded, index));
+    }
+}

@@ -1,0 +1,147 @@
+package io.arimadb.model.likelihood.filter;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.Likelihood;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.filter.FilterTask.Mode;
+import io.arimadb.model.series.ChunkedSeries;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.apache.commons.numbers.core.DD;
+
+/**
+ * Evaluates the likelihood of a plain order on all chunks at once. It returns the sums of a pass whose boundaries were checked,
+ * so they equal those of {@link SequentialFilter} up to the mismatch that they report. A candidate takes the first of these that
+ * passes its check: seeds from an overlap, a scan in doubles, and a scan in compensated arithmetic.
+ */
+public final class ChunkedFilter implements Likelihood {
+    /** Workers cache the shorter history for every chunk. */
+    private static final int[] HISTORY_LENGTHS = {512, 4096};
+
+    /** The rows that an overlap has beyond the decay length, since a gap can suspend the decay. */
+    private static final int OVERLAP_MARGIN = 320;
+
+    /** The overlaps of shorter chunks would cost more than the scan's further pass, unless there are few rows in all of them. */
+    private static final int MIN_CHUNK_ROWS_PER_HISTORY_ROW = 16;
+
+    private static final int MAX_NEGLIGIBLE_HISTORY_ROW_COUNT = 1 << 16;
+
+    private final ChunkedSeries series;
+    private final LikelihoodSpec spec;
+    private final FilterShape shape;
+    private final boolean seedsStates;
+    private final PassListener listener;
+
+    /** The longest history whose seeds have failed their check, which is not tried again. */
+    private int failedHistoryLength;
+
+    public ChunkedFilter(ChunkedSeries series, LikelihoodSpec spec, FitOptions options, PassListener listener) {
+        this.series = series;
+        this.spec = spec;
+        this.listener = listener;
+        shape = FilterShape.of(spec.order());
+        seedsStates = options.seedStates();
+    }
+
+    @Override
+    public List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision) {
+        List<Conditioning> conditions = candidates.stream()
+                .map(coefficients -> new Conditioning(spec.order(), coefficients, series.getRowCount()))
+                .toList();
+        IntPredicate allowsDoubles = index -> conditions.get(index).raisePrecision(minPrecision) == Precision.DOUBLE;
+        Batch batch = new Batch(candidates);
+        for (int historyLength : HISTORY_LENGTHS) {
+            if (allowsHistory(historyLength)) {
+                int maxDecayLength = historyLength - shape.getHistoryLength() - OVERLAP_MARGIN;
+                batch.evaluateRemaining(
+                        allowsDoubles.and(index -> conditions.get(index).decaysWithin(maxDecayLength)),
+                        remaining -> runSeededPass(remaining, historyLength));
+            }
+        }
+        batch.evaluateRemaining(allowsDoubles, remaining -> runScan(remaining, Precision.DOUBLE));
+        batch.evaluateRemaining(_ -> true, remaining -> runScan(remaining, Precision.COMPENSATED));
+        return batch.results;
+    }
+
+    /** The latest sums of each candidate. Those with an infinite mismatch remain to be evaluated. */
+    private static final class Batch {
+        final List<DD[]> candidates;
+        final List<LikelihoodSums> results;
+
+        Batch(List<DD[]> candidates) {
+            this.candidates = candidates;
+            results = new ArrayList<>(Lists.transform(
+                    candidates,
+                    coefficients -> LikelihoodSums.createZero(coefficients.length)
+                            .withBoundaryMismatch(Double.POSITIVE_INFINITY)));
+        }
+
+        void evaluateRemaining(IntPredicate isEligible, Function<List<DD[]>, List<LikelihoodSums>> method) {
+            List<Integer> indexes = IntStream.range(0, candidates.size())
+                    .filter(index -> Double.isInfinite(results.get(index).boundaryMismatch()))
+                    .filter(isEligible)
+                    .boxed()
+                    .toList();
+            if (!indexes.isEmpty()) {
+                List<LikelihoodSums> sums = method.apply(Lists.transform(indexes, candidates::get));
+                for (int i = 0; i < indexes.size(); i++) {
+                    results.set(indexes.get(i), sums.get(i));
+                }
+            }
+        }
+    }
+
+    private boolean allowsHistory(int historyLength) {
+        long historyRowCount = (long) historyLength * series.getChunkCount();
+        return seedsStates
+                && historyLength > failedHistoryLength
+                && historyRowCount
+                        <= Math.max(
+                                MAX_NEGLIGIBLE_HISTORY_ROW_COUNT,
+                                series.getRowCount() / MIN_CHUNK_ROWS_PER_HISTORY_ROW);
+    }
+
+    private List<LikelihoodSums> runSeededPass(List<DD[]> candidates, int historyLength) {
+        FilterTask task = createTask(candidates, Precision.DOUBLE, Mode.SEEDED_SUMS, historyLength);
+        double[] totals = series.runTask(task, List.of()).sums();
+        List<LikelihoodSums> results = IntStream.range(0, candidates.size())
+                .mapToObj(index -> SeededSums.unpackTotals(task.getCoefficientCount(), task.readPart(totals, index)))
+                .toList();
+        double maxMismatch =
+                results.stream().mapToDouble(LikelihoodSums::boundaryMismatch).reduce(0, Math::max);
+        listener.onPass(results.getFirst().sse().hi(), maxMismatch);
+        if (!(maxMismatch <= BoundaryIteration.TOLERANCE)) {
+            failedHistoryLength = historyLength;
+        }
+        return Lists.transform(
+                results,
+                sums -> sums.boundaryMismatch() <= BoundaryIteration.TOLERANCE
+                        ? sums
+                        : sums.withBoundaryMismatch(Double.POSITIVE_INFINITY));
+    }
+
+    private List<LikelihoodSums> runScan(List<DD[]> candidates, Precision precision) {
+        return new ChunkScan(
+                        series,
+                        shape,
+                        precision,
+                        (pending, mode) -> createTask(pending, precision, mode, shape.getHistoryLength()),
+                        listener)
+                .evaluateAll(candidates);
+    }
+
+    private FilterTask createTask(List<DD[]> candidates, Precision precision, Mode mode, int historyLength) {
+        List<ImmutableDoubleArray> encoded = Lists.transform(
+                candidates,
+                coefficients -> ImmutableDoubleArray.copyOf(Precision.COMPENSATED.encodeNumbers(coefficients)));
+        return new FilterTask(spec, encoded, precision, mode, historyLength, series.getRowCount());
+    }
+}

@@ -1,0 +1,36 @@
+package io.arimadb.model.likelihood.filter;
+
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.Likelihood;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.filter.FilterRows.Lanes;
+import io.arimadb.model.series.ChunkedSeries;
+import java.util.List;
+import org.apache.commons.numbers.core.DD;
+
+/** Evaluates the likelihood of any order with the scalar filter, on the calling thread. It reads the rows in order, twice. */
+public final class SequentialFilter implements Likelihood {
+    private final FilterRows rows;
+    private final LikelihoodSpec spec;
+
+    public SequentialFilter(ChunkedSeries series, LikelihoodSpec spec) {
+        rows = FilterRows.of(series);
+        this.spec = spec;
+    }
+
+    @Override
+    public List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision) {
+        return candidates.stream()
+                .map(coefficients -> computeSums(
+                        coefficients,
+                        new Conditioning(spec.order(), coefficients, rows.getEndRow()).raisePrecision(minPrecision)))
+                .toList();
+    }
+
+    LikelihoodSums computeSums(DD[] coefficients, Precision precision) {
+        FilterModel model = new FilterModel(spec, coefficients, precision);
+        return new LaneFilter(model, rows, new Lanes(0, 1, rows.getEndRow()))
+                .computeSums(Boundary.createZero(model.shape.getSize()));
+    }
+}

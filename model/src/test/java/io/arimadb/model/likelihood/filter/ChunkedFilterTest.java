@@ -1,0 +1,122 @@
+package io.arimadb.model.likelihood.filter;
+
+import static io.arimadb.model.likelihood.filter.FilterCase.assertSumsMatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.SeriesRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.commons.numbers.core.DD;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ChunkedFilterTest {
+    private final List<Double> passMismatches = new ArrayList<>();
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (0,1,0)  | ''
+            (1,0,0)  | 0.7 5
+            (0,0,2)  | 0.4 -0.3 2
+            (2,1,1)  | 0 0 0
+            (2,1,1)  | 0.5 -0.3 -0.9999 0.1
+            (1,2,2)  | 0.5 -1.2 0.4
+            (1,3,1)  | 0.3 -0.5
+            (5,1,3)  | 0.5 -0.3 0.2 -0.1 0.15 0.6 0.4 0.5
+            (9,1,1)  | 0.5 -0.3 0.2 -0.1 0.15 0 0 0.1 -0.1 0.6
+            """)
+    void anyChunkingMatchesSequentialFilter(String order, String coefficients) {
+        for (boolean isStationary : new boolean[] {false, true}) {
+            FilterCase testCase = FilterCase.simulate(order, coefficients, 3000)
+                    .withMixedGaps()
+                    .withStationaryStart(isStationary);
+            LikelihoodSums expected = testCase.computeSums(Precision.COMPENSATED);
+            for (int chunkCount : new int[] {1, 2, 13, 700, testCase.getRows().getRowCount()}) {
+                assertSumsMatch(evaluate(testCase, chunkCount, true), expected, 1e-8);
+                assertSumsMatch(evaluate(testCase, chunkCount, false), expected, 1e-8);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.4, 0.0001, 1", "0.4, 0.1, 1", "0.4, 0.01, 48", "-0.97, 0.1, 1", "0.97, 0.01, 900"})
+    void fastDecayTakesOneSeededPass(double ma, double share, int runLength) {
+        FilterCase testCase =
+                FilterCase.simulate("(2,1,1)", "0.5 -0.3 " + ma, 200_000).withGaps(share, runLength);
+
+        assertSumsMatch(evaluate(testCase, 5, true), testCase.computeSums(Precision.DOUBLE), 1e-11);
+        assertThat(passMismatches).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (2,1,1) | 0.5 -0.3 -0.999        | 0.00001
+            (2,1,1) | 0.5 -0.3 -0.9999999996 | 0.00001
+            (2,1,1) | 0.5 -0.3 -0.9999999996 | 0.1
+            (2,1,1) | 0.5 -0.3 0.9999999996  | 0.001
+            """)
+    void slowDecayTakesOneScan(String order, String coefficients, double share) {
+        FilterCase testCase = FilterCase.simulate(order, coefficients, 200_000).withGaps(share, 1);
+
+        assertSumsMatch(evaluate(testCase, 7, true), testCase.computeSums(Precision.COMPENSATED), 1e-7);
+        assertThat(passMismatches).hasSize(2);
+    }
+
+    @Test
+    void repeatedRootNearUnitCircleMatchesInCompensatedArithmetic() {
+        FilterCase testCase = FilterCase.simulate("(1,2,2)", "0.5 -1.99998 0.9999800001", 100_000)
+                .withGaps(0.1, 1);
+
+        assertSumsMatch(evaluate(testCase, 16, true), testCase.computeSums(Precision.COMPENSATED), 1e-13);
+    }
+
+    @Test
+    void overlapWithoutEnoughReadingsFallsBack() {
+        FilterCase testCase = FilterCase.simulate("(2,1,1)", "0.5 -0.3 -0.8", 4000)
+                .withGap(1490, 255)
+                .withGap(1746, 254);
+
+        LikelihoodSums sums = evaluate(testCase, 2, true);
+
+        assertThat(passMismatches).hasSize(2).first().isEqualTo(1.0);
+        assertSumsMatch(sums, testCase.computeSums(Precision.DOUBLE), 1e-11);
+    }
+
+    @Test
+    void candidatesShareTheirPassesAndKeepTheirBits() {
+        FilterCase testCase = FilterCase.simulate("(1,1,1)", "0.5 0.4", 20_000).withMixedGaps();
+        List<DD[]> candidates = Stream.of(0.4, -0.9999, 0.3, 0.999)
+                .map(ma -> DoubleDoubles.fromDoubles(new double[] {0.5, ma}))
+                .toList();
+
+        List<LikelihoodSums> sums = createFilter(testCase, 3, true).evaluateAll(candidates, Precision.DOUBLE);
+
+        assertThat(passMismatches).hasSize(3);
+        for (int i = 0; i < candidates.size(); i++) {
+            assertSumsMatch(
+                    sums.get(i), createFilter(testCase, 3, true).evaluate(candidates.get(i), Precision.DOUBLE), 0);
+        }
+    }
+
+    private LikelihoodSums evaluate(FilterCase testCase, int chunkCount, boolean seedsStates) {
+        LikelihoodSums sums = createFilter(testCase, chunkCount, seedsStates).evaluate(testCase.coefficients());
+        assertThat(sums.boundaryMismatch()).isLessThanOrEqualTo(BoundaryIteration.TOLERANCE);
+        return sums;
+    }
+
+    private ChunkedFilter createFilter(FilterCase testCase, int chunkCount, boolean seedsStates) {
+        SeriesRows rows = testCase.getRows();
+        return new ChunkedFilter(
+                LocalSeries.of(rows, chunkCount),
+                testCase.spec(),
+                FitOptions.DEFAULT.withSeedStates(seedsStates),
+                (_, mismatch) -> passMismatches.add(mismatch));
+    }
+}
