@@ -80,7 +80,7 @@ these corrections.
   that error the compiler tries each division with the other operator.
 - `LIKE` had no default escape character, negative subscripts counted from the end, and `round` on a double rounded
   halves away from zero.
-- Not fixed: `round(random() * 3) NOT IN (0, 1, 2, 3)` was true for 316 of 1,000 rows, which is what one evaluation per
+- Fixed later, as seen in release 0.5.2: `round(random() * 3) NOT IN (0, 1, 2, 3)` was true for 316 of 1,000 rows, which is what one evaluation per
   list element gives. The macro for `round` was suspected first, and rewriting it changed nothing.
 
 ## Large queries

@@ -161,7 +161,7 @@ its orders have an MA root near the unit circle, and take 10 passes.
 | 1e9 rows, cold | 245; 46 with a small read-ahead | 4.99 (4.69-5.35) | 3.55 (3.20-5.98) |
 | 1e9 rows, warm | 0.99 (0.96-1.02) | 0.18 (0.15-0.25) | 0.23 (0.18-0.47) |
 
-On 10 workers, the blocks exceed the page cache, and the disk's [read-ahead](../docs/deployment.md#disk-read-ahead) is the limit. Both
+On 10 workers, the blocks exceed the page cache, and the disk's read-ahead is the limit. Both
 cold figures there are first searches.
 
 On 994 workers, 3e9 rows take 24.3 s first, then 9.4 and 6.8 s cold, 0.38 s warm (0.25-0.60), and 1.5 to 1.7 s after a write.

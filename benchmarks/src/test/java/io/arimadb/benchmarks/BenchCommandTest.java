@@ -10,9 +10,11 @@ import io.arimadb.testing.Programs;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs each benchmark at a tiny scale. The benchmarks check their own answers, and no time is asserted. */
+@Tag("process")
 class BenchCommandTest {
     @AutoClose
     private static final ProcessCluster CLUSTER = ProcessCluster.start(1, 3);

@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.StringJoiner;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 
 /** Gives each test a connection to the shared {@link EmbeddedCluster}, and drops the tables {@code t} and {@code u} after it. */
+@Tag("process")
 public abstract class SqlTestBase {
     protected Connection connection;
 

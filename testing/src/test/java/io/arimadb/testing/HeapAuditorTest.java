@@ -5,8 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("process")
 class HeapAuditorTest {
     @Test
     void reportsEachProcessOverTheLimit() {

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PackageDependencyTest {
@@ -61,16 +60,8 @@ class PackageDependencyTest {
     }
 
     private static List<Path> listSourceFiles() throws IOException {
-        try (Stream<Path> modules = Files.list(Path.of(".."))) {
-            Stream.Builder<Path> files = Stream.builder();
-            for (Path root : modules.map(module -> module.resolve("src/main/java"))
-                    .filter(Files::isDirectory)
-                    .toList()) {
-                try (Stream<Path> paths = Files.walk(root)) {
-                    paths.filter(path -> path.toString().endsWith(".java")).forEach(files);
-                }
-            }
-            return files.build().toList();
-        }
+        return RepositoryFiles.listFiles(".java").stream()
+                .filter(file -> file.toString().contains("/src/main/java/"))
+                .toList();
     }
 }

@@ -26,11 +26,13 @@ import java.util.Random;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shows that a result's bits depend on neither the kernel, the vector width, nor the other tasks in a scan. */
+@Tag("process")
 class KernelTest {
     private static final List<Order> ORDERS = OrderList.parse(
             "(0,0,0); (3,1,0); (2,1,2); (0,2,6); (12,0,1); (14,1,17); (2,0,1)(1,0,1)[3](0,1,1)[21]; (0,1,2)(2,0,2)[2]");

@@ -17,11 +17,13 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Injects coordinator faults into real processes, and checks through SQL that no commit or fit is lost or changed. */
+@Tag("process")
 class CoordinatorFaultTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final String SEARCH_ARGUMENTS = "'value', '(1..2,0,1)'";

@@ -35,12 +35,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rolls back the catalog of real processes while the worker keeps running with the later blocks and chunks. */
+@Tag("process")
 class RecoveryTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final String FIT_QUERY = "SELECT mean, log_likelihood FROM arima_fit('%s', 'value', '(1,0,0)')";

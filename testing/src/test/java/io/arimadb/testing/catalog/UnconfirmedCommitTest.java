@@ -15,9 +15,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One of three coordinators and two of three workers are down, so that no commit can be confirmed. */
+@Tag("process")
 class UnconfirmedCommitTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 

@@ -16,11 +16,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the clients that {@code .ci/run} installs from conda-forge, which are newer than Debian's, and postgres_fdw. */
+@Tag("process")
 class CurrentClientsTest {
     private static final Path ENVIRONMENTS = Path.of("../target/clients").toAbsolutePath();
 

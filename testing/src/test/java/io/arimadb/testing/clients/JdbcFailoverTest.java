@@ -7,8 +7,10 @@ import io.arimadb.testing.ProcessCluster;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("process")
 class JdbcFailoverTest {
     @Test
     void reconnectsThroughAMultiHostUrlAndKeepsOnlyCommittedRows() throws SQLException {

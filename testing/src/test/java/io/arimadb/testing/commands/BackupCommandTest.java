@@ -20,11 +20,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.copy.CopyIn;
 import org.postgresql.copy.CopyOut;
 
+@Tag("process")
 class BackupCommandTest {
     /** Longer than the grace period after which unpinned blocks are deleted. */
     private static final Duration STALL_DURATION = Duration.ofSeconds(15);

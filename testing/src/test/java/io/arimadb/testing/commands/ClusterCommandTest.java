@@ -22,9 +22,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("process")
 class ClusterCommandTest {
     private static final Map<String, String> ENVIRONMENT =
             Map.of("ARIMADB_JAVA_OPTIONS", "-Xmx1g -XX:ActiveProcessorCount=2");

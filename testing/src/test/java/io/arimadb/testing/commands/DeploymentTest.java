@@ -31,10 +31,12 @@ import java.util.Set;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Certificates, TLS and monitoring. Every process listens on loopback only. */
+@Tag("process")
 class DeploymentTest {
     private final List<Process> processes = new ArrayList<>();
 

@@ -13,12 +13,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs the {@code sql} code blocks of each page in order, through psql, on a new cluster. */
+@Tag("process")
 class DocumentationTest {
     private static final Pattern SQL_BLOCK =
             Pattern.compile("^ *```sql\n(.*?)^ *```", Pattern.MULTILINE | Pattern.DOTALL);

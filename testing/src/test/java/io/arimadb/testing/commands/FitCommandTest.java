@@ -26,11 +26,13 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("process")
 class FitCommandTest {
     private static final String FIT = "fit --table fit_command --value-column demand_mw ";
     private static final Instant START = Instant.parse("2024-01-01T00:00:00Z");

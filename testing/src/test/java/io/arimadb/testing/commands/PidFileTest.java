@@ -8,8 +8,10 @@ import io.arimadb.testing.ProcessNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("process")
 class PidFileTest {
     @Test
     void processIsKilledIfItsPidFileCannotBeWritten() throws IOException {

@@ -16,11 +16,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Takes real electricity load from its file to a backtest, through psql and the command line. */
+@Tag("process")
 class RealSeriesTest {
     private static final Path DATA_DIRECTORY = Path.of("../../shared/data");
 

@@ -9,9 +9,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("process")
 class SequentialStartTest {
     private static final String FIT = "fit --table sequential_start --value-column value --json --time-from 5"
             + " --on-gap interpolate --orders (2,1,2);(1,1,1);(1,1,0)(0,0,1)[48]";

@@ -16,9 +16,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Shows that the injected disk faults reach a server, which a passing fault run cannot show. */
+@Tag("process")
 class DiskHooksTest {
     private static final String INSERT = "INSERT INTO load VALUES (1, 1)";
 

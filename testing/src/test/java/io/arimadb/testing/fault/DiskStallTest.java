@@ -29,11 +29,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node whose fsync does not return must say so, and must not hold up the others. */
+@Tag("process")
 class DiskStallTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final MessageFile<StoredDiskHistory> HISTORY_FORMAT =

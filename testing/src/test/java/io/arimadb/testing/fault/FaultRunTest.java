@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The seeded run of {@code bin/arimadb check}. */
+@Tag("process")
 class FaultRunTest {
     @Test
     void keepsPromisesUnderSeededFaults() throws IOException, SQLException {

@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One seeded round of each of the shorter kinds of fault. {@code bin/arimadb check} runs all kinds. */
+@Tag("process")
 class TargetedFaultRunTest {
     private static final List<FaultKind> KINDS = List.of(
             FaultKind.LOG_DAMAGE,

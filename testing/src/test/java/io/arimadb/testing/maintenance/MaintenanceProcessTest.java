@@ -19,9 +19,11 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Checks through SQL and the workers' files that maintenance runs by itself in a cluster of real processes. */
+@Tag("process")
 class MaintenanceProcessTest {
     private static final int INSERT_COUNT = 60;
     /**

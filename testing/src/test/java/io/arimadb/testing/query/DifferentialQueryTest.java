@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs each query of {@code queries.sql} on arimadb and on PostgreSQL, and compares columns, rows and SQLSTATEs. */
+@Tag("process")
 class DifferentialQueryTest {
     private static ServerPair servers;
 

@@ -13,12 +13,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Draws queries from {@code grammar.txt}, and compares arimadb's column names, types and rows with PostgreSQL's. For a
  * longer run, set the system properties {@code arimadb.queryCount} and {@code arimadb.querySeed}.
  */
+@Tag("process")
 class GeneratedQueryTest {
     private static final int QUERY_COUNT = Integer.getInteger("arimadb.queryCount", 500);
     private static final long SEED = Long.getLong("arimadb.querySeed", 1);

@@ -8,12 +8,14 @@ import java.sql.SQLException;
 import java.util.Collections;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An expression raises its error only for the rows that pass the conditions that precede it. */
+@Tag("process")
 class GuardedEvaluationTest {
     private static ServerPair servers;
 

@@ -8,12 +8,14 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that DuckDB plans incorrectly give PostgreSQL's rows, or are refused. */
+@Tag("process")
 class QueryPlanningTest {
     private static ServerPair servers;
 

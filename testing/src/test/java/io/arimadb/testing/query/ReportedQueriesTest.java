@@ -8,9 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Each statement of the shared file of reported differences gives PostgreSQL's rows, or is refused as unsupported. */
+@Tag("process")
 class ReportedQueriesTest {
     private static final Path SCRIPT = Path.of("../../shared/cases/postgres-differences.sql");
 

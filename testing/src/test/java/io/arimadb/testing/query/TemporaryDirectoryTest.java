@@ -19,10 +19,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A coordinator's temporary directory is a link, which the test points at new targets while the coordinator runs. */
+@Tag("process")
 class TemporaryDirectoryTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

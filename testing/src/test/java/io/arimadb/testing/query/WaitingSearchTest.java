@@ -10,9 +10,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Observes a search that cannot finish while its only worker is paused. */
+@Tag("process")
 class WaitingSearchTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.testing.ProcessCluster;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("process")
 class AnalysisTimeoutTest {
     @Test
     void diagnosticWithoutWorkersFailsBeforeTheTimeoutOfFits() throws SQLException {

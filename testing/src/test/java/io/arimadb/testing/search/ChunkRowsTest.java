@@ -19,9 +19,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The cluster's chunk size, and the switches that make the chunks exchange their states. */
+@Tag("process")
 class ChunkRowsTest {
     private final List<String> coordinatorOptions = new ArrayList<>();
     private final List<String> javaOptions = new ArrayList<>();

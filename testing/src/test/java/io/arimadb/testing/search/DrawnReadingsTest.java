@@ -26,11 +26,13 @@ import java.util.concurrent.Callable;
 import java.util.function.IntPredicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Chunks draw the values of the whole series. Any other draw changes the likelihood by far more than the tolerance. */
+@Tag("process")
 class DrawnReadingsTest {
     private static final int ROW_COUNT = 90_000;
 

@@ -18,11 +18,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One worker and a coordinator with heaps of 256 MiB run searches whose states, chunk by chunk, would not fit. */
+@Tag("process")
 class FitMemoryTest {
     @Test
     void concurrentDoubleSeasonalSearchesFinish() throws SQLException {

@@ -10,10 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code arima_gaps} finds the planted defects wherever the chunk boundaries fall. */
+@Tag("process")
 class GapListTest {
     private static final long STEP = 100;
 

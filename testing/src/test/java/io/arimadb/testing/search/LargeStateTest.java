@@ -17,8 +17,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("process")
 class LargeStateTest {
     private static final int CHUNK_COUNT = 2000;
     private static final int CHUNK_ROW_COUNT = 32;

@@ -16,9 +16,11 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Many users search at once on a coordinator whose memory budget of 128 MiB holds only a few of their series. */
+@Tag("process")
 class ManyAnalystsTest {
     private static final long SEED = 1;
     private static final int ANALYST_COUNT = 16;

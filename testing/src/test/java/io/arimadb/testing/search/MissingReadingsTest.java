@@ -32,11 +32,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.ToDoubleFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The cluster's answers on series with gaps and irregular times. The model's tests compare its own with R's. */
+@Tag("process")
 class MissingReadingsTest {
     private record Result(List<String> values, List<String> warnings) {
         double[] toDoubles() {

@@ -8,8 +8,10 @@ import io.arimadb.testing.ProcessCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("process")
 class WarmUpTest {
     /** Omits those about the machine, such as a busy file of performance counters or a slow collection. */
     private static final String JVM_WARNING = "\\[warning](?!\\[(os|perf|pagesize|gc)\\b)";

@@ -9,8 +9,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("process")
 class WorkerProcessFailureTest {
     @Test
     void acknowledgedRowsSurvivePausedAndKilledWorkers() throws SQLException {

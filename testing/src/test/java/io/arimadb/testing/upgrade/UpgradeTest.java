@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * create-fixture} wrote together with that release's query results. Objects named {@code *_snapshot} are in the Raft
  * snapshot, and those named {@code *_log} are in the records after it.
  */
+@Tag("process")
 class UpgradeTest {
     private static final double FORECAST_TOLERANCE = 1e-9;
     private static final String MODEL_COLUMNS =

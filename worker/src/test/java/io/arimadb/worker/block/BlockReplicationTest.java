@@ -55,12 +55,14 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the calls that move blocks between workers: write, copy, delete and compact. */
+@Tag("process")
 class BlockReplicationTest {
     private static final BlockId ID = new BlockId(1, 0);
     private static final Duration TIMEOUT = Duration.ofMinutes(1);

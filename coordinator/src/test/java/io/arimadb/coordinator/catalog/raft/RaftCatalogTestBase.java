@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gives each test a cluster. A created user stands for any committed write. */
+@Tag("process")
 abstract class RaftCatalogTestBase {
     @TempDir
     Path directory;

@@ -8,9 +8,11 @@ import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("process")
 class StallGuardTest {
     @Test
     void withdrawsOnlyIfItsStallOutlastsThatOfThePeers(@TempDir Path directory) {

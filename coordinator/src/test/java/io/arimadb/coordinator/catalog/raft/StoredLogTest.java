@@ -29,10 +29,12 @@ import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.StorageImplUtils;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The reading and repair of files that Ratis's own writer has produced. */
+@Tag("process")
 class StoredLogTest {
     private static final CatalogPosition LATER_POSITION = CatalogPosition.newBuilder()
             .setTerm(2)

@@ -1,0 +1,125 @@
+# Design journal
+
+One entry for each key decision: the problem, the options with their numbers, and what failed. An entry describes the code
+of its time, and some name reproduction scripts that are not in the repository. [The manual](../README.md#documentation) describes the present.
+
+## Estimator
+
+- [The optimizer](optimizer.md)
+- [The feasible region](feasible-region.md)
+- [The starting rule](starting-rule.md)
+- [Starts that the summary did not reach](slow-starts.md)
+- [The lagged-product summary](summary.md)
+- [Long summaries: reduction and transforms](summary-reduction.md)
+- [Checking the summary's Hessian before it gives standard errors](summary-hessian-check.md)
+- [Slow MA roots on the summary](modal-form.md)
+- [A seasonal root next to the unit circle](seasonal-roots.md)
+- [Ranking a search's fits](rank.md)
+- [The variance of prediction intervals](interval-variance.md)
+- [Leads about fits, tried on real processes](estimator-leads.md)
+
+## Passes and kernels
+
+- [Plain lagging, correction and seeding](lagging.md)
+- [Checking that the accepted mismatch does not move the fit](boundary-check.md)
+- [The kernel](kernel.md)
+- [Compensated arithmetic](compensated-arithmetic.md)
+- [The delta basis in the kernel, or fewer compensated Hessians](delta-basis-kernel.md)
+- [Passes at slow MA roots](slow-roots.md). **Superseded in part** by [one pass](one-pass.md)
+- [One pass for slow MA roots](one-pass.md)
+- [Handing states from chunk to chunk](state-handoff.md). **Superseded in part** by [seasonal seeding](seasonal-seeding.md)
+- [Seasonal searches on long series](seasonal-seeding.md)
+- [Compilation and warm-up](jit-compilation.md)
+
+## Times and missing readings
+
+- [The time grid and missing readings](time-grid.md)
+- [Filling missing readings](gap-fill.md)
+
+## Chunks and scheduling
+
+- [Layout, merging and hedging](layout.md). **Superseded in part** by [clustering](clustering.md) and [one layout](one-layout.md)
+- [One layout: the chunk size belongs to the cluster](one-layout.md)
+- [Chunks on the replicas of clustered blocks](chunk-placement.md)
+- [From a sorted block to a summarized chunk](chunk-rebuild.md)
+- [Scattered corrections](corrections.md)
+- [Processor time of redistribution](redistribution.md)
+- [The exchange on unequal machines](exchange.md)
+- [From a load's commit to sorted ranges](cold-sort.md)
+- [The end of a pass on machines whose speed varies](preemption.md)
+- [Preloading](preloading.md)
+- [One scheduler, and its simulation](scheduler.md)
+- [Admitting searches by memory](search-admission.md)
+- [From 100 to 1,000 machines](scaling.md)
+
+## Storage and replication
+
+- [Block format, codecs and the chunk sort](storage.md)
+- [The sorted form as the stored form](clustering.md)
+- [Replica placement](placement.md)
+- [Repair, garbage collection and compaction](maintenance.md)
+- [Scans of shuffled tables](scans.md)
+- [Value filters and the list of gaps](value-filters.md)
+- [Which worker a data directory is](worker-identity.md)
+- [Backup, restore and privileges](backup.md)
+
+## Catalog
+
+- [The catalog on Raft](catalog.md)
+- [A coordinator returns with an empty, old or corrupt disk](rejoin.md)
+- [A catalog that goes back in time](rollback.md)
+- [Telling a torn end from damage to an acknowledged entry](log-damage.md)
+- [A leader whose fsync does not return](disk-stall.md)
+- [Concurrent Raft messages](raft-message-races.md)
+- [Failure detection on a busy coordinator](failure-detection.md)
+- [Identities of users and tables](user-and-table-identity.md)
+
+## Memory
+
+- [One memory budget, shared fairly](memory-budget.md)
+- [What a fit reserves](fit-memory.md)
+- [Another user's latency under overload](user-isolation.md)
+
+## SQL and loading
+
+- [Serving the PostgreSQL protocol](wire-protocol.md)
+- [Query engine](query-engine.md). **Superseded in part** by [query processes](query-processes.md) and [translation](query-translation.md)
+- [Translating queries](query-translation.md)
+- [DuckDB in child processes](query-processes.md)
+- [Savepoints and REPEATABLE READ](savepoints.md)
+- [COPY throughput](copy.md)
+- [Loading files](file-loading.md)
+
+## Tests
+
+- [Fault testing](fault-testing.md)
+- [Exact counts of work in process tests](exact-work-counts.md)
+
+## Measurements of earlier releases
+
+- [The baseline](baseline.md)
+- [Random orders, beside release 0.1.0](order-search.md)
+- [The figures of release 0.1.0](release-0.1.0.md)
+- [Measurements of release 0.3.0](release-0.3.0.md)
+- [Measurements of release 0.4.0](release-0.4.0.md)
+- [What the corrections of release 0.5.0 cost](release-0.5.0.md)
+- [What the corrections of release 0.5.1 cost](release-0.5.1.md)
+
+## Bugs
+
+Each has its cause, its fix and its test.
+
+| Directory | Subject |
+|---|---|
+| [catalog](bugs/catalog) | Raft, witnesses, and old, full or damaged disks |
+| [cluster](bugs/cluster) | Connections between nodes, worker identity and users |
+| [command-line](bugs/command-line) | Commands other than `load` |
+| [estimator](bugs/estimator) | Minima, standard errors and intervals |
+| [gaps](bugs/gaps) | Missing readings |
+| [loader](bugs/loader) | `arimadb load` |
+| [memory](bugs/memory) | Exhausted heaps, deadlocks and starvation |
+| [recovery](bugs/recovery) | `arimadb recover` and restore |
+| [searches](bugs/searches) | Snapshots, chunks and progress of searches |
+| [sql](bugs/sql) | Statements, queries and query processes |
+| [storage](bugs/storage) | Blocks, repair, clustering and decommissioning |
+| [time-grid](bugs/time-grid) | Intervals, time zones and forecast times |

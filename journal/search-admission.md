@@ -1,0 +1,1 @@
+# Admitting searches by memory
