@@ -18,6 +18,10 @@
     </dependency>
     <dependency>
       <groupId>io.arimadb</groupId>
+      <artifactId>arimadb-expression</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.arimadb</groupId>
       <artifactId>arimadb-rpc</artifactId>
     </dependency>
     <dependency>

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
         description = "Fits a list of orders to a series and prints the ranked models. Fails if no order completes.")
 public final class FitCommand implements Callable<Integer> {
     @Mixin
-    SearchOptions search;
+    SearchCommandOptions search;
 
     @Option(
             names = "--sequential",

@@ -213,7 +213,8 @@ public final class ForecastCommand implements Callable<Integer> {
     /** Accepts the forms that {@code arimadb fit} does, unless the model has outlived its table. */
     private static String resolveColumnName(Client client, String table, String name) throws SQLException {
         return client.findSchema(table)
-                .map(schema -> SearchOptions.findColumn(schema, table, name).name())
+                .map(schema ->
+                        SearchCommandOptions.findColumn(schema, table, name).name())
                 .orElse(name);
     }
 

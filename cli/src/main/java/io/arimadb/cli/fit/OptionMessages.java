@@ -1,5 +1,8 @@
 package io.arimadb.cli.fit;
 
+import com.google.common.collect.Lists;
+import io.arimadb.coordinator.option.SearchOption;
+import io.arimadb.coordinator.option.SearchOptions;
 import java.sql.SQLException;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -9,11 +12,15 @@ import java.util.regex.Pattern;
 final class OptionMessages {
     /** Matches quoted names too, so that a column that is named like an argument is skipped. */
     private static final Pattern ARGUMENT = Pattern.compile("\"[^\"]*\""
-            + "|\\b(time_from|time_to|on_duplicate|on_gap|include_mean|initial_values|request_id"
+            + "|\\b(" + String.join("|", Lists.transform(SearchOptions.ALL, SearchOption::name))
             + "|(?:steps|level)(?= is )|variance(?= => ))\\b(?: => ('\\w+'(?:(?:,| or) '\\w+')*))?"
             + "|\\barima_fit\\b|\\bfrom_newest_rows => true");
 
     private OptionMessages() {}
+
+    static String toOptionName(String argumentName) {
+        return "--" + argumentName.replace('_', '-');
+    }
 
     static String rewriteArguments(String message) {
         return ARGUMENT.matcher(message).replaceAll(match -> Matcher.quoteReplacement(toOption(match)));
@@ -35,7 +42,7 @@ final class OptionMessages {
                 default -> match.group();
             };
         }
-        String option = "--" + match.group(1).replace('_', '-');
+        String option = toOptionName(match.group(1));
         return match.group(2) == null ? option : option + " " + match.group(2).replace("'", "");
     }
 }

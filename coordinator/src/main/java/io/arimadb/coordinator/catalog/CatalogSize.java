@@ -22,7 +22,7 @@ final class CatalogSize {
     private static final long BYTES_PER_BLOCK = 300;
     private static final long BYTES_PER_CHANGE = 100;
     private static final long BYTES_PER_REFERENCE = 4;
-    private static final long BYTES_PER_SEARCH = 1024;
+    private static final long BYTES_PER_SEARCH = 2048;
     /** The order, and the objects of the outcome. */
     private static final long BYTES_PER_FIT = 300;
 

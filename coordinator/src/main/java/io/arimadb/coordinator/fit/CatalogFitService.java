@@ -13,6 +13,7 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.layout.SeriesSource;
+import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Backtest;
@@ -69,7 +70,7 @@ public final class CatalogFitService implements FitService {
         host = new DriverHost(catalog, driver, seriesSourceFactory, waitTimeout, crashHistory);
         tableReader =
                 tableName -> catalog.read(state -> state.findTable(tableName)).getTable(tableName);
-        fittedTableReader = fit -> tableReader.apply(fit.request().series().tableName());
+        fittedTableReader = fit -> tableReader.apply(fit.request().tableName());
         catalog.addLeaderService(host);
     }
 
@@ -100,8 +101,8 @@ public final class CatalogFitService implements FitService {
         Search search = Optional.ofNullable(request.requestId())
                 .flatMap(requestId -> state.findSearchOfRequest(request.owner(), requestId))
                 .orElseGet(() -> {
-                    long searchId = catalog.execute(CatalogCommands.submitSearch(SearchDefinitions.createDefinition(
-                            request, state.getTable(request.series().tableName()))));
+                    long searchId = catalog.execute(CatalogCommands.submitSearch(
+                            SearchDefinitions.createDefinition(request, state.getTable(request.tableName()))));
                     return catalog.getLocalState().getSearch(searchId);
                 });
         if (request.requestId() != null && !SearchDefinitions.matchesRequest(search.definition(), request)) {
@@ -297,7 +298,7 @@ public final class CatalogFitService implements FitService {
     }
 
     private AnalysisRequest.Builder buildSeriesAnalysis(SearchRequest series) {
-        TableSnapshot table = tableReader.apply(series.series().tableName());
+        TableSnapshot table = tableReader.apply(series.tableName());
         return AnalysisRequest.newBuilder()
                 .setTable(new TableCodec().encodeTable(table))
                 .setSeries(SearchDefinitions.createDefinition(series, table));
@@ -316,12 +317,14 @@ public final class CatalogFitService implements FitService {
     /** Selects the rows from the start of the fit's range to {@code lastKey}. */
     private AnalysisRequest.Builder buildAnalysis(UserIdentity user, FitRow fit, long lastKey) {
         TableSnapshot table = getSourceTable(fit);
-        SearchDefinition.Builder series = SearchDefinitions.createDefinition(fit.request(), table).toBuilder()
-                .setOwner(user.name())
-                .setOwnerId(user.id())
-                .clearOrders()
-                .addOrders(fit.order().toString());
-        series.getKeyRangeBuilder().setLastKey(lastKey);
+        SearchDefinition.Builder series =
+                SearchDefinitions.createDefinition(fit.request().withArgument(SearchOptions.TIME_TO, lastKey), table)
+                        .toBuilder()
+                        .setOwner(user.name())
+                        .setOwnerId(user.id())
+                        .clearOrders()
+                        .addOrders(fit.order().toString());
+
         return AnalysisRequest.newBuilder()
                 .setTable(new TableCodec().encodeTable(table))
                 .setSeries(series)

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.fit;
 
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -8,16 +10,16 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.SeriesRequest;
-import io.arimadb.model.FitOptions;
+import io.arimadb.coordinator.option.OptionValues;
+import io.arimadb.coordinator.option.SearchOptions;
+import io.arimadb.model.FitOptions.InitialValues;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.storage.ColumnType;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Converts between a search as the client submits it and as the catalog stores it. */
@@ -26,7 +28,7 @@ final class SearchDefinitions {
 
     /** Validates {@code request} against {@code table}, and resolves its defaults. */
     static SearchDefinition createDefinition(SearchRequest request, TableSnapshot table) {
-        checkValueColumn(table, request.series().valueColumn());
+        checkValueColumn(table, request.valueColumn());
         return encodeRequest(request)
                 .addAllResolvedOnGap(Lists.transform(
                         OrderList.parse(request.orders()),
@@ -40,28 +42,28 @@ final class SearchDefinitions {
                 .build();
     }
 
-    /** The unknown fields of a stored definition are arguments of earlier releases, which have no effect. */
     static boolean matchesRequest(SearchDefinition definition, SearchRequest request) {
-        return encodeRequest(toRequest(definition))
-                .build()
-                .equals(encodeRequest(request).build());
+        SearchRequest stored = toRequest(definition);
+        return stored.tableName().equals(request.tableName())
+                && stored.valueColumn().equals(request.valueColumn())
+                && OrderList.parse(stored.orders()).equals(OrderList.parse(request.orders()))
+                && stored.options().hasSameArguments(request.options());
     }
 
     static SearchRequest toRequest(SearchDefinition definition) {
-        FitOptions options = CrossCheckSwitches.applyTo(FitOptions.DEFAULT
-                .withIncludeMean(definition.hasIncludeMean() ? definition.getIncludeMean() : null)
-                .withInitialValues(FitOptions.InitialValues.valueOf(definition.getInitialValues())));
+        OptionValues options = !definition.getOnDuplicate().isEmpty()
+                ? decodeLegacyOptions(definition)
+                : new OptionValues(
+                        ImmutableMap.copyOf(definition.getArgumentsMap()),
+                        ImmutableMap.copyOf(definition.getDefaultsMap()));
         return new SearchRequest(
                 UserIdentity.ofOwner(definition),
-                new SeriesDescriptor(
-                        definition.getTableName(),
-                        definition.getValueColumn(),
-                        BlockMessages.fromMessage(definition.getKeyRange()),
-                        OnDuplicate.valueOf(definition.getOnDuplicate()),
-                        definition.hasOnGap() ? OnGap.valueOf(definition.getOnGap()) : null),
+                definition.getTableName(),
+                definition.getValueColumn(),
                 String.join("; ", definition.getOrdersList()),
-                definition.getRequestId().isEmpty() ? null : definition.getRequestId(),
-                options);
+                definition.getRequestId().isEmpty()
+                        ? options
+                        : options.withArgument(SearchOptions.REQUEST_ID, definition.getRequestId()));
     }
 
     static SeriesRequest toSeriesRequest(
@@ -90,31 +92,36 @@ final class SearchDefinitions {
     }
 
     private static SearchDefinition.Builder encodeRequest(SearchRequest request) {
-
-        FitOptions options = request.fitOptions();
-        SearchDefinition.Builder definition = SearchDefinition.newBuilder()
+        return SearchDefinition.newBuilder()
                 .setOwner(request.owner().name())
                 .setOwnerId(request.owner().id())
-                .setTableName(request.series().tableName())
-                .setValueColumn(request.series().valueColumn())
+                .setRequestId(Strings.nullToEmpty(request.requestId()))
+                .setTableName(request.tableName())
+                .setValueColumn(request.valueColumn())
                 .addAllOrders(Lists.transform(OrderList.parse(request.orders()), Order::toString))
-                .setKeyRange(BlockMessages.toMessage(request.series().keyRange()))
-                .setOnDuplicate(request.series().onDuplicate().name())
-                .setInitialValues(options.initialValues().name());
-        if (request.requestId() != null) {
-            checkCount("the length of request_id", request.requestId().length(), SearchRequest.MAX_REQUEST_ID_LENGTH);
-            definition.setRequestId(request.requestId());
-        }
-        Optional.ofNullable(request.series().onGap()).map(OnGap::name).ifPresent(definition::setOnGap);
-        Optional.ofNullable(options.includeMean()).ifPresent(definition::setIncludeMean);
-        return definition;
+                .putAllArguments(request.options().arguments())
+                .removeArguments(SearchOptions.REQUEST_ID.name())
+                .putAllDefaults(request.options().defaults());
     }
 
-    private static void checkCount(String name, long value, int maximum) {
-        if (value < 1 || value > maximum) {
-            throw new ArimadbException(
-                    ErrorCode.INVALID_PARAMETER_VALUE,
-                    "%s is %d, but must be from 1 to %d".formatted(name, value, maximum));
+    /** Reads a definition from before format version 7. Its unknown fields are removed arguments, which have no effect. */
+    private static OptionValues decodeLegacyOptions(SearchDefinition definition) {
+        OptionValues options = new OptionValues(ImmutableMap.of(), ImmutableMap.of())
+                .withArgument(SearchOptions.ON_DUPLICATE, OnDuplicate.valueOf(definition.getOnDuplicate()))
+                .withArgument(SearchOptions.INITIAL_VALUES, InitialValues.valueOf(definition.getInitialValues()));
+        if (definition.getKeyRange().getFirstKey() != Long.MIN_VALUE) {
+            options = options.withArgument(
+                    SearchOptions.TIME_FROM, definition.getKeyRange().getFirstKey());
         }
+        if (definition.getKeyRange().getLastKey() != Long.MAX_VALUE) {
+            options = options.withArgument(
+                    SearchOptions.TIME_TO, definition.getKeyRange().getLastKey());
+        }
+        if (definition.hasOnGap()) {
+            options = options.withArgument(SearchOptions.ON_GAP, OnGap.valueOf(definition.getOnGap()));
+        }
+        return definition.hasIncludeMean()
+                ? options.withArgument(SearchOptions.INCLUDE_MEAN, definition.getIncludeMean())
+                : options;
     }
 }

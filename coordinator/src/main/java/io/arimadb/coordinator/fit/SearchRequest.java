@@ -2,27 +2,44 @@ package io.arimadb.coordinator.fit;
 
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
+import io.arimadb.coordinator.option.OptionValues;
+import io.arimadb.coordinator.option.SearchOption;
+import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.model.FitOptions;
+import io.arimadb.storage.KeyRange;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An order search as the client submits it.
  *
  * @param orders an order list, such as {@code (0..3,1,0..2); (2,0,1)}
- * @param requestId makes the submission idempotent for its owner
  */
 public record SearchRequest(
-        UserIdentity owner,
-        SeriesDescriptor series,
-        String orders,
-        @Nullable String requestId,
+        UserIdentity owner, String tableName, String valueColumn, String orders, OptionValues options) {
 
-        FitOptions fitOptions) {
+    public SeriesDescriptor series() {
+        return new SeriesDescriptor(
+                tableName,
+                valueColumn,
+                new KeyRange(
+                        options.findValue(SearchOptions.TIME_FROM).orElse(Long.MIN_VALUE),
+                        options.findValue(SearchOptions.TIME_TO).orElse(Long.MAX_VALUE)),
+                options.getValue(SearchOptions.ON_DUPLICATE),
+                options.findValue(SearchOptions.ON_GAP).orElse(null));
+    }
 
-    public static final int MAX_REQUEST_ID_LENGTH = 256;
+    public FitOptions fitOptions() {
+        return CrossCheckSwitches.applyTo(FitOptions.DEFAULT
+                .withIncludeMean(options.findValue(SearchOptions.INCLUDE_MEAN).orElse(null))
+                .withInitialValues(options.getValue(SearchOptions.INITIAL_VALUES)));
+    }
 
-    /** Creates a request with default options. */
-    public static SearchRequest of(UserIdentity owner, String tableName, String valueColumn, String orders) {
-        return new SearchRequest(owner, SeriesDescriptor.of(tableName, valueColumn), orders, null, FitOptions.DEFAULT);
+    /** Returns the id that makes the submission idempotent for its owner. */
+    public @Nullable String requestId() {
+        return options.findValue(SearchOptions.REQUEST_ID).orElse(null);
+    }
+
+    public <T> SearchRequest withArgument(SearchOption<T> option, T value) {
+        return new SearchRequest(owner, tableName, valueColumn, orders, options.withArgument(option, value));
     }
 }

@@ -15,6 +15,9 @@ import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
+import io.arimadb.coordinator.option.OptionContext;
+import io.arimadb.coordinator.option.OptionValues;
+import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -33,12 +36,13 @@ import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredFit;
 import io.arimadb.storage.ColumnType;
-import io.arimadb.storage.KeyRange;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -111,8 +115,8 @@ class FitServiceTest {
                 _ -> source,
                 TIMEOUT,
                 new CrashHistory(dataDirectory));
-        SearchRequest request = new SearchRequest(
-                ADMINISTRATOR, SeriesDescriptor.of("load", "value"), "(1,0,0)", "nightly", FitOptions.DEFAULT);
+        SearchRequest request = createRequest(ADMINISTRATOR, "load", "value", "(1,0,0)")
+                .withArgument(SearchOptions.REQUEST_ID, "nightly");
         long firstId = follower.submitSearch(request);
         follower.waitForSearch(firstId, _ -> {});
         fits.deleteSearch(ADMINISTRATOR, firstId);
@@ -204,7 +208,7 @@ class FitServiceTest {
                 .forEach((column, code) -> assertRefused(
                         code,
                         column,
-                        () -> fits.submitSearch(SearchRequest.of(ADMINISTRATOR, "load", column, "(1,0,0)"))));
+                        () -> fits.submitSearch(createRequest(ADMINISTRATOR, "load", column, "(1,0,0)"))));
 
         assertThat(fits.listFits(FitFilter.ALL)).isEmpty();
     }
@@ -282,6 +286,13 @@ class FitServiceTest {
                 .build();
         long searchId = catalog.execute(CatalogCommands.submitSearch(
                 SearchDefinitions.createDefinition(request, catalog.read().getTable("load")).toBuilder()
+                        .clearArguments()
+                        .clearDefaults()
+                        .setKeyRange(KeyRangeMessage.newBuilder().setFirstKey(0).setLastKey(500))
+                        .setOnDuplicate("MAX")
+                        .setOnGap("INTERPOLATE")
+                        .setIncludeMean(false)
+                        .setInitialValues("ZERO")
                         .setUnknownFields(chunkRowsAndLagging)
                         .build()));
 
@@ -300,7 +311,7 @@ class FitServiceTest {
             source.blockTable(table);
             IntStream.range(0, 25)
                     .forEach(_ ->
-                            searchIds.add(fits.submitSearch(SearchRequest.of(owner, table, "value", "(0..1,0..1,0)"))));
+                            searchIds.add(fits.submitSearch(createRequest(owner, table, "value", "(0..1,0..1,0)"))));
         }
 
         assertThat(waitForSearch(submitSearch("load", "(1,0,0)")).getFirst().status())
@@ -336,8 +347,7 @@ class FitServiceTest {
                 .isEqualTo(backtest.run(model, allRows, 1000, VarianceMode.RECENT));
         assertThat(fits.computeResidualCorrelogram(ADMINISTRATOR, 1, 10))
                 .isEqualTo(Correlogram.ofResiduals(model, LocalSeriesSource.createSeries(1000), 10));
-        assertThat(fits.computeSeriesCorrelogram(
-                        SearchRequest.of(ADMINISTRATOR, "load", "value", "(0,1,0)"), 10, _ -> {}))
+        assertThat(fits.computeSeriesCorrelogram(createRequest(ADMINISTRATOR, "load", "value", "(0,1,0)"), 10, _ -> {}))
                 .isEqualTo(Correlogram.ofSeries(allRows, Order.of(0, 1, 0), 10));
         assertRefused(
                 ErrorCode.INVALID_SERIES,
@@ -375,14 +385,21 @@ class FitServiceTest {
                 .containsOnly(expected);
     }
 
+    private static SearchRequest createRequest(
+            UserIdentity owner, String tableName, String valueColumn, String orders) {
+        OptionContext context = new OptionContext(() -> ColumnType.BIGINT, ZoneOffset.UTC);
+        return new SearchRequest(owner, tableName, valueColumn, orders, OptionValues.parse(Map.of(), context));
+    }
+
     private static SearchRequest createRequestWithOptions(long lastKey) {
-        FitOptions options = FitOptions.DEFAULT.withIncludeMean(false).withInitialValues(FitOptions.InitialValues.ZERO);
-        return new SearchRequest(
-                ADMINISTRATOR,
-                new SeriesDescriptor("load", "value", new KeyRange(0, lastKey), OnDuplicate.MAX, OnGap.INTERPOLATE),
-                "(1,0,0); (2,0,0)",
-                "request",
-                options);
+        return createRequest(ADMINISTRATOR, "load", "value", "(1,0,0); (2,0,0)")
+                .withArgument(SearchOptions.TIME_FROM, 0L)
+                .withArgument(SearchOptions.TIME_TO, lastKey)
+                .withArgument(SearchOptions.ON_DUPLICATE, OnDuplicate.MAX)
+                .withArgument(SearchOptions.ON_GAP, OnGap.INTERPOLATE)
+                .withArgument(SearchOptions.REQUEST_ID, "request")
+                .withArgument(SearchOptions.INCLUDE_MEAN, false)
+                .withArgument(SearchOptions.INITIAL_VALUES, FitOptions.InitialValues.ZERO);
     }
 
     private SearchDefinition getDefinition(String orders) {
@@ -411,7 +428,7 @@ class FitServiceTest {
     }
 
     private long submitSearch(String tableName, String orders) {
-        return fits.submitSearch(SearchRequest.of(ADMINISTRATOR, tableName, "value", orders));
+        return fits.submitSearch(createRequest(ADMINISTRATOR, tableName, "value", orders));
     }
 
     private List<FitRow> waitForSearch(long searchId) {

@@ -4,6 +4,7 @@ import static io.arimadb.sql.function.ForecastFunctions.FIT_ID;
 import static io.arimadb.sql.function.ForecastFunctions.getFitId;
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.coordinator.option.SearchOption.Scope;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.CorrelogramLag;
@@ -33,7 +34,8 @@ final class DiagnosticFunctions {
     static final SqlFunction<CorrelogramLag> ACF = new SqlFunction<>(
             "arima_acf",
             FunctionAccess.READS_CATALOG.withSourceTable(SearchArguments::getSourceTableName),
-            SearchArguments.appendRowParameters(
+            SearchArguments.appendOptions(
+                    Scope.VALUES,
                     SearchArguments.SOURCE_TABLE,
                     SearchArguments.VALUE_COLUMN,
                     MAX_LAG,

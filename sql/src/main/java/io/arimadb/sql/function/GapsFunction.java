@@ -6,9 +6,12 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.layout.SeriesDefects;
+import io.arimadb.coordinator.option.SearchOption.Scope;
+import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.gaps.Defect;
+import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
@@ -16,9 +19,7 @@ import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.storage.ColumnType;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** {@code arima_gaps}, which lists the gaps and the duplicate times of a series. */
@@ -29,11 +30,12 @@ final class GapsFunction {
     static final SqlFunction<Row> GAPS = new SqlFunction<>(
             "arima_gaps",
             FunctionAccess.READS_CATALOG.withSourceTable(SearchArguments::getSourceTableName),
-            List.of(
+            SearchArguments.appendOptions(
+                    Scope.TIMES,
                     SearchArguments.SOURCE_TABLE,
                     SearchArguments.VALUE_COLUMN,
-                    SearchArguments.TIME_FROM,
-                    SearchArguments.TIME_TO,
+                    SearchArguments.toParameter(SearchOptions.TIME_FROM),
+                    SearchArguments.toParameter(SearchOptions.TIME_TO),
                     MAX_ROWS),
             createRowType(PgType.TEXT),
             GapsFunction::listRows,
@@ -79,9 +81,8 @@ final class GapsFunction {
                     "max_rows is %d, but must be from 1 to %d".formatted(maxCount, MAX_ROW_COUNT));
         }
         // The times on the grid are the same whichever reading stands for a duplicate time.
-        Map<String, Object> arguments = new HashMap<>(call.arguments());
-        arguments.put("on_duplicate", "min");
-        SearchRequest series = SearchArguments.createRequest(new FunctionCall(scope, arguments), "(0,0,0)");
+        SearchRequest series = SearchArguments.createRequest(call, "(0,0,0)")
+                .withArgument(SearchOptions.ON_DUPLICATE, OnDuplicate.MIN);
         var converter = new TimeConverter(getKeyType(call), scope.getContext().getTimeZone());
         SeriesDefects defects = scope.computeRows(
                 "a list of gaps",

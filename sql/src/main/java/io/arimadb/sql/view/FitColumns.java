@@ -3,6 +3,8 @@ package io.arimadb.sql.view;
 import com.google.common.primitives.Doubles;
 import io.arimadb.coordinator.fit.FitResult;
 import io.arimadb.coordinator.fit.FitRow;
+import io.arimadb.coordinator.option.SearchOption;
+import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order.Factor;
@@ -10,16 +12,14 @@ import io.arimadb.sql.query.relation.RowType;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The columns of {@code arima_fits}, which the search functions also return. */
 public final class FitColumns {
-    public static final RowType<FitRow> ROW_TYPE = new RowType<FitRow>()
+    public static final RowType<FitRow> ROW_TYPE = appendOptions(new RowType<FitRow>()
             .withColumn("fit_id", PgType.INT8, FitRow::fitId)
             .withColumn("search_id", PgType.INT8, FitRow::searchId)
             .withColumn("owner", PgType.TEXT, FitRow::ownerName)
-            .withColumn(
-                    "source_table", PgType.TEXT, fit -> fit.request().series().tableName())
+            .withColumn("source_table", PgType.TEXT, fit -> fit.request().tableName())
             .withColumn("model", PgType.TEXT, fit -> fit.order().toString())
             .withColumn(
                     "p", PgType.INT4, fit -> fit.order().factors().getFirst().p())
@@ -65,28 +65,39 @@ public final class FitColumns {
                     "seasonal_ar_std_errors", PgType.FLOAT8_ARRAY, concatenateSeasons(FittedModel::getArStandardErrors))
             .withColumn(
                     "seasonal_ma_std_errors", PgType.FLOAT8_ARRAY, concatenateSeasons(FittedModel::getMaStandardErrors))
-            .withColumn(
-                    "value_column", PgType.TEXT, fit -> fit.request().series().valueColumn())
-            .withColumn(
-                    "time_from",
-                    PgType.TEXT,
-                    fit -> formatBound(fit, fit.request().series().keyRange().firstKey()))
-            .withColumn(
-                    "time_to",
-                    PgType.TEXT,
-                    fit -> formatBound(fit, fit.request().series().keyRange().lastKey()))
-            .withColumn(
-                    "on_duplicate", PgType.TEXT, fit -> fit.request().series().onDuplicate())
+            .withColumn("value_column", PgType.TEXT, fit -> fit.request().valueColumn())
+            .withColumn("time_from", PgType.TEXT, fromOption(SearchOptions.TIME_FROM))
+            .withColumn("time_to", PgType.TEXT, fromOption(SearchOptions.TIME_TO))
+            .withColumn("on_duplicate", PgType.TEXT, fromOption(SearchOptions.ON_DUPLICATE))
             .withColumn("on_gap", PgType.TEXT, FitRow::onGap)
-            .withColumn("request_id", PgType.TEXT, fit -> fit.request().requestId())
+            .withColumn("request_id", PgType.TEXT, fromOption(SearchOptions.REQUEST_ID))
             .withColumn(
                     "time_interval",
                     PgType.TEXT,
                     fromResult(result -> result.rows().interval()))
             .withColumn("warning", PgType.TEXT, FitRow::getWarning)
-            .withColumn("source_table_dropped", PgType.BOOL, fit -> fit.sourceTableId() == null);
+            .withColumn("source_table_dropped", PgType.BOOL, fit -> fit.sourceTableId() == null)
+            .withColumn(
+                    "include_mean",
+                    PgType.BOOL,
+                    fit -> fit.request().fitOptions().includesMean(fit.order())));
 
     private FitColumns() {}
+
+    /** Adds a column for each option that {@code rowType} lacks. */
+    private static RowType<FitRow> appendOptions(RowType<FitRow> rowType) {
+        RowType<FitRow> result = rowType;
+        for (SearchOption<?> option : SearchOptions.ALL) {
+            if (rowType.getColumns().stream().noneMatch(column -> column.name().equals(option.name()))) {
+                result = result.withColumn(option.name(), option.type().sqlType(), fromOption(option));
+            }
+        }
+        return result;
+    }
+
+    private static RowType.Getter<FitRow> fromOption(SearchOption<?> option) {
+        return fit -> fit.request().options().formatValue(option, fit.timeColumnType());
+    }
 
     private static RowType.Getter<FitRow> fromResult(RowType.Getter<FitResult> getter) {
         return fit -> fit.result() == null ? null : getter.getValue(fit.result());
@@ -105,11 +116,5 @@ public final class FitColumns {
                 Doubles.concat(IntStream.range(1, model.order().factors().size())
                         .mapToObj(factorIndex -> getter.apply(model, factorIndex))
                         .toArray(double[][]::new)));
-    }
-
-    private static @Nullable String formatBound(FitRow fit, long key) {
-        return key == Long.MIN_VALUE || key == Long.MAX_VALUE
-                ? null
-                : fit.timeColumnType().formatKey(key);
     }
 }

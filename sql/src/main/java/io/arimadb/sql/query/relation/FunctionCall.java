@@ -1,9 +1,8 @@
 package io.arimadb.sql.query.relation;
 
-import com.google.common.base.Ascii;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.expression.type.TextValues;
+import io.arimadb.coordinator.option.OptionTypes;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,17 +36,6 @@ public record FunctionCall(StatementScope scope, Map<String, Object> arguments) 
 
     /** Returns the constant that a text argument names, ignoring case. */
     public <E extends Enum<E>> Optional<E> findEnum(String name, Class<E> type) {
-        List<E> constants = List.of(type.getEnumConstants());
-        return findArgument(name, String.class)
-                .map(text -> constants.stream()
-                        .filter(constant -> Ascii.equalsIgnoreCase(constant.name(), text))
-                        .findFirst()
-                        .orElseThrow(() -> new ArimadbException(
-                                ErrorCode.INVALID_PARAMETER_VALUE,
-                                "%s must be one of %s, got %s"
-                                        .formatted(
-                                                name,
-                                                Ascii.toLowerCase(constants.toString()),
-                                                TextValues.quoteForMessage(text)))));
+        return findArgument(name, String.class).map(text -> OptionTypes.parseEnum(name, text, type));
     }
 }

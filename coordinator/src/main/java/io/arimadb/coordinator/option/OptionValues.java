@@ -1,0 +1,81 @@
+package io.arimadb.coordinator.option;
+
+import static io.arimadb.coordinator.option.SearchOptions.TIME_FROM;
+import static io.arimadb.coordinator.option.SearchOptions.TIME_TO;
+
+import com.google.common.collect.ImmutableMap;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.storage.ColumnType;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of a search's options, by name and as the catalog stores them.
+ *
+ * @param arguments those that the client gave
+ * @param defaults those of the other options at the submission, so that a later release or session does not change the search
+ */
+public record OptionValues(ImmutableMap<String, String> arguments, ImmutableMap<String, String> defaults) {
+    /** Validates a client's {@code texts}, by option name, and adds the defaults. */
+    public static OptionValues parse(Map<String, String> texts, OptionContext context) {
+        ImmutableMap.Builder<String, String> arguments = ImmutableMap.builder();
+        ImmutableMap.Builder<String, String> defaults = ImmutableMap.builder();
+        for (SearchOption<?> option : SearchOptions.ALL) {
+            String text = texts.get(option.name());
+            if (text == null) {
+                option.encodeDefault(context).ifPresent(value -> defaults.put(option.name(), value));
+            } else {
+                arguments.put(option.name(), option.encodeText(text, context));
+            }
+        }
+        OptionValues values = new OptionValues(arguments.buildOrThrow(), defaults.buildOrThrow());
+        if (values.findValue(TIME_FROM).orElse(Long.MIN_VALUE)
+                > values.findValue(TIME_TO).orElse(Long.MAX_VALUE)) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "time_from %s is after time_to %s"
+                            .formatted(texts.get(TIME_FROM.name()), texts.get(TIME_TO.name())));
+        }
+        return values;
+    }
+
+    public <T> Optional<T> findValue(SearchOption<T> option) {
+        return Optional.ofNullable(arguments.getOrDefault(option.name(), defaults.get(option.name())))
+                .map(option.type().decoder())
+                .or(option::legacyValue);
+    }
+
+    /** Returns the value of an option that has a default. */
+    public <T> T getValue(SearchOption<T> option) {
+        return findValue(option).orElseThrow();
+    }
+
+    public boolean hasArgument(SearchOption<?> option) {
+        return arguments.containsKey(option.name());
+    }
+
+    /** Returns the value for the option's column of {@code arima_fits}. */
+    public <T> @Nullable Object formatValue(SearchOption<T> option, ColumnType timeType) {
+        return findValue(option)
+                .map(value -> option.type().formatter().apply(value, timeType))
+                .orElse(null);
+    }
+
+    public <T> OptionValues withArgument(SearchOption<T> option, T value) {
+        return new OptionValues(
+                ImmutableMap.<String, String>builder()
+                        .putAll(arguments)
+                        .put(option.name(), option.type().encoder().apply(value))
+                        .buildKeepingLast(),
+                defaults);
+    }
+
+    /** Returns whether the values agree in every option that either client gave. The defaults may have changed in between. */
+    public boolean hasSameArguments(OptionValues other) {
+        return SearchOptions.ALL.stream()
+                .filter(option -> hasArgument(option) || other.hasArgument(option))
+                .allMatch(option -> findValue(option).equals(other.findValue(option)));
+    }
+}

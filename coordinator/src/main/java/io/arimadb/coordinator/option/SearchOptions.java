@@ -1,0 +1,59 @@
+package io.arimadb.coordinator.option;
+
+import static io.arimadb.coordinator.option.OptionTypes.createEnum;
+import static io.arimadb.coordinator.option.OptionTypes.createText;
+import static io.arimadb.coordinator.option.OptionTypes.createTime;
+
+import com.google.common.collect.ImmutableList;
+import io.arimadb.coordinator.option.SearchOption.Scope;
+import io.arimadb.model.FitOptions.InitialValues;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+
+/**
+ * The options of a search. An entry of {@link #ALL} is an argument of the SQL functions, a column of {@code arima_fits}, an option of
+ * {@code arimadb fit} and a part of the stored search.
+ */
+public final class SearchOptions {
+    public static final SearchOption<Boolean> INCLUDE_MEAN = new SearchOption<>(
+            "include_mean",
+            OptionTypes.BOOLEAN,
+            Scope.SEARCH,
+            "Fits a mean, which is a drift after differencing. Default: true for an order without differencing.");
+
+    public static final SearchOption<InitialValues> INITIAL_VALUES = new SearchOption<>(
+                    "initial_values",
+                    createEnum(InitialValues.class),
+                    Scope.SEARCH,
+                    "Where the optimizer starts. Default: summary.")
+            .withDefault(InitialValues.SUMMARY);
+
+    public static final SearchOption<String> REQUEST_ID = new SearchOption<>(
+            "request_id", createText(256), Scope.SEARCH, "Makes a repeated submission return the first one's search.");
+
+    public static final SearchOption<Long> TIME_FROM = new SearchOption<>(
+            "time_from",
+            createTime(/* isLowerBound= */ true),
+            Scope.TIMES,
+            "The first time to fit. A time without an offset is in UTC.");
+
+    public static final SearchOption<Long> TIME_TO =
+            new SearchOption<>("time_to", createTime(/* isLowerBound= */ false), Scope.TIMES, "The last time to fit.");
+
+    public static final SearchOption<OnDuplicate> ON_DUPLICATE = new SearchOption<>(
+                    "on_duplicate",
+                    createEnum(OnDuplicate.class),
+                    Scope.VALUES,
+                    "Resolves several readings of one time. Default: error.")
+            .withDefault(OnDuplicate.ERROR);
+
+    /** The default can depend on the order, so a search stores it for each fit. */
+    public static final SearchOption<OnGap> ON_GAP = new SearchOption<>(
+            "on_gap", createEnum(OnGap.class), Scope.VALUES, "How the fit treats missing readings. Default: draw.");
+
+    /** Add new options at the end: this is the order of positional arguments and of columns. */
+    public static final ImmutableList<SearchOption<?>> ALL =
+            ImmutableList.of(INCLUDE_MEAN, INITIAL_VALUES, REQUEST_ID, TIME_FROM, TIME_TO, ON_DUPLICATE, ON_GAP);
+
+    private SearchOptions() {}
+}
