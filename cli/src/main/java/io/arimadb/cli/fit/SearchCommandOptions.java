@@ -2,6 +2,7 @@ package io.arimadb.cli.fit;
 
 import static io.arimadb.expression.token.SqlQuoting.quoteString;
 
+import com.google.common.collect.Maps;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.common.ArimadbException;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
@@ -39,21 +41,23 @@ final class SearchCommandOptions {
             description = "Such as '(0..3,1,0..2); (2,0,1)(0,1,1)[48]'.")
     String orders;
 
-    private CommandSpec command;
+    private final Map<String, OptionSpec> specsByName = new LinkedHashMap<>();
 
     /** Adds an option to {@code command} for each of the {@link SearchOptions}. */
     @Spec(Spec.Target.MIXEE)
     void addSearchOptions(CommandSpec command) {
-        this.command = command;
+
         for (SearchOption<?> option : SearchOptions.ALL) {
             boolean isFlag = option.type().sqlType() == PgType.BOOL;
-            command.addOption(OptionSpec.builder(OptionMessages.toOptionName(option.name()))
+            OptionSpec spec = OptionSpec.builder(OptionMessages.toOptionName(option.name()))
                     .type(String.class)
                     .paramLabel(option.type().label())
                     .description(option.description())
                     .arity(isFlag ? "0..1" : "1")
                     .fallbackValue("true")
-                    .build());
+                    .build();
+            command.addOption(spec);
+            specsByName.put(option.name(), spec);
         }
     }
 
@@ -91,15 +95,7 @@ final class SearchCommandOptions {
 
     /** Returns the texts of the given {@link SearchOptions}, by name. */
     private Map<String, String> getOptionTexts() {
-        Map<String, String> texts = new LinkedHashMap<>();
-        for (SearchOption<?> option : SearchOptions.ALL) {
-            String text = command.findOption(OptionMessages.toOptionName(option.name()))
-                    .getValue();
-            if (text != null) {
-                texts.put(option.name(), text);
-            }
-        }
-        return texts;
+        return Maps.filterValues(Maps.transformValues(specsByName, OptionSpec::<String>getValue), Objects::nonNull);
     }
 
     private Column getValueColumn(TableSchema schema) {

@@ -30,6 +30,7 @@ public record SearchRequest(
 
     public FitOptions fitOptions() {
         return CrossCheckSwitches.applyTo(FitOptions.DEFAULT
+                .withMethod(options.getValue(SearchOptions.METHOD))
                 .withIncludeMean(options.findValue(SearchOptions.INCLUDE_MEAN).orElse(null))
                 .withInitialValues(options.getValue(SearchOptions.INITIAL_VALUES)));
     }

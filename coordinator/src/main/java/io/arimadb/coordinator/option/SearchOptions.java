@@ -7,6 +7,7 @@ import static io.arimadb.coordinator.option.OptionTypes.createTime;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.coordinator.option.SearchOption.Scope;
 import io.arimadb.model.FitOptions.InitialValues;
+import io.arimadb.model.FitOptions.Method;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 
@@ -51,9 +52,17 @@ public final class SearchOptions {
     public static final SearchOption<OnGap> ON_GAP = new SearchOption<>(
             "on_gap", createEnum(OnGap.class), Scope.VALUES, "How the fit treats missing readings. Default: draw.");
 
+    public static final SearchOption<Method> METHOD = new SearchOption<>(
+                    "method",
+                    createEnum(Method.class),
+                    Scope.SEARCH,
+                    "css conditions on the first rows; ml maximizes the exact likelihood. Default: css.")
+            .withDefault(Method.CSS)
+            .withLegacyValue(Method.CSS);
+
     /** Add new options at the end: this is the order of positional arguments and of columns. */
-    public static final ImmutableList<SearchOption<?>> ALL =
-            ImmutableList.of(INCLUDE_MEAN, INITIAL_VALUES, REQUEST_ID, TIME_FROM, TIME_TO, ON_DUPLICATE, ON_GAP);
+    public static final ImmutableList<SearchOption<?>> ALL = ImmutableList.of(
+            INCLUDE_MEAN, INITIAL_VALUES, REQUEST_ID, TIME_FROM, TIME_TO, ON_DUPLICATE, ON_GAP, METHOD);
 
     private SearchOptions() {}
 }

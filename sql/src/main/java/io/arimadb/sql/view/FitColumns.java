@@ -80,7 +80,7 @@ public final class FitColumns {
             .withColumn(
                     "include_mean",
                     PgType.BOOL,
-                    fit -> fit.request().fitOptions().includesMean(fit.order())));
+                    fit -> fit.request().fitOptions().getSpec(fit.order()).hasMean()));
 
     private FitColumns() {}
 

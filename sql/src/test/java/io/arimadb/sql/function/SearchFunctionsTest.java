@@ -78,15 +78,25 @@ class SearchFunctionsTest extends SqlTestBase {
     }
 
     @Test
+    void listsTheOptionsOfASearchWithTheirDefaults() throws SQLException {
+        String sql =
+                "SELECT method, include_mean, initial_values, time_to FROM arima_submit('t', 'value', '(1,0,0)'%s)";
+
+        assertThat(queryRows(sql.formatted(""))).containsExactly("css|t|summary|null");
+        assertThat(queryRows(sql.formatted(", method => 'ML', include_mean => false, time_to => 99")))
+                .containsExactly("ml|f|summary|99");
+    }
+
+    @Test
     void repeatsARequestWithTimeBoundsAfterItsTableIsDropped() throws SQLException {
         execute("CREATE TABLE dropped_source AS SELECT * FROM t");
         String sql =
                 "SELECT * FROM arima_fit('dropped_source', 'value', '(1,0,0)', time_from => 100, request_id => 'dropped')";
         List<String> fits = queryRows(sql);
-        assertThat(fits).singleElement().asString().endsWith("|f");
+        assertThat(fits).singleElement().asString().containsOnlyOnce("|dropped|1|null|f|");
         execute("DROP TABLE dropped_source");
-        // Only the last column, source_table_dropped, changes.
-        assertThat(queryRows(sql)).containsExactly(fits.getFirst().replaceFirst("\\|f$", "|t"));
+        // Only source_table_dropped changes.
+        assertThat(queryRows(sql)).containsExactly(fits.getFirst().replace("|dropped|1|null|f|", "|dropped|1|null|t|"));
     }
 
     @Test
