@@ -50,6 +50,16 @@ public final class DoubleDoubles {
         return parts;
     }
 
+    public static DD[] subtractVectors(DD[] left, DD[] right) {
+        DD[] difference = new DD[left.length];
+        Arrays.setAll(difference, i -> left[i].subtract(right[i]));
+        return difference;
+    }
+
+    public static DD[] scaleVector(DD[] vector, DD factor) {
+        return Arrays.stream(vector).map(factor::multiply).toArray(DD[]::new);
+    }
+
     public static DD computeDot(DD[] left, DD[] right) {
         return computeDot(left, right, 0, left.length);
     }

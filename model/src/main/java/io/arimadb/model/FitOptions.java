@@ -51,6 +51,15 @@ public record FitOptions(
         return hasMean ? ModelSpec.ofMean(order) : ModelSpec.of(order);
     }
 
+    public boolean hasStationaryStart() {
+        return method == Method.ML;
+    }
+
+    /** Returns whether the likelihood of a series with {@code filledRowCount} rows without a reading depends on its SSE alone. */
+    public boolean isSumOfSquares(long filledRowCount) {
+        return method == Method.CSS && filledRowCount == 0;
+    }
+
     public FitOptions withMethod(Method value) {
         return new FitOptions(value, includeMean, initialValues, lagging, seedStates);
     }

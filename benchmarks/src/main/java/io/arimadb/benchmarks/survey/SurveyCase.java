@@ -2,10 +2,10 @@ package io.arimadb.benchmarks.survey;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import io.arimadb.benchmarks.survey.SurveyReport.Finding;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -13,18 +13,16 @@ import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.Estimator;
-import io.arimadb.model.iteration.Evaluation;
-import io.arimadb.model.iteration.SequentialObjective;
-import io.arimadb.model.kernel.DerivativeOrder;
-import io.arimadb.model.kernel.Precision;
-import io.arimadb.model.optimizer.Quadratic;
 import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.SeriesRows;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -35,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 record SurveyCase(
         SeriesSource source,
         double[] values,
+        GapPattern gaps,
         long seed,
         String orders,
         List<Integer> chunkRowCounts,
@@ -44,6 +43,9 @@ record SurveyCase(
 
     private static final double STANDARD_ERROR_TOLERANCE = 1e-3;
     private static final double MIN_AR_GAIN = 1e-6;
+
+    /** Without gaps, all orders have the same rows, whatever their rule. */
+    private static final GapRule NO_GAPS = GapRule.of(Order.of(0, 0, 0));
 
     /** Exactly one component is null. */
     private record Outcome(
@@ -68,18 +70,25 @@ record SurveyCase(
     }
 
     void run(SurveyReport report) {
-        MemorySegment rows = MemorySegment.ofArray(values);
-        LocalSeries defaultChunks = LocalSeries.ofChunks(
-                rows, ChunkBoundaries.countConsecutiveRows(values.length, ChunkBoundaries.DEFAULT_CHUNK_ROWS));
-        Estimator estimator = new Estimator(options);
-        Map<Order, Outcome> references = Maps.toMap(
-                OrderList.parse(orders),
-                order -> Outcome.of(() -> estimator.fitOrderSequentially(rows, defaultChunks, order)));
-        chunkRowCounts.forEach(chunkRowCount -> runChunking(report, references, chunkRowCount));
+        double[] readings = gaps.removeReadings(values, seed);
+        Multimaps.index(OrderList.parse(orders), order -> gaps == GapPattern.NONE ? NO_GAPS : GapRule.of(order))
+                .asMap()
+                .forEach((rule, ruleOrders) -> runOrders(report, rule.fillGaps(readings), ruleOrders));
     }
 
-    private void runChunking(SurveyReport report, Map<Order, Outcome> references, int chunkRowCount) {
-        LocalSeries chunks = createLayout(chunkRowCount);
+    private void runOrders(SurveyReport report, SeriesRows rows, Collection<Order> rowOrders) {
+        LocalSeries defaultChunks = LocalSeries.ofChunks(
+                rows, ChunkBoundaries.countConsecutiveRows(rows.getRowCount(), ChunkBoundaries.DEFAULT_CHUNK_ROWS));
+        Estimator estimator = new Estimator(options);
+        Map<Order, Outcome> references = Maps.toMap(
+                rowOrders,
+                order -> Outcome.of(() ->
+                        estimator.fitOrderSequentially(MemorySegment.ofArray(rows.values()), defaultChunks, order)));
+        chunkRowCounts.forEach(chunkRowCount -> runChunking(report, rows, references, chunkRowCount));
+    }
+
+    private void runChunking(SurveyReport report, SeriesRows rows, Map<Order, Outcome> references, int chunkRowCount) {
+        LocalSeries chunks = createLayout(rows, chunkRowCount);
         Estimator chunkedEstimator = new Estimator(options);
         List<FittedModel> models = new ArrayList<>();
         for (Map.Entry<Order, Outcome> reference : references.entrySet()) {
@@ -90,7 +99,7 @@ record SurveyCase(
             comparePair(report, order, sequential, chunked, chunkRowCount);
             if (chunked.model != null) {
                 models.add(chunked.model);
-                checkStandardErrors(report, chunked.model, chunkRowCount);
+                checkStandardErrors(report, rows, chunked.model, chunkRowCount);
             }
         }
         if (options.initialValues() != FitOptions.InitialValues.ZERO) {
@@ -99,10 +108,10 @@ record SurveyCase(
         }
     }
 
-    private LocalSeries createLayout(int chunkRowCount) {
-        return new LocalSeries(IntStream.range(0, Math.ceilDiv(values.length, chunkRowCount))
+    private static LocalSeries createLayout(SeriesRows rows, int chunkRowCount) {
+        return new LocalSeries(IntStream.range(0, Math.ceilDiv(rows.getRowCount(), chunkRowCount))
                 .map(chunk -> chunk * chunkRowCount)
-                .mapToObj(row -> Arrays.copyOfRange(values, row, Math.min(values.length, row + chunkRowCount)))
+                .mapToObj(row -> rows.slice(row, Math.min(rows.getRowCount(), row + chunkRowCount)))
                 .map(ChunkValues::copyOf)
                 .toList());
     }
@@ -112,7 +121,7 @@ record SurveyCase(
             report.recordRefusal();
             return;
         }
-        report.recordFit(source.allowsFailures());
+        report.recordFit(source.allowsFailures(), outcome.model == null ? 0 : outcome.model.iterationCount());
         if (outcome.failure != null) {
             Finding finding = source.allowsFailures() ? Finding.ALLOWED_FAILURE : Finding.FAILURE;
             report.recordFinding(finding, outcome.describe(), formatCommand(order.toString(), chunkRowCount));
@@ -147,7 +156,7 @@ record SurveyCase(
     }
 
     /** The reference is the Hessian of the rows in compensated arithmetic. Standard errors on the boundary are unreliable. */
-    private void checkStandardErrors(SurveyReport report, FittedModel model, int chunkRowCount) {
+    private void checkStandardErrors(SurveyReport report, SeriesRows rows, FittedModel model, int chunkRowCount) {
         // Rounding the AR coefficients to doubles then changes the Hessian by the mean.
         boolean isMeanIllConditioned = model.hasMean()
                 && IntStream.range(0, model.order().factors().size())
@@ -159,14 +168,8 @@ record SurveyCase(
         if (model.atBoundary() || isMeanIllConditioned) {
             return;
         }
-        Evaluation rows = new SequentialObjective(MemorySegment.ofArray(values), model.order())
-                .evaluate(
-                        DoubleDoubles.fromDoubles(model.coefficients()),
-                        DerivativeOrder.HESSIAN,
-                        Precision.COMPENSATED);
         double[] expected = StandardErrors.compute(
-                new Quadratic(rows.preciseSse(), rows.preciseGradient(), rows.preciseHessian()),
-                values.length - model.order().getDifferencingLag());
+                ReferenceExpansion.compute(model, rows, options), model.sums().observationCount());
         double error = IntStream.range(0, expected.length)
                 .filter(i -> Double.compare(model.standardErrors()[i], expected[i]) != 0)
                 .mapToDouble(i -> computeError(model.standardErrors()[i], expected[i]))
@@ -181,13 +184,18 @@ record SurveyCase(
     }
 
     private void checkNesting(SurveyReport report, FittedModel model, FittedModel nested, int chunkRowCount) {
-        double excess = model.sumOfSquares() / nested.sumOfSquares() - 1;
+        double excess = computeObjective(model) / computeObjective(nested) - 1;
         if (excess > NESTING_TOLERANCE && containsOrder(model.order(), nested.order())) {
             report.recordFinding(
                     Finding.ABOVE_NESTED_ORDER,
                     "SSE of %s exceeds that of %s by %.1e".formatted(model.order(), nested.order(), excess),
                     formatCommand(nested.order() + ";" + model.order(), chunkRowCount));
         }
+    }
+
+    private static double computeObjective(FittedModel model) {
+        return model.sumOfSquares()
+                * StrictMath.exp(model.sums().logDeterminant() / model.sums().residualCount());
     }
 
     /** Only orders that differ in q alone have the same conditioning rows, and so comparable sums of squares. */
@@ -202,7 +210,7 @@ record SurveyCase(
     }
 
     private String formatCommand(String orderList, int chunkRowCount) {
-        return "bin/arimadb bench survey --cases 1 %s --seed %d --min-rows %d --max-rows %d --orders '%s' --chunk-rows %s --initial-values %s"
+        return "bin/arimadb bench survey --cases 1 %s --seed %d --min-rows %d --max-rows %d --orders '%s' --chunk-rows %s --initial-values %s --method %s --gaps %s"
                 .formatted(
                         source.formatOption(),
                         seed,
@@ -210,6 +218,8 @@ record SurveyCase(
                         values.length,
                         orderList,
                         chunkRowCount,
-                        options.initialValues());
+                        options.initialValues(),
+                        options.method(),
+                        gaps);
     }
 }

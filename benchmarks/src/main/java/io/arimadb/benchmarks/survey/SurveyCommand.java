@@ -61,6 +61,16 @@ public final class SurveyCommand implements Callable<Integer> {
     @Option(names = "--initial-values", description = "One of ${COMPLETION-CANDIDATES}.")
     private InitialValues initialValues = FitOptions.DEFAULT.initialValues();
 
+    @Option(names = "--method", description = "One of ${COMPLETION-CANDIDATES}.")
+    private FitOptions.Method method = FitOptions.DEFAULT.method();
+
+    @Option(
+            names = "--gaps",
+            split = ",",
+            description =
+                    "Any of ${COMPLETION-CANDIDATES}, which remove 0.01%% to 10%% of the readings. Default: NONE.")
+    private List<GapPattern> gaps = List.of(GapPattern.NONE);
+
     @Option(names = "--threads", description = "Number of concurrent cases.")
     private int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -89,6 +99,7 @@ public final class SurveyCommand implements Callable<Integer> {
         return new SurveyCase(
                 source,
                 values,
+                gaps.get(Math.floorMod(seed, gaps.size())),
                 seed,
                 orders == null ? drawOrders(random, values.length) : orders,
                 chunkRowCounts.isEmpty()
@@ -96,7 +107,7 @@ public final class SurveyCommand implements Callable<Integer> {
                                 drawLogUniform(random, values.length / 12.0, values.length),
                                 drawLogUniform(random, values.length / 400.0, values.length / 12.0))
                         : chunkRowCounts,
-                FitOptions.DEFAULT.withInitialValues(initialValues));
+                FitOptions.DEFAULT.withInitialValues(initialValues).withMethod(method));
     }
 
     private static String drawOrders(RandomGenerator random, int rowCount) {
@@ -107,7 +118,7 @@ public final class SurveyCommand implements Callable<Integer> {
                 : "(%d,%d,0..5)".formatted(random.nextInt(6), random.nextInt(3));
     }
 
-    private static int drawLogUniform(RandomGenerator random, double min, double max) {
+    static int drawLogUniform(RandomGenerator random, double min, double max) {
         return (int) Math.max(1, Math.round(min * StrictMath.pow(max / min, random.nextDouble())));
     }
 }

@@ -23,13 +23,15 @@ final class SurveyReport {
 
     private final Multiset<Finding> findings = EnumMultiset.create(Finding.class);
     private int fitCount;
+    private long stepCount;
     private int refusalCount;
     private int fitCountAllowingFailures;
     private int pairCount;
     private double maxError;
 
-    synchronized void recordFit(boolean allowsFailures) {
+    synchronized void recordFit(boolean allowsFailures, int fitStepCount) {
         fitCount++;
+        stepCount += fitStepCount;
         fitCountAllowingFailures += allowsFailures ? 1 : 0;
     }
 
@@ -55,8 +57,8 @@ final class SurveyReport {
 
     synchronized void printTotals() {
         System.out.printf(
-                "%d pairs, largest error %.1e; %d sequential fits, %d of them on twice-integrated series; %d invalid series%n",
-                pairCount, maxError, fitCount, fitCountAllowingFailures, refusalCount);
+                "%d pairs, largest error %.1e; %d sequential fits with %d steps, %d of them on twice-integrated series; %d invalid series%n",
+                pairCount, maxError, fitCount, stepCount, fitCountAllowingFailures, refusalCount);
         for (Finding finding : Finding.values()) {
             System.out.printf("%6d %s%n", findings.count(finding), finding);
         }

@@ -13,6 +13,7 @@ class SurveyCommandTest {
             strings = {
                 "--cases 20 --max-rows 3000",
                 "--cases 20 --max-rows 3000 --initial-values zero",
+                "--cases 6 --max-rows 2000 --gaps SINGLE,RUNS,LONG_RUNS",
                 "--cases 1 --kinds AR --seed 2 --min-rows 3000 --max-rows 3000 --orders (4,2,5) --chunk-rows 250",
                 "--cases 1 --kinds TREND --seed 5 --min-rows 3e4 --max-rows 3e4 --orders (4,0,2) --chunk-rows 2500",
                 "--cases 1 --kinds NEAR_UNIT_MA --seed 806471 --min-rows 39270 --max-rows 39270 --orders (5,1,5) --chunk-rows 827",

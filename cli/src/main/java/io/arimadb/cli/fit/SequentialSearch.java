@@ -54,7 +54,7 @@ final class SequentialSearch {
     private final Map<SeriesDescriptor, SequentialSeries> seriesByKey = new HashMap<>();
 
     private SequentialSearch(SearchRequest request, TableSchema schema, List<Order> orders) {
-        commonRows = new CommonRows(orders);
+        commonRows = new CommonRows(orders, request.fitOptions());
         this.request = request;
         timeType = schema.getTimeColumn().type();
         columns = SeriesSchemas.describeColumns(

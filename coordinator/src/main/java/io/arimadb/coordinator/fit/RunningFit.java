@@ -52,10 +52,10 @@ final class RunningFit implements FitListener {
 
     /** Returns the fits with {@code fitIds} by the series that they read. */
     static Map<SeriesDescriptor, List<RunningFit>> groupBySeries(Search search, List<Long> fitIds) {
-        SeriesDescriptor series =
-                SearchDefinitions.toRequest(search.definition()).series();
+        SearchRequest request = SearchDefinitions.toRequest(search.definition());
+        SeriesDescriptor series = request.series();
         CommonRows commonRows = new CommonRows(
-                search.definition().getOrdersList().stream().map(Order::parse).toList());
+                search.definition().getOrdersList().stream().map(Order::parse).toList(), request.fitOptions());
         ResolvedOptions options = new ResolvedOptions(search);
         return fitIds.stream()
                 .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId)), commonRows, options))

@@ -107,7 +107,8 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
         return 1 + transform.computeCenteredMagnitude(point) / Math.sqrt(sumOfSquares / rowCount);
     }
 
-    private double estimateSumError(LocalModel model) {
+    /** Returns a bound on the relative error of a sum in doubles at the point of {@code model}. */
+    double estimateSumError(LocalModel model) {
         return estimateFilterError(model) + boundaryMismatch.getAsDouble();
     }
 

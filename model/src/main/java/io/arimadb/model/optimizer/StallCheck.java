@@ -11,7 +11,7 @@ import org.apache.commons.numbers.core.DD;
  */
 final class StallCheck implements Predicate<Step> {
     private static final int STEP_COUNT = 40;
-    private static final double MIN_LIKELIHOOD_GAIN = 1e-6;
+    static final double MIN_LIKELIHOOD_GAIN = 1e-6;
 
     /** On a cycle without noise, SSE and an eigenvalue of the lags' products are below these shares of the values' sum of squares. */
     private static final double MAX_CYCLE_RESIDUAL_SHARE = 1e-12;

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The orders that an order contains, whose minima are among its starts. */
-final class NestedOrders {
+public final class NestedOrders {
     /** Above this degree, fitting every lower one would cost too much. */
     private static final int MAX_STEPWISE_DEGREE = 8;
 
@@ -62,7 +62,7 @@ final class NestedOrders {
     }
 
     /** Returns the same model as a point of {@code order}: a partial autocorrelation of 0 adds nothing to a polynomial. */
-    static double[] embedPoint(double[] point, Order nested, Order order) {
+    public static double[] embedPoint(double[] point, Order nested, Order order) {
         int meanCount = point.length - nested.getCoefficientCount();
         double[] embedded = new double[order.getCoefficientCount() + meanCount];
         for (int i = 0; i < order.factors().size(); i++) {

@@ -13,7 +13,7 @@ public record Start(double[] point, double sumOfSquares, int lagCount, boolean i
     private static final double MIN_LIKELIHOOD_GAIN = 1e-6;
 
     /** Returns zero coefficients and the sample mean. */
-    static Start ofZero(int dimension) {
+    public static Start ofZero(int dimension) {
         return new Start(new double[dimension], Double.POSITIVE_INFINITY, 0, false);
     }
 

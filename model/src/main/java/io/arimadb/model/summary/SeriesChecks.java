@@ -15,12 +15,14 @@ public final class SeriesChecks {
 
     private SeriesChecks() {}
 
-    /** Requires more residuals than there are coefficients, and two that are the longest MA lag apart. */
-    public static void checkRowCount(long rowCount, ModelSpec spec) {
+    /** Returns the rows that give more residuals than there are coefficients, and two that are the longest MA lag apart. */
+    public static int getRequiredRowCount(ModelSpec spec) {
         Order order = spec.order();
-        int requiredCount =
-                order.getConditioningRowCount() + Math.max(order.getMaLag(), spec.getCoefficientCount()) + 1;
-        Arguments.checkRowCount("order " + order, rowCount, requiredCount);
+        return order.getConditioningRowCount() + Math.max(order.getMaLag(), spec.getCoefficientCount()) + 1;
+    }
+
+    public static void checkRowCount(long rowCount, ModelSpec spec) {
+        Arguments.checkRowCount("order " + spec.order(), rowCount, getRequiredRowCount(spec));
     }
 
     /** Without AR coefficients or a mean, nothing can reproduce constant differences, so they must only not be zero. */
@@ -53,6 +55,13 @@ public final class SeriesChecks {
             throw createException(
                     "order " + order + " reproduces the series exactly: the residual variance is 0 up to rounding");
         }
+    }
+
+    public static ArimadbException createConvergenceFailure(Order order) {
+        return new ArimadbException(
+                ErrorCode.NOT_CONVERGED,
+                "order " + order + " did not converge, probably because the rows do not determine its coefficients;"
+                        + " lower p or q, or change d");
     }
 
     /** Each difference can double the rounding error of the stored values. */

@@ -60,7 +60,7 @@ public final class SeriesSummary {
         }
     }
 
-    /** Reads {@code count} consecutive values into a new array. */
+    /** Reads {@code count} consecutive values. The array may be shared. */
     interface ValueReader {
         double[] readValues(long firstRowIndex, int count);
     }
@@ -79,8 +79,8 @@ public final class SeriesSummary {
         double[] lastRows = whole ? firstRows : reader.readValues(undifferencedRowCount - readCount, readCount);
         lastValues = Arrays.copyOfRange(lastRows, Math.max(0, readCount - 2 * Order.MAX_LAG), readCount);
         magnitude = Math.max(findMagnitude(firstRows), findMagnitude(lastRows));
-        head = differencing.apply(firstRows);
-        tail = whole ? head : differencing.apply(lastRows);
+        head = differencing.apply(firstRows.clone());
+        tail = whole ? head : differencing.apply(lastRows.clone());
         center = chooseCenter(head);
         centeredHead = center == 0 ? head : subtractCenter(head);
         reversedTail = LagSequences.reverse(subtractCenter(tail));

@@ -1,0 +1,130 @@
+package io.arimadb.model.estimator;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.model.Arguments;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FitPhase;
+import io.arimadb.model.FitSums;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.ModelSpec;
+import io.arimadb.model.Order;
+import io.arimadb.model.estimator.MaximumSearch.Maximum;
+import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.likelihood.Likelihood;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.optimizer.LikelihoodIteration;
+import io.arimadb.model.optimizer.LikelihoodIteration.Outcome;
+import io.arimadb.model.optimizer.LikelihoodIteration.Result;
+import io.arimadb.model.optimizer.StandardErrors;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.ReferenceSeries;
+import io.arimadb.model.start.SummaryLevels;
+import io.arimadb.model.summary.SeriesChecks;
+import java.util.function.Function;
+
+/**
+ * Fits a series with missing readings, or any series by exact likelihood. The {@link MaximumSearch} runs on the reference chunks,
+ * because a long path amplifies rounding errors until it ends at another maximum. Other chunks, and the sequential evaluator, continue
+ * from its end. Thread-safe.
+ */
+final class LikelihoodEstimator {
+    private final FitOptions options;
+    private final MaximumSearch search;
+
+    LikelihoodEstimator(FitOptions options) {
+        this.options = options;
+        search = new MaximumSearch(options);
+    }
+
+    FittedModel fitOrder(ChunkedSeries series, Order order, FitListener listener) {
+        listener.onPhase(FitPhase.SUMMARIZING);
+        ChunkedSeries reference = ReferenceSeries.of(series);
+        SummaryLevels levels = summarizeSeries(reference, order);
+        Function<PassListener, Likelihood> rows =
+                passes -> Likelihoods.createChunked(series, Likelihoods.getSpec(order, options), options, passes);
+        LikelihoodIteration iteration = new LikelihoodIteration(rows, levels.getTransform(), listener);
+        if (reference instanceof ReferenceSeries) {
+            Maximum maximum = search.findMaximum(reference, order, FitListener.NONE);
+            listener.onPhase(FitPhase.ITERATING);
+            return createModel(reference, order, levels, maximum.confirmWith(iteration));
+        }
+        Maximum maximum = search.findMaximum(series, order, listener);
+        if (maximum.listener() != listener) {
+            // A larger order has run the search. One more evaluation gives the listener a pass to report.
+            listener.onPhase(FitPhase.ITERATING);
+            maximum.confirmWith(iteration);
+        }
+        return createModel(series, order, levels, maximum);
+    }
+
+    FittedModel fitOrderSequentially(ChunkedSeries series, Order order) {
+        ChunkedSeries reference = ReferenceSeries.of(series);
+        SummaryLevels levels = summarizeSeries(reference, order);
+        LikelihoodIteration iteration = new LikelihoodIteration(
+                _ -> Likelihoods.createSequential(series, Likelihoods.getSpec(order, options)),
+                levels.getTransform(),
+                FitListener.NONE);
+        Maximum maximum = search.findMaximum(reference, order, FitListener.NONE);
+        return createModel(reference, order, levels, maximum.confirmWith(iteration));
+    }
+
+    private SummaryLevels summarizeSeries(ChunkedSeries series, Order order) {
+        ModelSpec spec = options.getSpec(order);
+        int lagRowCount = Likelihoods.getSpec(order, options).getLagRowCount(true);
+        int longestLag = Math.max(order.getArLag(), order.getMaLag());
+        Arguments.checkRowCount(
+                "order " + order,
+                series.getRowCount(),
+                options.method() == FitOptions.Method.CSS
+                        ? SeriesChecks.getRequiredRowCount(spec)
+                        : lagRowCount + Math.max(longestLag, spec.getCoefficientCount()) + 1L);
+        Arguments.checkRowCount(
+                "order " + order,
+                series.getRowCount() - series.getFilledRowCount(),
+                order.getConditioningRowCount() + 1L);
+        SummaryLevels levels = new SummaryLevels(series, spec);
+        SeriesChecks.checkVariationForFit(levels.getSummary(), spec);
+        return levels;
+    }
+
+    private FittedModel createModel(ChunkedSeries series, Order order, SummaryLevels levels, Maximum maximum) {
+        Result end = maximum.end();
+        LikelihoodSums sums = end.sums();
+        long readingCount = series.getRowCount() - series.getFilledRowCount();
+        if (sums.residualCount() <= end.coefficients().length) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_SERIES,
+                    ("too few rows: order %s needs more than %d readings after the lag rows of each segment, but the series has"
+                                    + " %d of %d there; lower the order, or set on_gap => 'consecutive' if nothing is missing")
+                            .formatted(
+                                    order, end.coefficients().length, Math.max(0, sums.residualCount()), readingCount));
+        }
+        SeriesChecks.checkResidualVariation(
+                levels.getSummary(),
+                order,
+                sums.getResidualVariance() * (double) levels.getSummary().getRowCount());
+        if (end.outcome() == Outcome.FAILED) {
+            throw SeriesChecks.createConvergenceFailure(order);
+        }
+        long observationCount = sums.residualCount() + countArLagReadings(series, order);
+        return new FittedModel(
+                order,
+                end.coefficients(),
+                StandardErrors.compute(end.expansion(), observationCount),
+                readingCount,
+                new FitSums(sums.sse().hi(), sums.logDeterminant().hi(), sums.residualCount(), observationCount),
+                levels.getTransform().isAtBoundary(end.point()),
+                end.stepCount(),
+                maximum.getPassCount(),
+                levels.getSummary().getLastValues(order.getConditioningRowCount()),
+                new double[order.getMaLag()]);
+    }
+
+    /** Returns the readings that a stationary start would add to the likelihood. */
+    private int countArLagReadings(ChunkedSeries series, Order order) {
+        int rowCount = Likelihoods.getSpec(order, options).getLagRowCount(true) - order.getDifferencingLag();
+        return rowCount == 0 ? 0 : rowCount - series.readRows(0, rowCount).countFilledRows();
+    }
+}

@@ -1,0 +1,30 @@
+package io.arimadb.model.estimator;
+
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.Order;
+import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.likelihood.Likelihood;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.filter.ChunkedFilter;
+import io.arimadb.model.likelihood.filter.SequentialFilter;
+import io.arimadb.model.series.ChunkedSeries;
+
+/** Selects the evaluator of an order's likelihood. */
+final class Likelihoods {
+    private Likelihoods() {}
+
+    static LikelihoodSpec getSpec(Order order, FitOptions options) {
+        return new LikelihoodSpec(order, options.hasStationaryStart());
+    }
+
+    static Likelihood createChunked(
+            ChunkedSeries series, LikelihoodSpec spec, FitOptions options, PassListener listener) {
+        return spec.order().isSeasonal()
+                ? new SequentialFilter(series, spec)
+                : new ChunkedFilter(series, spec, options, listener);
+    }
+
+    static Likelihood createSequential(ChunkedSeries series, LikelihoodSpec spec) {
+        return new SequentialFilter(series, spec);
+    }
+}

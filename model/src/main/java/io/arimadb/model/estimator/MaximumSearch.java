@@ -1,0 +1,117 @@
+package io.arimadb.model.estimator;
+
+import io.arimadb.common.Memo;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FitPhase;
+import io.arimadb.model.ModelSpec;
+import io.arimadb.model.Order;
+import io.arimadb.model.estimator.CssEstimator.Plan;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.optimizer.LikelihoodIteration;
+import io.arimadb.model.optimizer.LikelihoodIteration.Outcome;
+import io.arimadb.model.optimizer.LikelihoodIteration.Result;
+import io.arimadb.model.optimizer.ParameterTransform;
+import io.arimadb.model.optimizer.RoundingCheck;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.start.NestedOrders;
+import io.arimadb.model.start.Start;
+import io.arimadb.model.start.Starts;
+import io.arimadb.model.start.SummaryLevels;
+import io.arimadb.model.summary.SeriesChecks;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Chooses the local maximum of a likelihood. The first run starts at the CSS minimum of the filled series. The result is a function
+ * of the chunks, the order and the options alone, bit for bit.
+ *
+ * <p>An instance serves one search on the same chunks. Thread-safe.
+ */
+final class MaximumSearch {
+    /**
+     * The end of the best run.
+     *
+     * @param passCounts the passes that evaluated a likelihood, by this order and the nested ones that it needed
+     * @param otherPassCount the passes for the start and for a confirmation
+     * @param listener has received the passes of this order
+     */
+    record Maximum(Result end, Map<Order, Integer> passCounts, int otherPassCount, FitListener listener) {
+        Maximum confirmWith(LikelihoodIteration iteration) {
+            Result confirmed = iteration.confirm(end);
+            return new Maximum(confirmed, passCounts, otherPassCount + iteration.getPassCount(), listener);
+        }
+
+        int getPassCount() {
+            return passCounts.values().stream().reduce(otherPassCount, Integer::sum);
+        }
+    }
+
+    private final FitOptions options;
+    private final CssEstimator filledSeriesEstimator;
+    private final Map<Order, Memo<Maximum>> maxima = new ConcurrentHashMap<>();
+
+    MaximumSearch(FitOptions options) {
+        this.options = options;
+        filledSeriesEstimator = new CssEstimator(options);
+    }
+
+    /** {@code listener} receives the passes unless an earlier call has found this maximum. */
+    Maximum findMaximum(ChunkedSeries series, Order order, FitListener listener) {
+        return maxima.computeIfAbsent(order, _ -> new Memo<>()).get(() -> searchMaximum(series, order, listener));
+    }
+
+    private Maximum searchMaximum(ChunkedSeries series, Order order, FitListener listener) {
+        ModelSpec spec = options.getSpec(order);
+        SummaryLevels levels = new SummaryLevels(series, spec);
+        Plan plan = series.getRowCount() < SeriesChecks.getRequiredRowCount(spec)
+                ? new Plan(new Starts(List.of(Start.ofZero(spec.getCoefficientCount())), null), Map.of(), Map.of())
+                : filledSeriesEstimator.explorePlan(series, order);
+        listener.onPhase(FitPhase.ITERATING);
+        LikelihoodIteration iteration = new LikelihoodIteration(
+                passes -> Likelihoods.createChunked(series, Likelihoods.getSpec(order, options), options, passes),
+                levels.getTransform(),
+                listener);
+        List<Start> starts = plan.starts().candidates();
+        Result best = iterateFrom(starts.getFirst(), iteration, levels);
+        Map<Order, Integer> passCounts = new HashMap<>();
+        for (Order nested : plan.nestedMinima().keySet()) {
+            Maximum maximum = findMaximum(series, nested, FitListener.NONE);
+            passCounts.putAll(maximum.passCounts);
+            if (maximum.end.outcome() != Outcome.FAILED && !isMeasurablyBetter(best, maximum.end)) {
+                double[] point = NestedOrders.embedPoint(maximum.end.point(), nested, order);
+                Result next = iteration.maximize(point, null, maximum.end.precision());
+                best = isMeasurablyBetter(best, next) ? best : next;
+            }
+        }
+        for (Start start : starts.subList(1, starts.size())) {
+            if (best.outcome() == Outcome.FAILED) {
+                best = iterateFrom(start, iteration, levels);
+            }
+        }
+        passCounts.put(order, iteration.getPassCount());
+        return new Maximum(best, passCounts, plan.getPassCount(), listener);
+    }
+
+    private static Result iterateFrom(Start start, LikelihoodIteration iteration, SummaryLevels levels) {
+        ParameterTransform transform = levels.getTransform();
+        boolean needsCompensation = RoundingCheck.predictsFailure(
+                transform, levels.getSummary().getRowCount(), start.point(), start.sumOfSquares());
+        return iteration.maximize(
+                start.point(),
+                levels.getHessianSource(start).findExpansion(transform.toCoefficients(start.point())),
+                needsCompensation ? Precision.COMPENSATED : Precision.DOUBLE);
+    }
+
+    /** Any estimate is better than none. */
+    private static boolean isMeasurablyBetter(Result result, Result other) {
+        return result.outcome() != Outcome.FAILED
+                && (other.outcome() == Outcome.FAILED
+                        || new Start(other.point(), other.expansion().value(), 0, false)
+                                .isMeasurablyAbove(
+                                        result.expansion().value(),
+                                        result.sums().residualCount()));
+    }
+}

@@ -1,0 +1,145 @@
+package io.arimadb.model.optimizer;
+
+import io.arimadb.model.FitListener;
+import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.Likelihood;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.commons.numbers.core.DD;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maximizes one likelihood on the rows: in doubles, and in compensated arithmetic if they do not converge. A result is a function of
+ * the arguments alone. Not thread-safe.
+ */
+public final class LikelihoodIteration {
+    private static final int MAX_STEP_COUNT = 500;
+
+    /** Rounding errors separate two evaluators' maxima by less than one Newton step can correct. */
+    private static final int MAX_CONFIRMING_STEP_COUNT = 3;
+
+    /** Two evaluations of one point on a ridge must agree this closely. */
+    private static final double MAX_RELATIVE_ERROR = 1e-8;
+
+    /** How a run ended. */
+    public enum Outcome {
+        /** The Newton step is negligible. */
+        MAXIMUM,
+        /** Further steps gain nothing measurable, so the rows do not determine all coefficients. */
+        RIDGE,
+        FAILED
+    }
+
+    /**
+     * The last accepted point of a run.
+     *
+     * @param expansion of the generalized sum of squares, in the coefficients
+     */
+    public record Result(
+            Outcome outcome,
+            double[] point,
+            double[] coefficients,
+            LikelihoodSums sums,
+            Quadratic expansion,
+            Precision precision,
+            int stepCount) {}
+
+    private final Likelihood rows;
+    private final ParameterTransform transform;
+    private int reportedPassCount;
+    private int evaluationCount;
+
+    /** {@code likelihoodFactory} creates the evaluator, which reports its passes to the given listener. */
+    public LikelihoodIteration(
+            Function<PassListener, Likelihood> likelihoodFactory, ParameterTransform transform, FitListener listener) {
+        this.transform = transform;
+        rows = likelihoodFactory.apply((sumOfSquares, boundaryMismatch) -> {
+            reportedPassCount++;
+            listener.onPass(evaluationCount, sumOfSquares, boundaryMismatch);
+        });
+    }
+
+    /** Returns the passes of all runs so far. A sequential evaluator reports none: it takes one for each batch of candidates. */
+    public int getPassCount() {
+        return Math.max(reportedPassCount, evaluationCount);
+    }
+
+    /**
+     * Iterates from {@code start}, in the coordinates of the transform. Does not throw if it fails to converge.
+     *
+     * @param approximation the expansion of a similar sum of squares at {@code start}, or null
+     */
+    public Result maximize(double[] start, @Nullable Quadratic approximation, Precision minPrecision) {
+        Result result = iterate(start, approximation, minPrecision, 0);
+        return result.outcome == Outcome.MAXIMUM || minPrecision == Precision.COMPENSATED
+                ? result
+                : iterate(
+                        result.point,
+                        result.expansion.isFinite() ? result.expansion : null,
+                        Precision.COMPENSATED,
+                        result.stepCount);
+    }
+
+    /**
+     * Continues from {@code end}, the result of another evaluator, with its Hessian. Usually one evaluation shows a negligible step.
+     * On a ridge, rounding errors would decide where a step ends, so the evaluation must only reproduce the likelihood.
+     */
+    public Result confirm(Result end) {
+        if (end.outcome == Outcome.FAILED) {
+            return end;
+        }
+        if (end.outcome == Outcome.MAXIMUM) {
+            Result next = continueFrom(end, MAX_CONFIRMING_STEP_COUNT);
+            if (next.outcome == Outcome.MAXIMUM) {
+                return next;
+            }
+        }
+        Result same = continueFrom(end, 0);
+        boolean isReproduced = Math.abs(same.expansion.value() / end.expansion.value() - 1) < MAX_RELATIVE_ERROR;
+        return new Result(
+                isReproduced ? Outcome.RIDGE : Outcome.FAILED,
+                end.point,
+                end.coefficients,
+                same.sums,
+                end.expansion,
+                end.precision,
+                end.stepCount);
+    }
+
+    private Result continueFrom(Result end, int maxStepCount) {
+        LikelihoodObjective objective =
+                new LikelihoodObjective(this::evaluateAll, transform, end.precision, end.expansion, end.point);
+        return runOptimizer(objective, end.point, end.precision, maxStepCount, end.stepCount);
+    }
+
+    private Result iterate(double[] start, @Nullable Quadratic approximation, Precision precision, int stepCount) {
+        LikelihoodObjective objective =
+                new LikelihoodObjective(this::evaluateAll, transform, precision, approximation, null);
+        return runOptimizer(objective, start, precision, MAX_STEP_COUNT, stepCount);
+    }
+
+    private Result runOptimizer(
+            LikelihoodObjective objective,
+            double[] start,
+            Precision precision,
+            int maxStepCount,
+            int earlierStepCount) {
+        NewtonOptimizer.Result end = NewtonOptimizer.minimize(objective, transform, start, maxStepCount);
+        return new Result(
+                end.converged() ? Outcome.MAXIMUM : objective.isStalled() ? Outcome.RIDGE : Outcome.FAILED,
+                end.point(),
+                end.coefficients(),
+                objective.getSums(),
+                end.sumOfSquares(),
+                precision,
+                earlierStepCount + end.stepCount());
+    }
+
+    private List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision) {
+        List<LikelihoodSums> sums = rows.evaluateAll(candidates, minPrecision);
+        evaluationCount++;
+        return sums;
+    }
+}

@@ -1,0 +1,227 @@
+package io.arimadb.model.optimizer;
+
+import static io.arimadb.model.DoubleDoubles.computeDot;
+import static io.arimadb.model.DoubleDoubles.scaleVector;
+import static io.arimadb.model.DoubleDoubles.subtractVectors;
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.Likelihood;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.commons.numbers.core.DD;
+import org.hipparchus.util.MathArrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The function whose minimum maximizes a likelihood, for one run of the optimizer: the <em>generalized sum of squares</em>
+ * {@code SSE exp(logDeterminant / residualCount)}. The rows give its value and gradient. Its Hessian costs one more evaluation
+ * for each coefficient, so BFGS updates stand in for it while the steps shrink, but never at the end of the run.
+ */
+final class LikelihoodObjective implements NewtonOptimizer.Function {
+    /** A Hessian serves unchanged within this distance in the coordinates. */
+    private static final double HESSIAN_RADIUS = 1e-6;
+
+    /** A longer step that consists of rounding errors needs a higher precision. */
+    private static final double MAX_NOISE_STEP_LENGTH = 1e-8;
+
+    /** The logarithms and the exponential have only the precision of doubles. */
+    private static final double COMPENSATED_ERROR = 1e-15;
+
+    /** A run has stalled after this many steps with the Hessian of the rows that gain nothing measurable in all. */
+    private static final int MAX_STALLED_STEP_COUNT = 10;
+
+    /** One evaluation, with the Hessian that is assumed there. */
+    private record Sample(DD[] coefficients, LikelihoodSums sums, Quadratic expansion) {}
+
+    private final Likelihood likelihood;
+    private final ParameterTransform transform;
+    private final Precision precision;
+    private final @Nullable Quadratic startExpansion;
+    private @Nullable Sample latest;
+    private @Nullable Sample accepted;
+
+    /** Where the differences gave the current Hessian; null if it is an approximation. */
+    private double @Nullable [] hessianPoint;
+
+    /** The number of further steps that may fail to halve their predecessor before the Hessian is computed. */
+    private int slowStepAllowance;
+
+    private int slowStepCount;
+    private boolean updatesHessian;
+    private double lastStepLength = Double.POSITIVE_INFINITY;
+    private double relativeError;
+    private double stallReference = Double.POSITIVE_INFINITY;
+    private int stalledStepCount;
+
+    /**
+     * @param startExpansion of this or a similar sum of squares at the start, or null if none is known
+     * @param hessianPoint the start, if {@code startExpansion} has the Hessian of this function
+     */
+    LikelihoodObjective(
+            Likelihood likelihood,
+            ParameterTransform transform,
+            Precision precision,
+            @Nullable Quadratic startExpansion,
+            double @Nullable [] hessianPoint) {
+        this.likelihood = likelihood;
+        this.transform = transform;
+        this.precision = precision;
+        this.startExpansion = startExpansion;
+        this.hessianPoint = hessianPoint;
+        slowStepAllowance = transform.getDimension() + 1;
+        slowStepCount = startExpansion == null ? slowStepAllowance : 0;
+    }
+
+    @Override
+    public Quadratic evaluate(double[] coefficients) {
+        return evaluatePrecisely(DoubleDoubles.fromDoubles(coefficients));
+    }
+
+    @Override
+    public Quadratic evaluatePrecisely(DD[] coefficients) {
+        DD[] rounded = DifferenceHessian.roundCoefficients(coefficients, precision);
+        LikelihoodSums sums = likelihood.evaluate(rounded, precision);
+        DD value = sums.sse().multiply(computeDeterminantFactor(sums));
+        DD[] gradient = computeGradient(sums);
+        DD[][] hessian = accepted == null
+                ? scaleStartHessian(value)
+                : updatesHessian ? updateHessian(accepted, rounded, gradient) : accepted.expansion.preciseHessian();
+        latest = new Sample(rounded, sums, new Quadratic(value, gradient, hessian));
+        return latest.expansion.moveBy(subtractVectors(coefficients, rounded));
+    }
+
+    @Override
+    public void onAccept() {
+        accepted = latest;
+    }
+
+    @Override
+    public @Nullable Quadratic reviseExpansion(Step step, boolean isNegligible) {
+        LocalModel model = step.model();
+        double length = step.getLength();
+        relativeError = precision == Precision.COMPENSATED
+                ? COMPENSATED_ERROR
+                : NewtonOptimizer.SUMMATION_ERROR
+                        + new RoundingCheck(transform, getSums().residualCount(), getSums()::boundaryMismatch)
+                                .estimateSumError(model);
+        if (hessianPoint == null || MathArrays.safeNorm(model.computeStepTo(hessianPoint)) > HESSIAN_RADIUS) {
+            hessianPoint = null;
+            slowStepCount += step.isNewton() && length <= lastStepLength / 2 ? 0 : 1;
+            boolean isSlow = slowStepCount > slowStepAllowance || slowStepAllowance == 0;
+            if (isSlow || isNegligible || length <= HESSIAN_RADIUS / 2) {
+                slowStepCount = 0;
+                slowStepAllowance /= 2;
+                return computeExpansion(model);
+            }
+        }
+        updatesHessian = length > HESSIAN_RADIUS && !isNegligible;
+        lastStepLength = length;
+        return null;
+    }
+
+    @Override
+    public double getRelativeError() {
+        return relativeError;
+    }
+
+    @Override
+    public boolean acceptsNoiseLevel(double stepLength) {
+        return hessianPoint != null && stepLength <= MAX_NOISE_STEP_LENGTH;
+    }
+
+    @Override
+    public boolean shouldStop(double[] point, boolean isNewtonStep, double predictedDecrease) {
+        double value = requireNonNull(accepted).expansion.value();
+        double minDecrease = Math.max(
+                relativeError, StallCheck.MIN_LIKELIHOOD_GAIN / getSums().residualCount());
+        if (stallReference - value > 2 * minDecrease * value) {
+            stallReference = value;
+            stalledStepCount = 0;
+        } else if (hessianPoint != null && predictedDecrease < minDecrease) {
+            stalledStepCount++;
+        }
+        return stalledStepCount > MAX_STALLED_STEP_COUNT;
+    }
+
+    /** Returns whether the last steps, with the Hessian of the rows, gained nothing measurable. */
+    boolean isStalled() {
+        return stalledStepCount > MAX_STALLED_STEP_COUNT;
+    }
+
+    /** Returns the sums at the optimizer's current point. */
+    LikelihoodSums getSums() {
+        return requireNonNull(accepted).sums;
+    }
+
+    private Quadratic computeExpansion(LocalModel model) {
+        Sample center = requireNonNull(accepted);
+        DD[] gradient = center.expansion.preciseGradient();
+        DD[][] hessian = {};
+        if (gradient.length > 0) {
+            DifferenceHessian differences = new DifferenceHessian(transform, model, precision);
+            List<DD[]> gradients = likelihood.evaluateAll(differences.getCandidates(), precision).stream()
+                    .map(LikelihoodObjective::computeGradient)
+                    .toList();
+            hessian = differences.computeHessian(gradient, gradients);
+        }
+        accepted = new Sample(
+                center.coefficients, center.sums, new Quadratic(center.expansion.preciseValue(), gradient, hessian));
+        hessianPoint = model.getPoint();
+        return accepted.expansion.moveBy(
+                subtractVectors(transform.toPreciseCoefficients(hessianPoint), center.coefficients));
+    }
+
+    private DD[][] scaleStartHessian(DD value) {
+        return startExpansion == null
+                ? DoubleDoubles.createZeroMatrix(transform.getDimension())
+                : Arrays.stream(startExpansion.preciseHessian())
+                        .map(row -> scaleVector(row, value.divide(startExpansion.preciseValue())))
+                        .toArray(DD[][]::new);
+    }
+
+    /** Returns the BFGS update, or the Hessian of {@code from} if a curvature along the step is not positive. */
+    private static DD[][] updateHessian(Sample from, DD[] coefficients, DD[] gradient) {
+        DD[][] hessian = from.expansion.preciseHessian();
+        DD[] step = subtractVectors(coefficients, from.coefficients);
+        DD[] change = subtractVectors(gradient, from.expansion.preciseGradient());
+        DD[] predictedChange =
+                Arrays.stream(hessian).map(row -> computeDot(row, step)).toArray(DD[]::new);
+        DD curvature = computeDot(step, change);
+        DD predictedCurvature = computeDot(step, predictedChange);
+        if (!(curvature.hi() > 0 && predictedCurvature.hi() > 0)) {
+            return hessian;
+        }
+        DD[][] updated = new DD[step.length][step.length];
+        for (int i = 0; i < step.length; i++) {
+            for (int j = 0; j <= i; j++) {
+                updated[i][j] = hessian[i][j]
+                        .add(change[i].divide(curvature).multiply(change[j]))
+                        .subtract(predictedChange[i].divide(predictedCurvature).multiply(predictedChange[j]));
+                updated[j][i] = updated[i][j];
+            }
+        }
+        return updated;
+    }
+
+    private static DD[] computeGradient(LikelihoodSums sums) {
+        DD weight = sums.sse().divide((double) sums.residualCount());
+        DD factor = computeDeterminantFactor(sums);
+        DD[] gradient = new DD[sums.sseGradient().length];
+        Arrays.setAll(
+                gradient,
+                i -> sums.sseGradient()[i]
+                        .add(sums.logDeterminantGradient()[i].multiply(weight))
+                        .multiply(factor));
+        return gradient;
+    }
+
+    /** Returns NaN, which the optimizer never accepts, if the boundary states did not converge. */
+    private static DD computeDeterminantFactor(LikelihoodSums sums) {
+        return Double.isInfinite(sums.boundaryMismatch())
+                ? DD.of(Double.NaN)
+                : DD.ofSum(1, StrictMath.expm1(sums.logDeterminant().hi() / sums.residualCount()));
+    }
+}

@@ -1,0 +1,64 @@
+package io.arimadb.model.rank;
+
+import io.arimadb.model.FitSums;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.filter.RowFilter;
+import io.arimadb.model.series.SeriesRows;
+
+/** The terms that the first readings of a series contribute to a model's likelihood. Not thread-safe. */
+final class LikelihoodHead {
+    /** As in R, a reading with a larger relative variance serves to determine a missing lag row. */
+    private static final double MIN_DIFFUSE_VARIANCE = 1e4;
+
+    private final FitSums totals;
+    private final SeriesRows rows;
+    private final RowFilter filter;
+    private int missingLagCount;
+    private int row;
+    private int readingCount;
+    private int residualCount;
+    private double sumOfSquares;
+    private double logDeterminant;
+
+    /** {@code rows} are the first of the series. They include the lag rows, and end with a reading. */
+    LikelihoodHead(FittedModel model, LikelihoodSpec spec, SeriesRows rows) {
+        totals = model.sums();
+        this.rows = rows;
+        filter = new RowFilter(spec, model.coefficients(), rows);
+        filter.advanceTo(rows.getRowCount());
+        int lagRowCount = spec.getLagRowCount(true);
+        missingLagCount = rows.slice(lagRowCount - spec.order().getDifferencingLag(), lagRowCount)
+                .countFilledRows();
+    }
+
+    /**
+     * Returns the mean square of the later readings' standardized errors, times the geometric mean of their relative variances.
+     *
+     * @param skippedCount the number of earlier readings; at least that of the previous call
+     */
+    double computeVarianceAfter(int skippedCount) {
+        for (; readingCount < skippedCount; row++) {
+            readingCount += rows.isReading(row) ? 1 : 0;
+            addRow(filter.getInnovation(row), filter.getVariance(row));
+        }
+        long laterCount = Math.max(1, totals.residualCount() - residualCount);
+        return CommonRows.subtractHead(totals.sumOfSquares(), sumOfSquares)
+                / laterCount
+                * StrictMath.exp((totals.logDeterminant() - logDeterminant) / laterCount);
+    }
+
+    private void addRow(double innovation, double variance) {
+        if (Double.isNaN(innovation)) {
+            return;
+        }
+        sumOfSquares += innovation * innovation / variance;
+        if (missingLagCount > 0 && variance > MIN_DIFFUSE_VARIANCE) {
+            missingLagCount--;
+            logDeterminant += StrictMath.log(variance / LikelihoodSpec.LAG_VARIANCE);
+        } else {
+            residualCount++;
+            logDeterminant += StrictMath.log(variance);
+        }
+    }
+}
