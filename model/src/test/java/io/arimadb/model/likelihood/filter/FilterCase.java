@@ -17,9 +17,9 @@ import java.util.Random;
 import org.apache.commons.numbers.core.DD;
 
 /** A model with a series that was simulated from it. {@code readings} has NaN for each missing reading. */
-record FilterCase(LikelihoodSpec spec, double[] coefficients, double[] readings) {
+public record FilterCase(LikelihoodSpec spec, double[] coefficients, double[] readings) {
     /** {@code coefficients} is separated by spaces, and may end with a mean. */
-    static FilterCase simulate(String orderText, String coefficients, int rowCount) {
+    public static FilterCase simulate(String orderText, String coefficients, int rowCount) {
         Order order = Order.parse(orderText);
         double[] numbers = coefficients.isBlank()
                 ? new double[0]
@@ -49,7 +49,7 @@ record FilterCase(LikelihoodSpec spec, double[] coefficients, double[] readings)
     }
 
     /** Removes about {@code share} of the readings, in runs of {@code runLength}, but neither the first nor the last. */
-    FilterCase withGaps(double share, int runLength) {
+    public FilterCase withGaps(double share, int runLength) {
         double[] values = readings.clone();
         Random random = new Random(runLength);
         for (int row = 1; row < values.length - 1; row++) {
@@ -60,18 +60,18 @@ record FilterCase(LikelihoodSpec spec, double[] coefficients, double[] readings)
         return new FilterCase(spec, coefficients, values);
     }
 
-    FilterCase withGap(int firstRow, int length) {
+    public FilterCase withGap(int firstRow, int length) {
         double[] values = readings.clone();
         Arrays.fill(values, firstRow, firstRow + length, Double.NaN);
         return new FilterCase(spec, coefficients, values);
     }
 
-    FilterCase withStationaryStart(boolean value) {
+    public FilterCase withStationaryStart(boolean value) {
         return new FilterCase(new LikelihoodSpec(spec.order(), value), coefficients, readings);
     }
 
     /** Adds gaps in the lag rows, short gaps, and long gaps with a segment of one row and one that starts with missing rows. */
-    FilterCase withMixedGaps() {
+    public FilterCase withMixedGaps() {
         int longLength = GapRule.of(spec.order()).maxShortLength() + 1;
         int firstRow = readings.length / 3;
         int segmentRow = firstRow + 2 * longLength + 1;
@@ -82,15 +82,15 @@ record FilterCase(LikelihoodSpec spec, double[] coefficients, double[] readings)
         return gapped;
     }
 
-    SeriesRows getRows() {
+    public SeriesRows getRows() {
         return GapRule.of(spec.order()).fillGaps(readings);
     }
 
-    DD[] getPreciseCoefficients() {
+    public DD[] getPreciseCoefficients() {
         return DoubleDoubles.fromDoubles(coefficients);
     }
 
-    SequentialFilter createSequentialFilter() {
+    public SequentialFilter createSequentialFilter() {
         return new SequentialFilter(LocalSeries.of(getRows(), 1), spec);
     }
 
@@ -99,7 +99,7 @@ record FilterCase(LikelihoodSpec spec, double[] coefficients, double[] readings)
     }
 
     /** Compares the values relative to themselves, and each derivative relative to itself or its standard deviation. */
-    static void assertSumsMatch(LikelihoodSums actual, LikelihoodSums expected, double tolerance) {
+    public static void assertSumsMatch(LikelihoodSums actual, LikelihoodSums expected, double tolerance) {
         double count = (double) expected.residualCount();
         assertThat(actual.residualCount()).isEqualTo(expected.residualCount());
         assertNumbersMatch(actual.sse(), expected.sse(), 0, tolerance);

@@ -1,0 +1,92 @@
+package io.arimadb.model.likelihood.solver;
+
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.LagPolynomials;
+import io.arimadb.model.Order;
+import io.arimadb.model.Order.Polynomial;
+import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.solver.GapSolverTask.Phase;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.TaskResult;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Runs the solver on all chunks of a series at once. Each chunk is seeded from the rows before it, if the MA terms decay soon enough
+ * and the seeded states equal the predecessors' end states. Otherwise a {@link ChunkScan} gives the true states.
+ */
+record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsStates, PassListener listener) {
+    private static final double DECAYED_WEIGHT = 1e-10;
+    private static final double MAX_MISMATCH = 1e-8;
+    private static final int MAX_SEED_ROWS = 1 << 21;
+    private static final int MAX_SEED_CHUNKS = 4;
+
+    /** Gaps slow the decay, so a seed that failed is repeated with this many times the rows. */
+    private static final int SEED_GROWTH = 3;
+
+    SolverResult evaluate(double[] coefficients) {
+        if (series.getChunkCount() == 1) {
+            return reportPass(SolverResult.decode(series.runTask(createTask(coefficients, Phase.WHOLE, 0), List.of())
+                    .sums()));
+        }
+        int historyLength = StagePlan.getHistoryLength(spec.order());
+        int maxChunkRowCount = IntStream.range(0, series.getChunkCount())
+                .map(series::getChunkRowCount)
+                .max()
+                .orElseThrow();
+        long maxSeedLength = Math.min(MAX_SEED_ROWS, (long) MAX_SEED_CHUNKS * maxChunkRowCount);
+        for (double length = historyLength + computeDecayLength(coefficients);
+                seedsStates && length <= maxSeedLength;
+                length *= SEED_GROWTH) {
+            TaskResult pass = series.runTask(createTask(coefficients, Phase.SEEDED, roundUp(length)), List.of());
+            SolverResult result = SolverResult.decode(pass.sums());
+            double mismatch = computeMismatch(pass.chunkOutputs(), result.sums().getResidualVariance());
+            result = reportPass(new SolverResult(result.sums().withBoundaryMismatch(mismatch), result.inflationSum()));
+            if (mismatch <= MAX_MISMATCH || !result.isAccurate()) {
+                return result;
+            }
+        }
+        SolverResult result = ChunkScan.evaluate(series, phase -> createTask(coefficients, phase, historyLength));
+        listener.onPass(Double.NaN, 0);
+        return reportPass(result);
+    }
+
+    private SolverResult reportPass(SolverResult result) {
+        listener.onPass(result.sums().sse().hi(), result.sums().boundaryMismatch());
+        return result;
+    }
+
+    private GapSolverTask createTask(double[] coefficients, Phase phase, int historyLength) {
+        return new GapSolverTask(
+                spec, ImmutableDoubleArray.copyOf(coefficients), phase, historyLength, series.getFilledRowCount());
+    }
+
+    /** Returns the number of rows in which the MA terms alone reduce a state and its derivatives to a negligible weight. */
+    private double computeDecayLength(double[] coefficients) {
+        Order order = spec.order();
+        double length = 2.0 * SolverModel.getStateSize(order);
+        for (Polynomial factor : order.getMaPolynomials()) {
+            double radius = LagPolynomials.findInverseRoots(factor.copyFrom(coefficients)).stream()
+                    .mapToDouble(root -> StrictMath.hypot(root.getReal(), root.getImaginary()))
+                    .max()
+                    .orElseThrow();
+            length += radius < 1
+                    ? factor.period() * StrictMath.log(DECAYED_WEIGHT) / StrictMath.log(radius)
+                    : Double.POSITIVE_INFINITY;
+        }
+        return length;
+    }
+
+    /** Keeps three significant bits, so that nearby coefficients read the same rows. */
+    private static int roundUp(double length) {
+        int unit = Math.max(1, Integer.highestOneBit((int) length) / 4);
+        return Math.ceilDiv((int) length, unit) * unit;
+    }
+
+    private static double computeMismatch(List<double[]> outputs, double residualVariance) {
+        return IntStream.range(1, outputs.size())
+                .mapToDouble(i -> StateProjection.computeMismatch(outputs.get(i - 1), outputs.get(i), residualVariance))
+                .reduce(0, Math::max);
+    }
+}

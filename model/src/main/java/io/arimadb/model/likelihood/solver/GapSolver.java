@@ -1,0 +1,89 @@
+package io.arimadb.model.likelihood.solver;
+
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.Likelihood;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.filter.SequentialFilter;
+import io.arimadb.model.series.ChunkedSeries;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.commons.numbers.core.DD;
+
+/**
+ * The likelihood of a seasonal order, as a least-squares problem in the missing readings and the segments' presamples. With {@code r}
+ * the longest lag, it costs a multiple of {@code r^2} for each missing reading, where a row filter costs that for each row.
+ *
+ * <p>The solver works in doubles, and estimates its own rounding error. If that is too large, or if the caller asks for compensated
+ * arithmetic, the sums are those of the {@link SequentialFilter}.
+ */
+public final class GapSolver implements Likelihood {
+    /**
+     * The limit on the impulse response of the inverse MA polynomial, which repeated roots near the unit circle exceed. The
+     * solver's error grows with its fourth power; see journal/gap-solver.md.
+     */
+    private static final double MAX_RESPONSE = 100;
+
+    /** A double root on the unit circle passes {@link #MAX_RESPONSE} within this many times the MA lag. */
+    private static final int RESPONSE_LENGTH_IN_LAGS = 256;
+
+    private final ChunkedSeries series;
+    private final LikelihoodSpec spec;
+    private final Function<double[], SolverResult> solver;
+
+    private GapSolver(ChunkedSeries series, LikelihoodSpec spec, Function<double[], SolverResult> solver) {
+        this.series = series;
+        this.spec = spec;
+        this.solver = solver;
+    }
+
+    /** Returns a likelihood that reads the rows on the calling thread, in bounded memory and regardless of the chunks. */
+    public static GapSolver createSequential(ChunkedSeries series, LikelihoodSpec spec) {
+        StagePlan plan = new StagePlan(spec, new RowSource(series), 0, 0, series.getRowCount(), false);
+        return new GapSolver(
+                series,
+                spec,
+                coefficients -> new RangeEvaluation(spec.order(), coefficients, plan, new StageSolver())
+                        .evaluate()
+                        .result());
+    }
+
+    /** Returns a likelihood that runs {@link GapSolverTask}s on the chunks. */
+    public static GapSolver createChunked(
+            ChunkedSeries series, LikelihoodSpec spec, FitOptions options, PassListener listener) {
+        return new GapSolver(series, spec, new ChunkedSolver(series, spec, options.seedStates(), listener)::evaluate);
+    }
+
+    @Override
+    public List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision) {
+        return candidates.stream()
+                .map(coefficients -> evaluateCandidate(coefficients, minPrecision))
+                .toList();
+    }
+
+    private LikelihoodSums evaluateCandidate(DD[] coefficients, Precision minPrecision) {
+        double[] rounded = DoubleDoubles.getHighParts(coefficients);
+        if (minPrecision == Precision.DOUBLE && hasBoundedResponse(rounded)) {
+            SolverResult result = solver.apply(rounded);
+            if (result.isAccurate()) {
+                return result.sums();
+            }
+        }
+        return new SequentialFilter(series, spec).evaluate(coefficients, minPrecision);
+    }
+
+    private boolean hasBoundedResponse(double[] coefficients) {
+        int length = Math.clamp(
+                series.getRowCount(),
+                1,
+                1 + RESPONSE_LENGTH_IN_LAGS * spec.order().getMaLag());
+        double[] response = new double[length];
+        response[0] = 1;
+        SolverModel.of(spec.order(), coefficients).divideByMa(response, length);
+        return Arrays.stream(response).allMatch(value -> Math.abs(value) <= MAX_RESPONSE);
+    }
+}

@@ -1,0 +1,104 @@
+package io.arimadb.model.likelihood.solver;
+
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.solver.RangeEvaluation.Outcome;
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.TaskInput;
+import io.arimadb.model.series.TaskResult;
+import io.arimadb.model.series.TaskSize;
+import java.nio.DoubleBuffer;
+import java.util.List;
+
+/**
+ * One pass of the {@link GapSolver} on a chunk. Its sums are an encoded {@link SolverResult}.
+ *
+ * @param filledRowCount that of the series, which only bounds the task's memory
+ */
+public record GapSolverTask(
+        LikelihoodSpec spec, ImmutableDoubleArray coefficients, Phase phase, int historyLength, long filledRowCount)
+        implements ChunkTask {
+    private static final double[] EMPTY = {};
+
+    /** A row's value and mask, in the history or the chunk and again in their concatenation. */
+    private static final int BYTES_PER_ROW = 2 * (Double.BYTES + 1);
+
+    public enum Phase {
+        /** Sums the only chunk of a series. */
+        WHOLE,
+        /** Sums the history and the chunk, less the history alone. Outputs the {@link StateProjection}s at the end of each. */
+        SEEDED,
+        /** Outputs the chunk's {@linkplain ChunkStage transfer}, unless its input is empty. */
+        TRANSFER,
+        /** Sums the chunk, unless its input is empty. The input is the estimate of its start state, and the form in its end state. */
+        SCANNED
+    }
+
+    /** The outputs of a scan are those of one {@linkplain ChunkScan#getWindowLength window}. */
+    @Override
+    public TaskSize estimateSize(int chunkCount, int rowCount) {
+        int stateSize = SolverModel.getStateSize(spec.order());
+        long outputCount = switch (phase) {
+            case WHOLE, SCANNED -> 0;
+            case SEEDED -> 2L * StateProjection.LENGTH * chunkCount;
+            case TRANSFER ->
+                (long) QuadraticForm.countDoubles(2 * stateSize)
+                        * Math.min(chunkCount, ChunkScan.getWindowLength(stateSize));
+        };
+        long windowRowCount = (long) rowCount + historyLength;
+        return new TaskSize(
+                (long) Double.BYTES * SolverResult.countDoubles(coefficients.length()),
+                Double.BYTES * outputCount,
+                BYTES_PER_ROW * windowRowCount
+                        + SolverCost.estimateBytes(spec.order(), windowRowCount, filledRowCount));
+    }
+
+    @Override
+    public TaskResult execute(ChunkValues chunk, TaskInput input) {
+        double[] zeroSums = new double[SolverResult.countDoubles(coefficients.length())];
+        if (input.chunkInput().length == 0 && (phase == Phase.TRANSFER || phase == Phase.SCANNED)) {
+            return new TaskResult(zeroSums, List.of(EMPTY));
+        }
+        long firstRow = input.firstRowIndex();
+        long windowStart = firstRow - input.historyRows().getRowCount();
+        long endRow = firstRow + chunk.getRowCount();
+        RowSource rows = new RowSource(input.readRowsWithHistory(chunk), windowStart);
+        RangeEvaluation evaluation =
+                createEvaluation(rows, windowStart, phase == Phase.SEEDED ? windowStart : firstRow, endRow);
+        int stateSize = SolverModel.getStateSize(spec.order());
+        return switch (phase) {
+            case WHOLE -> new TaskResult(evaluation.evaluate().result().encode(), List.of(EMPTY));
+            case SEEDED -> {
+                Outcome whole = evaluation.evaluate();
+                Outcome history = createEvaluation(rows, windowStart, windowStart, firstRow)
+                        .evaluate();
+                yield new TaskResult(
+                        whole.result().subtract(history.result()).encode(),
+                        List.of(Doubles.concat(
+                                StateProjection.project(history.endState()),
+                                StateProjection.project(whole.endState()))));
+            }
+            case TRANSFER -> {
+                DoubleBuffer output = DoubleBuffer.allocate(QuadraticForm.countDoubles(2 * stateSize));
+                evaluation.computeTransfer().write(output);
+                yield new TaskResult(zeroSums, List.of(output.array()));
+            }
+            case SCANNED -> {
+                DoubleBuffer boundaries = DoubleBuffer.wrap(input.chunkInput());
+                Estimate start = Estimate.read(boundaries, stateSize);
+                QuadraticForm later = QuadraticForm.read(boundaries, stateSize);
+                yield new TaskResult(evaluation.evaluate(start, later).result().encode(), List.of(EMPTY));
+            }
+        };
+    }
+
+    private RangeEvaluation createEvaluation(RowSource rows, long windowStart, long firstRow, long endRow) {
+        return new RangeEvaluation(
+                spec.order(),
+                coefficients.toArray(),
+                new StagePlan(spec, rows, windowStart, firstRow, endRow, phase != Phase.WHOLE),
+                new StageSolver());
+    }
+}

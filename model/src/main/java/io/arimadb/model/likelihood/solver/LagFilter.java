@@ -1,0 +1,117 @@
+package io.arimadb.model.likelihood.solver;
+
+import java.util.stream.IntStream;
+
+/**
+ * A polynomial in the backshift operator whose constant term is 1. A sequence is 0 outside of the range that a method is given.
+ *
+ * @param weights element {@code i} is lag {@code i}
+ * @param lags the ascending lags, from 0, at which the order has a term, even if its weight is 0
+ */
+record LagFilter(double[] weights, int[] lags) {
+    /** From this lag, a recursion runs a vector at a time. */
+    private static final int MIN_VECTOR_LAG = 16;
+
+    /** {@code pattern} is not 0 at the lags at which the order has a term. */
+    static LagFilter of(double[] weights, double[] pattern) {
+        return new LagFilter(
+                weights,
+                IntStream.range(0, pattern.length)
+                        .filter(lag -> pattern[lag] != 0)
+                        .toArray());
+    }
+
+    int getDegree() {
+        return lags[lags.length - 1];
+    }
+
+    /** Returns the filter's output at {@code count} indexes from {@code first}, padded with zeros to {@code length}. */
+    double[] multiply(double[] source, int first, int count, int length) {
+        double[] target = new double[length];
+        for (int lag : lags) {
+            VectorLoops.addMultiple(target, 0, weights[lag], source, first - lag, count);
+        }
+        return target;
+    }
+
+    /** Applies the filter to {@code count} elements of {@code source}, and adds the output to {@code target}. */
+    void addProduct(double[] target, int targetIndex, double[] source, int sourceIndex, int count) {
+        for (int lag : lags) {
+            VectorLoops.addMultiple(
+                    target, targetIndex + lag, weights[lag], source, sourceIndex, Math.max(0, count - lag));
+        }
+    }
+
+    /** As {@link #addProduct}, in reversed time. */
+    void addTransposedProduct(double[] target, int targetIndex, double[] source, int sourceIndex, int count) {
+        for (int lag : lags) {
+            VectorLoops.addMultiple(
+                    target, targetIndex, weights[lag], source, sourceIndex + lag, Math.max(0, count - lag));
+        }
+    }
+
+    /** Returns the output of the filter in reversed time at one {@code index}. */
+    double applyTransposed(double[] source, int index) {
+        double sum = 0;
+        for (int lag : lags) {
+            sum = Math.fma(weights[lag], source[index + lag], sum);
+        }
+        return sum;
+    }
+
+    /** Applies the inverse filter to the indexes below {@code end}. */
+    void divide(double[] sequence, int end) {
+        int step = lags[1];
+        if (step >= MIN_VECTOR_LAG) {
+            for (int start = 0; start < end; start += step) {
+                int stepEnd = Math.min(end, start + step);
+                for (int term = lags.length - 1; term > 0; term--) {
+                    int from = Math.max(start, lags[term]);
+                    VectorLoops.addMultiple(
+                            sequence,
+                            from,
+                            -weights[lags[term]],
+                            sequence,
+                            from - lags[term],
+                            Math.max(0, stepEnd - from));
+                }
+            }
+            return;
+        }
+        for (int index = 0; index < end; index++) {
+            double value = sequence[index];
+            for (int term = lags.length - 1; term > 0; term--) {
+                int lag = lags[term];
+                if (lag <= index) {
+                    value = Math.fma(sequence[index - lag], -weights[lag], value);
+                }
+            }
+            sequence[index] = value;
+        }
+    }
+
+    /** Applies the inverse filter in reversed time to the indexes below {@code end}. */
+    void divideTransposed(double[] sequence, int end) {
+        int step = lags[1];
+        if (step >= MIN_VECTOR_LAG) {
+            for (int stepEnd = end; stepEnd > 0; stepEnd -= step) {
+                int start = Math.max(0, stepEnd - step);
+                for (int term = lags.length - 1; term > 0; term--) {
+                    int count = Math.max(0, Math.min(stepEnd, end - lags[term]) - start);
+                    VectorLoops.addMultiple(sequence, start, -weights[lags[term]], sequence, start + lags[term], count);
+                }
+            }
+            return;
+        }
+        for (int index = end - 1; index >= 0; index--) {
+            double value = sequence[index];
+            for (int term = lags.length - 1; term > 0; term--) {
+                int lag = lags[term];
+                if (index + lag < end) {
+                    value = Math.fma(sequence[index + lag], -weights[lag], value);
+                }
+            }
+            sequence[index] = value;
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.arimadb.model.likelihood.solver;
+
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.Order;
+import io.arimadb.model.likelihood.ExpandedModel;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import java.util.List;
+
+/** Evaluates the rows of a {@link StagePlan} at one coefficient vector, once and on the calling thread. */
+final class RangeEvaluation {
+    private final ExpandedModel expandedModel;
+    private final Responses responses;
+    private final List<Stage> stages;
+    private final StageSolver solver;
+
+    record Outcome(SolverResult result, Estimate endState) {}
+
+    RangeEvaluation(Order order, double[] coefficients, StagePlan plan, StageSolver solver) {
+        expandedModel = new ExpandedModel(order, DoubleDoubles.fromDoubles(coefficients));
+        responses = Responses.tabulate(SolverModel.of(order, coefficients), plan.getMaxBlockRowCount());
+        stages = plan.createStages(responses);
+        this.solver = solver;
+    }
+
+    /** Evaluates rows that continue no segment, without regard to later rows. */
+    Outcome evaluate() {
+        return evaluate(Estimate.EMPTY, QuadraticForm.createZero(getEndSize()));
+    }
+
+    /** See {@link StageSolver#solve}. {@code start} and {@code later} are ignored where no segment crosses the range's edge. */
+    Outcome evaluate(Estimate start, QuadraticForm later) {
+        SolverSums sums = new SolverSums(responses.model().getStateSize());
+        Estimate endState = solver.solve(
+                stages,
+                getStartSize() == 0 ? Estimate.EMPTY : start,
+                getEndSize() == 0 ? QuadraticForm.createZero(0) : later,
+                sums);
+        responses.propagateAdjoints(sums.logDeterminantGradient);
+        LikelihoodSums likelihoodSums = new LikelihoodSums(
+                sums.sse,
+                sums.logDeterminant,
+                sums.residualCount,
+                sums.sseGradient.toCoefficientGradient(expandedModel),
+                sums.logDeterminantGradient.toCoefficientGradient(expandedModel),
+                0);
+        return new Outcome(new SolverResult(likelihoodSums, sums.inflationSum), endState);
+    }
+
+    /**
+     * Returns the rows' {@linkplain ChunkStage transfer}: the minimum of their sum of squares plus twice the product of their end
+     * state with a multiplier, as a form in their start state and that multiplier.
+     */
+    QuadraticForm computeTransfer() {
+        int stateSize = responses.model().getStateSize();
+        int endSize = getEndSize();
+        QuadraticForm product = QuadraticForm.createZero(endSize + stateSize);
+        for (int i = 0; i < endSize; i++) {
+            product.matrix().set(i, endSize + i, 1);
+            product.matrix().set(endSize + i, i, 1);
+        }
+        QuadraticForm form = solver.eliminateAll(stages, product);
+        QuadraticForm padded = QuadraticForm.createZero(2 * stateSize);
+        int first = stateSize - getStartSize();
+        padded.matrix().sliceSquare(first, 2 * stateSize).copyFrom(form.matrix());
+        System.arraycopy(form.vector(), 0, padded.vector(), first, form.getSize());
+        return padded;
+    }
+
+    private int getStartSize() {
+        return stages.isEmpty() ? 0 : stages.getFirst().getStartSize();
+    }
+
+    private int getEndSize() {
+        return stages.isEmpty() ? 0 : stages.getLast().getEndSize();
+    }
+}

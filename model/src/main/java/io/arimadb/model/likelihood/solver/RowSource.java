@@ -1,0 +1,82 @@
+package io.arimadb.model.likelihood.solver;
+
+import com.google.common.primitives.ImmutableIntArray;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.RowMask;
+import io.arimadb.model.series.SeriesRows;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads rows by their index in the series, from one page on the heap. Not thread-safe. */
+final class RowSource {
+    private static final int MIN_PAGE_ROWS = 1 << 16;
+
+    /** Null if the page has all rows that are read. */
+    private final @Nullable ChunkedSeries series;
+
+    private SeriesRows page;
+    private long pageStart;
+
+    RowSource(ChunkedSeries series) {
+        this.series = series;
+        page = SeriesRows.EMPTY;
+    }
+
+    RowSource(SeriesRows rows, long firstRowIndex) {
+        series = null;
+        page = rows;
+        pageStart = firstRowIndex;
+    }
+
+    double[] copyValues(long firstRow, int count) {
+        int offset = loadPage(firstRow, count);
+        return Arrays.copyOfRange(page.values(), offset, offset + count);
+    }
+
+    /** Returns the indexes, counted from {@code firstRow}, of the missing readings among {@code count} rows. */
+    int[] listMissingOffsets(long firstRow, int count) {
+        int offset = loadPage(firstRow, count);
+        byte[] mask = page.mask();
+        ImmutableIntArray.Builder offsets = ImmutableIntArray.builder();
+        for (int i = 0; i < count && mask.length > 0; i++) {
+            if (mask[offset + i] == RowMask.MISSING) {
+                offsets.add(i);
+            }
+        }
+        return offsets.build().toArray();
+    }
+
+    /** Returns the first row from {@code firstRow} that has {@code code}, or {@code endRow} if none precedes that. */
+    long findCode(byte code, long firstRow, long endRow) {
+        for (long row = firstRow; row < endRow; ) {
+            int offset = loadPage(row, 1);
+            int end = (int) Math.min(page.getRowCount(), endRow - pageStart);
+            byte[] mask = page.mask();
+            if (mask.length == 0 && code == RowMask.READING) {
+                return row;
+            }
+            for (int i = offset; i < Math.min(end, mask.length); i++) {
+                if (mask[i] == code) {
+                    return pageStart + i;
+                }
+            }
+            row = pageStart + end;
+        }
+        return endRow;
+    }
+
+    byte getCode(long row) {
+        int offset = loadPage(row, 1);
+        return page.getCode(offset);
+    }
+
+    /** Returns the index of {@code firstRow} in the page. */
+    private int loadPage(long firstRow, int count) {
+        if (series != null && (firstRow < pageStart || firstRow + count > pageStart + page.getRowCount())) {
+            page = series.readRows(
+                    firstRow, Math.clamp(series.getRowCount() - firstRow, count, Math.max(count, MIN_PAGE_ROWS)));
+            pageStart = firstRow;
+        }
+        return (int) (firstRow - pageStart);
+    }
+}

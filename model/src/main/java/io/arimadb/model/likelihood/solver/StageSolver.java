@@ -1,0 +1,178 @@
+package io.arimadb.model.likelihood.solver;
+
+import com.google.common.collect.Lists;
+import io.arimadb.common.Blocking;
+import io.arimadb.model.likelihood.solver.Stage.Problem;
+import io.arimadb.model.likelihood.solver.Stage.Solution;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Solves consecutive {@link Stage}s. A backward sweep eliminates their unknowns, which gives the later stages' minimal sum of
+ * squares as a form in each state; the pivots give the log determinant. A forward sweep then estimates the unknowns and the states.
+ *
+ * <p>If the eliminations exceed {@link #TAPE_DOUBLES}, they are repeated from checkpoints, with the same bits. Not thread-safe.
+ */
+final class StageSolver {
+    private static final long TAPE_DOUBLES = 8 << 20;
+
+    /** What one level of checkpoints keeps, unless that is less than two forms. */
+    private static final long CHECKPOINT_DOUBLES = 1 << 20;
+
+    /** The matrices of at most a stage's size that exist while it is eliminated or substituted. */
+    private static final int WORKING_MATRIX_COUNT = 6;
+
+    private final MatrixMultiplier multiplier = new MatrixMultiplier();
+    private final long tapeDoubles;
+
+    private record Elimination(Problem problem, PartialCholesky cholesky, QuadraticForm later) {}
+
+    StageSolver() {
+        this(TAPE_DOUBLES);
+    }
+
+    StageSolver(long tapeDoubles) {
+        this.tapeDoubles = tapeDoubles;
+    }
+
+    /** Returns a bound on the doubles that {@link #solve} holds for {@code stageCount} stages of at most these sizes. */
+    static long estimateDoubles(long stageCount, int unknownCount, int stateSize) {
+        long stageDoubles = countTapeDoubles(unknownCount, stateSize);
+        long tapeLength = stageCount * stageDoubles;
+        long doubles = WORKING_MATRIX_COUNT * stageDoubles + Math.min(tapeLength, TAPE_DOUBLES);
+        for (long count = stageCount; count > 1 && count * stageDoubles > TAPE_DOUBLES; ) {
+            int partCount = countParts(count * stageDoubles, TAPE_DOUBLES, stateSize);
+            doubles += (partCount + 1L) * stateSize * stateSize;
+            count = Math.ceilDiv(count, partCount);
+        }
+        return doubles;
+    }
+
+    /**
+     * Adds the terms of {@code stages} to {@code sums}, and returns the estimate of their end state.
+     *
+     * @param start the estimate of their start state, given all rows of the series
+     * @param later the form in their end state
+     */
+    Estimate solve(List<? extends Stage> stages, Estimate start, QuadraticForm later, SolverSums sums) {
+        long tapeLength = stages.stream()
+                .mapToLong(stage ->
+                        countTapeDoubles(stage.getUnknownCount(), Math.max(stage.getStartSize(), stage.getEndSize())))
+                .sum();
+        if (stages.size() <= 1 || tapeLength <= tapeDoubles) {
+            return solveWithTape(stages, start, later, sums);
+        }
+        int partCount = countParts(
+                tapeLength,
+                tapeDoubles,
+                stages.stream().mapToInt(Stage::getEndSize).max().orElseThrow());
+        List<? extends List<? extends Stage>> parts = Lists.partition(stages, Math.ceilDiv(stages.size(), partCount));
+        Deque<QuadraticForm> checkpoints = new ArrayDeque<>(List.of(later));
+        for (List<? extends Stage> part : parts.subList(1, parts.size()).reversed()) {
+            checkpoints.push(eliminateAll(part, checkpoints.getFirst()));
+        }
+        Estimate estimate = start;
+        for (List<? extends Stage> part : parts) {
+            estimate = solve(part, estimate, checkpoints.pop(), sums);
+        }
+        return estimate;
+    }
+
+    /**
+     * Returns the form in the start state of {@code stages}.
+     *
+     * @param later the form in their end state and in any further variables, which the result also ends with
+     */
+    QuadraticForm eliminateAll(List<? extends Stage> stages, QuadraticForm later) {
+        QuadraticForm form = later;
+        for (Stage stage : stages.reversed()) {
+            form = eliminate(stage, form, new ArrayDeque<>());
+        }
+        return form;
+    }
+
+    private Estimate solveWithTape(List<? extends Stage> stages, Estimate start, QuadraticForm later, SolverSums sums) {
+        Deque<Elimination> tape = new ArrayDeque<>();
+        QuadraticForm form = later;
+        for (Stage stage : stages.reversed()) {
+            form = eliminate(stage, form, tape);
+        }
+        Estimate estimate = start;
+        while (!tape.isEmpty()) {
+            estimate = substitute(tape.pop(), estimate, sums);
+        }
+        return estimate;
+    }
+
+    private QuadraticForm eliminate(Stage stage, QuadraticForm later, Deque<Elimination> tape) {
+        Blocking.checkInterrupted();
+        int endSize = stage.getEndSize();
+        int laterSize = later.getSize();
+        int variableCount = stage.getUnknownCount() + stage.getStartSize();
+        int size = variableCount + laterSize - endSize;
+        QuadraticForm form = QuadraticForm.createZero(size);
+        Problem problem = stage.formulate(form);
+
+        Matrix transition = problem.buildTransition();
+        Matrix weighted = multiplier.multiply(later.matrix().slice(0, laterSize, 0, endSize), transition);
+        Matrix matrix = form.matrix();
+        multiplier.addUpperProduct(
+                matrix.sliceSquare(0, variableCount),
+                1,
+                transition.transpose(),
+                weighted.slice(0, endSize, 0, variableCount));
+        matrix.slice(0, variableCount, variableCount, size)
+                .copyFrom(weighted.slice(endSize, laterSize, 0, variableCount).transpose());
+        matrix.sliceSquare(variableCount, size).copyFrom(later.matrix().sliceSquare(endSize, laterSize));
+        double[] score = computeScore(later, problem.getEndOffset());
+        transition.addTransposedProductTo(form.vector(), 0, score);
+        System.arraycopy(score, endSize, form.vector(), variableCount, laterSize - endSize);
+
+        tape.push(new Elimination(problem, new PartialCholesky(form, stage.getUnknownCount(), multiplier), later));
+        return form.copyRange(stage.getUnknownCount(), size);
+    }
+
+    private Estimate substitute(Elimination elimination, Estimate start, SolverSums sums) {
+        Blocking.checkInterrupted();
+        PartialCholesky cholesky = elimination.cholesky();
+        Problem problem = elimination.problem();
+        Estimate variables = cholesky.extendEstimate(start, multiplier);
+        sums.addPivots(cholesky.computeLogDeterminant(), cholesky.sumInflationFactors(variables));
+
+        Matrix transition = problem.buildTransition();
+        double[] endMean = problem.getEndOffset().clone();
+        transition.addProductTo(endMean, variables.mean());
+        Matrix crossCovariance = multiplier.multiply(transition, variables.covariance());
+        Matrix endCovariance = Matrix.createZero(endMean.length, endMean.length);
+        multiplier.addUpperProduct(endCovariance, 1, crossCovariance, transition.transpose());
+        endCovariance.mirrorUpperTriangle();
+
+        QuadraticForm later = elimination.later();
+        problem.addSums(
+                new Solution(
+                        variables,
+                        later,
+                        computeScore(later, endMean),
+                        multiplier.multiply(later.matrix(), crossCovariance)),
+                sums);
+        return new Estimate(endMean, endCovariance);
+    }
+
+    /** Returns the doubles that a stage keeps between the sweeps. */
+    private static long countTapeDoubles(long unknownCount, long stateSize) {
+        return (unknownCount + stateSize) * (unknownCount + stateSize);
+    }
+
+    private static int countParts(long tapeLength, long tapeDoubles, long stateSize) {
+        long maxCount = Math.max(2, CHECKPOINT_DOUBLES / Math.max(1, stateSize * stateSize));
+        return (int) Math.min(maxCount, Math.ceilDiv(tapeLength, tapeDoubles));
+    }
+
+    /** Returns half the gradient of {@code form} where its first variables are {@code state} and the others are 0. */
+    private static double[] computeScore(QuadraticForm form, double[] state) {
+        double[] score = form.vector().clone();
+        form.matrix().slice(0, score.length, 0, state.length).addProductTo(score, state);
+        return score;
+    }
+}

@@ -1,0 +1,204 @@
+package io.arimadb.model.likelihood.solver;
+
+import static io.arimadb.model.likelihood.LikelihoodSpec.LAG_VARIANCE;
+
+import io.arimadb.model.LagPolynomials;
+import io.arimadb.model.likelihood.solver.StagePlan.Start;
+import java.util.Arrays;
+
+/**
+ * The lag rows of a segment, which give its first state. The unknowns are its missing lags that have a prior variance, minus their
+ * straight line, and then the presample of a stationary start.
+ *
+ * <p>The presample is that of the autoregression {@code v} with {@code ar(B) v = e} and {@code x = ma(B) v}, newest value first. The
+ * state is the Bezout matrix of the two polynomials times the presample, whose precision matrix is given by the Gohberg-Semencul
+ * formula. Both are sums of products of two weights, so no Lyapunov equation is solved.
+ */
+final class StartStage implements Stage, Stage.Problem {
+    private final SolverModel model;
+    private final Start start;
+    private final int uncertainLagCount;
+    private final int presampleLength;
+
+    /** Receives the term {@code sign * ar[arLag] * other[otherLag]} of the matrix element at {@code row} and {@code column}. */
+    private interface TermConsumer {
+        void accept(int row, int column, double sign, int arLag, int otherLag);
+    }
+
+    StartStage(SolverModel model, Start start) {
+        this.model = model;
+        this.start = start;
+        uncertainLagCount = start.countUncertainLags(model.order());
+        presampleLength = start.getPresampleLength(model.order());
+    }
+
+    @Override
+    public int getUnknownCount() {
+        return uncertainLagCount + presampleLength;
+    }
+
+    @Override
+    public int getStartSize() {
+        return 0;
+    }
+
+    @Override
+    public int getEndSize() {
+        return model.getStateSize();
+    }
+
+    @Override
+    public Problem formulate(QuadraticForm form) {
+        for (int i = 0; i < uncertainLagCount; i++) {
+            form.matrix().set(i, i, 1 / LAG_VARIANCE);
+        }
+        addPrecision(form.matrix().sliceSquare(uncertainLagCount, getUnknownCount()));
+        return this;
+    }
+
+    @Override
+    public Matrix buildTransition() {
+        Matrix transition = Matrix.createZero(getEndSize(), getUnknownCount());
+        transition
+                .slice(0, getEndSize(), 0, uncertainLagCount)
+                .copyFrom(buildLagEffects().slice(0, getEndSize(), 0, uncertainLagCount));
+        double[] ar = model.ar().weights();
+        double[] ma = model.ma().weights();
+        forEachPresampleTerm(
+                (row, column, sign, arLag, maLag) -> transition.add(row, column, sign * ar[arLag] * ma[maLag]));
+        return transition;
+    }
+
+    @Override
+    public double[] getEndOffset() {
+        double[] offset = new double[getEndSize()];
+        buildLagEffects().addProductTo(offset, start.lineOffsets());
+        return offset;
+    }
+
+    @Override
+    public void addSums(Solution solution, SolverSums sums) {
+        sums.residualCount -= uncertainLagCount;
+        double[] unknowns = solution.variables().mean();
+        double[] lagOffsets = start.lineOffsets().clone();
+        for (int i = 0; i < uncertainLagCount; i++) {
+            sums.sse = sums.sse.add(unknowns[i] * unknowns[i] / LAG_VARIANCE);
+            lagOffsets[i] += unknowns[i];
+        }
+        double[] ar = model.ar().weights();
+        double[] ma = model.ma().weights();
+        double[] differencing = LagPolynomials.expandDifferencing(model.order());
+        double[] score = solution.endScore();
+        Matrix adjoint = solution.transitionAdjoint();
+        FilterGradient bySse = sums.sseGradient;
+        FilterGradient byDeterminant = sums.logDeterminantGradient;
+        forEachLagTerm((row, column, _, arLag, differencingLag) -> {
+            double weight = 2 * differencing[differencingLag];
+            bySse.byAr[arLag] += weight * score[row] * lagOffsets[column];
+            byDeterminant.byAr[arLag] += column < uncertainLagCount ? weight * adjoint.get(row, column) : 0;
+        });
+        forEachPresampleTerm((row, column, sign, arLag, maLag) -> {
+            double sseTerm = 2 * sign * score[row] * unknowns[column];
+            double determinantTerm = 2 * sign * adjoint.get(row, column);
+            bySse.byAr[arLag] += sseTerm * ma[maLag];
+            bySse.byMa[maLag] += sseTerm * ar[arLag];
+            byDeterminant.byAr[arLag] += determinantTerm * ma[maLag];
+            byDeterminant.byMa[maLag] += determinantTerm * ar[arLag];
+        });
+        double[] presample = Arrays.copyOfRange(unknowns, uncertainLagCount, unknowns.length);
+        forEachPrecisionTerm(presampleLength, (row, column, sign, arLag, otherLag) -> {
+            double term = sign * presample[row] * presample[column] * ar[otherLag];
+            sums.sse = sums.sse.add(term * ar[arLag]);
+            bySse.byAr[arLag] += 2 * term;
+        });
+        addPrecisionAdjoints(
+                solution.variables().covariance().sliceSquare(uncertainLagCount, unknowns.length), 1, byDeterminant);
+        subtractPriorDeterminant(sums);
+    }
+
+    /** The precision matrices of all presamples of at least the AR lag have one determinant. A non-stationary model has none. */
+    private void subtractPriorDeterminant(SolverSums sums) {
+        int size = Math.min(presampleLength, model.ar().getDegree());
+        QuadraticForm prior = QuadraticForm.createZero(size);
+        addPrecision(prior.matrix());
+        MatrixMultiplier multiplier = new MatrixMultiplier();
+        PartialCholesky cholesky = new PartialCholesky(prior, size, multiplier);
+        Estimate inverse = cholesky.extendEstimate(Estimate.EMPTY, multiplier);
+        sums.addPivots(-cholesky.computeLogDeterminant(), cholesky.sumInflationFactors(inverse));
+        addPrecisionAdjoints(inverse.covariance(), -1, sums.logDeterminantGradient);
+    }
+
+    private void addPrecision(Matrix target) {
+        double[] ar = model.ar().weights();
+        forEachPrecisionTerm(
+                target.rowCount(),
+                (row, column, sign, arLag, otherLag) -> target.add(row, column, sign * ar[arLag] * ar[otherLag]));
+    }
+
+    private void addPrecisionAdjoints(Matrix inverse, int factor, FilterGradient gradient) {
+        double[] ar = model.ar().weights();
+        forEachPrecisionTerm(
+                inverse.rowCount(),
+                (row, column, sign, arLag, otherLag) ->
+                        gradient.byAr[arLag] += 2 * factor * sign * ar[otherLag] * inverse.get(row, column));
+    }
+
+    /** Returns the derivative of the state by the missing lags. */
+    private Matrix buildLagEffects() {
+        Matrix effects = Matrix.createZero(getEndSize(), start.missingLags().length);
+        double[] ar = model.ar().weights();
+        double[] differencing = LagPolynomials.expandDifferencing(model.order());
+        forEachLagTerm((row, column, _, arLag, differencingLag) ->
+                effects.add(row, column, ar[arLag] * differencing[differencingLag]));
+        return effects;
+    }
+
+    /** The other polynomial is the differencing. A missing lag does not change a stationary start's presample. */
+    private void forEachLagTerm(TermConsumer consumer) {
+        double[] differencing = LagPolynomials.expandDifferencing(model.order());
+        int[] missingLags = start.missingLags();
+        for (int column = 0; column < missingLags.length; column++) {
+            for (int lag = start.isStationary() ? missingLags[column] : 0; lag < differencing.length; lag++) {
+                if (differencing[lag] != 0) {
+                    for (int arLag : model.ar().lags()) {
+                        if (arLag + lag >= missingLags[column]) {
+                            consumer.accept(arLag + lag - missingLags[column], column, 1, arLag, lag);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    /** The other polynomial is the MA one, and the columns are those of the unknowns. */
+    private void forEachPresampleTerm(TermConsumer consumer) {
+        if (presampleLength == 0) {
+            return;
+        }
+        for (int arLag : model.ar().lags()) {
+            for (int maLag : model.ma().lags()) {
+                for (int row = Math.min(arLag, maLag); row < Math.max(arLag, maLag); row++) {
+                    int column = uncertainLagCount + arLag + maLag - row - 1;
+                    consumer.accept(row, column, arLag > maLag ? 1 : -1, arLag, maLag);
+                }
+            }
+        }
+    }
+
+    /** The other polynomial is the AR one too. {@code size} is 0 or at least the AR lag. */
+    private void forEachPrecisionTerm(int size, TermConsumer consumer) {
+        if (size == 0) {
+            return;
+        }
+        for (int arLag : model.ar().lags()) {
+            for (int otherLag : model.ar().lags()) {
+                for (int shift = 0; shift + Math.max(arLag, otherLag) < size; shift++) {
+                    consumer.accept(shift + arLag, shift + otherLag, 1, arLag, otherLag);
+                }
+                for (int shift = 0; shift < Math.min(arLag, otherLag); shift++) {
+                    consumer.accept(shift + size - arLag, shift + size - otherLag, -1, arLag, otherLag);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package io.arimadb.model.likelihood.solver;
+
+import static io.arimadb.model.likelihood.filter.FilterCase.assertSumsMatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.filter.FilterCase;
+import io.arimadb.model.series.GapRule;
+import io.arimadb.model.series.LocalSeries;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the solver with the row filter, which shares neither its algebra nor its starts. */
+class GapSolverTest {
+    private static final double TOLERANCE = 1e-9;
+    private static final String AIRLINE = "(0,1,1)(0,1,1)[12]";
+
+    static Stream<Arguments> listModels() {
+        return Stream.of(
+                Arguments.of("(1,0,1)(0,1,1)[12]", "0.7 0.3 -0.6"),
+                Arguments.of("(1,0,1)(1,0,1)[4]", "0.7 0.3 0.5 -0.6 30"),
+                Arguments.of(AIRLINE, "-0.4 -0.6 0.01"),
+                Arguments.of(AIRLINE, "0 0"),
+                Arguments.of(AIRLINE, "-0.4 -0.9995"),
+                Arguments.of(AIRLINE, "-0.4 0.9995"),
+                Arguments.of("(2,0,0)(2,1,0)[7]", "0.5 0.2 -0.4 0.1"),
+                Arguments.of("(0,2,2)(0,1,1)[6]", "-0.5 0.2 -0.6"),
+                Arguments.of("(0,0,0)(0,1,0)[5]", ""),
+                Arguments.of("(1,0,0)(1,0,1)[3](0,0,2)[16]", "0.6 0.3 0.2 -0.5 0.3 -2"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listModels")
+    void sequentialSumsMatchTheRowFilter(String order, String coefficients) {
+        FilterCase complete = FilterCase.simulate(order, coefficients, 2000);
+        for (boolean isStationary : List.of(false, true)) {
+            for (FilterCase gapped : List.of(
+                    complete,
+                    complete.withGap(1500, 1),
+                    complete.withGaps(0.1, 1),
+                    complete.withGaps(0.1, 30),
+                    complete.withGap(2, 60),
+                    complete.withMixedGaps())) {
+                FilterCase testCase = gapped.withStationaryStart(isStationary);
+                assertSumsMatch(solveSequentially(testCase, new StageSolver()), runFilter(testCase), TOLERANCE);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listModels")
+    void chunkedSumsMatchTheRowFilter(String order, String coefficients) {
+        for (boolean isStationary : List.of(false, true)) {
+            FilterCase testCase = FilterCase.simulate(order, coefficients, 3000)
+                    .withMixedGaps()
+                    .withStationaryStart(isStationary);
+            LikelihoodSums expected = runFilter(testCase);
+            for (int chunkCount : List.of(1, 2, 7, 401)) {
+                for (boolean seedsStates : List.of(false, true)) {
+                    assertSumsMatch(
+                            solveChunks(testCase, chunkCount, seedsStates, PassListener.NONE), expected, TOLERANCE);
+                }
+            }
+        }
+    }
+
+    @Test
+    void weeklyOrderMatchesTheRowFilter() {
+        FilterCase testCase = FilterCase.simulate("(2,0,1)(1,0,1)[48](0,1,1)[336]", "1.3 -0.35 0.2 0.6 -0.3 -0.9", 1200)
+                .withGaps(0.1, 1)
+                .withGap(330, 320)
+                .withStationaryStart(true);
+        LikelihoodSums expected = runFilter(testCase);
+        assertSumsMatch(solveSequentially(testCase, new StageSolver()), expected, TOLERANCE);
+        // Eight chunks are shorter than a season, and take two windows.
+        assertSumsMatch(solveChunks(testCase, 8, true, PassListener.NONE), expected, TOLERANCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.5 -0.6", "0.5 -0.99999"})
+    void blocksAtTheRowLimitMatchTheRowFilter(String coefficients) {
+        FilterCase testCase = FilterCase.simulate("(1,0,0)(0,1,1)[4]", coefficients, 2 * StagePlan.MAX_BLOCK_ROWS + 7)
+                .withGaps(1e-4, 1)
+                .withStationaryStart(true);
+        assertSumsMatch(solveSequentially(testCase, new StageSolver()), runFilter(testCase), TOLERANCE);
+    }
+
+    @Test
+    void segmentsOfEveryShortLengthMatchTheRowFilter() {
+        FilterCase complete = FilterCase.simulate("(1,1,1)(1,1,1)[4]", "0.5 0.3 0.4 -0.6 0.2", 700);
+        int longLength = GapRule.of(complete.spec().order()).maxShortLength() + 1;
+        for (int length = 1; length < 16; length++) {
+            FilterCase testCase = complete.withGap(length, longLength)
+                    .withGap(2 * length + longLength, longLength)
+                    .withGap(length + longLength + 1, length / 3);
+            LikelihoodSums expected = runFilter(testCase);
+            // A missing lag that the segment's readings do not determine keeps its prior variance, which costs six
+            // digits.
+            assertSumsMatch(solveSequentially(testCase, new StageSolver()), expected, 1e-8);
+            assertSumsMatch(solveChunks(testCase, 90, false, PassListener.NONE), expected, 1e-8);
+        }
+    }
+
+    @Test
+    void levelOfADifferencedSeriesDoesNotChangeTheSums() {
+        FilterCase gapped = FilterCase.simulate(AIRLINE, "-0.4 -0.6", 2000).withMixedGaps();
+        double[] integers = Arrays.stream(gapped.readings()).map(Math::rint).toArray();
+        double[] raised = Arrays.stream(integers).map(value -> value + 1e12).toArray();
+        assertSumsMatch(
+                solveChunks(new FilterCase(gapped.spec(), gapped.coefficients(), raised), 3, true, PassListener.NONE),
+                runFilter(new FilterCase(gapped.spec(), gapped.coefficients(), integers)),
+                TOLERANCE);
+    }
+
+    @Test
+    void checkpointsGiveIdenticalBits() {
+        FilterCase testCase = FilterCase.simulate(AIRLINE, "-0.4 -0.6", 5000).withMixedGaps();
+        assertThat(solveSequentially(testCase, new StageSolver(1)))
+                .usingRecursiveComparison()
+                .isEqualTo(solveSequentially(testCase, new StageSolver()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-0.4 -0.6, 1", "-0.4 -0.9999, 2"})
+    void decayingStatesTakeOnePassAndOthersTwo(String coefficients, int expectedPassCount) {
+        List<Double> mismatches = new ArrayList<>();
+        FilterCase testCase = FilterCase.simulate(AIRLINE, coefficients, 20_000).withGaps(0.01, 1);
+        solveChunks(testCase, 5, true, (_, mismatch) -> mismatches.add(mismatch));
+        assertThat(mismatches).hasSize(expectedPassCount).allMatch(mismatch -> mismatch < 1e-8);
+    }
+
+    @Test
+    void seedsAreRejectedWhereGapsPreventTheDecay() {
+        FilterCase testCase = FilterCase.simulate("(1,0,0)(0,1,1)[12]", "0.5 -0.3", 8000);
+        // Without readings at this phase, its level is known only from the first rows.
+        for (int row = 100; row < 7900; row += 12) {
+            testCase = testCase.withGap(row, 1);
+        }
+        List<Double> mismatches = new ArrayList<>();
+        LikelihoodSums sums = solveChunks(testCase, 8, true, (_, mismatch) -> mismatches.add(mismatch));
+        assertThat(mismatches.getFirst()).isGreaterThan(1e-3);
+        assertSumsMatch(sums, runFilter(testCase), TOLERANCE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"(0,1,1)(0,1,1)[4] | -0.9999 -0.9999 | 1", "(0,3,1)(0,2,0)[8] | 0.9 | 64"})
+    void illConditionedSumsComeFromTheRowFilter(String order, String coefficients, int gapLength) {
+        FilterCase testCase = FilterCase.simulate(order, coefficients, 1500).withGap(700, gapLength);
+        LocalSeries series = LocalSeries.of(testCase.getRows(), 3);
+        for (GapSolver solver : List.of(
+                GapSolver.createSequential(series, testCase.spec()),
+                GapSolver.createChunked(series, testCase.spec(), FitOptions.DEFAULT, PassListener.NONE))) {
+            assertThat(solver.evaluate(testCase.coefficients()))
+                    .usingRecursiveComparison()
+                    .isEqualTo(testCase.createSequentialFilter().evaluate(testCase.coefficients()));
+        }
+    }
+
+    @Test
+    void stationaryStartOfANonStationaryModelHasNoFiniteSse() {
+        FilterCase stationary =
+                FilterCase.simulate("(0,0,1)(1,0,0)[4]", "0.3 0.5", 200).withStationaryStart(true);
+        GapSolver solver = GapSolver.createSequential(LocalSeries.of(stationary.getRows(), 1), stationary.spec());
+        assertThat(Double.isFinite(
+                        solver.evaluate(new double[] {0.3, 1.01}).sse().hi()))
+                .isFalse();
+    }
+
+    /** In doubles, the prior variance of a missing lag costs the filter more digits than the tolerance allows. */
+    private static LikelihoodSums runFilter(FilterCase testCase) {
+        return testCase.createSequentialFilter().evaluate(testCase.getPreciseCoefficients(), Precision.COMPENSATED);
+    }
+
+    /** Bypasses the fallback, which would compare the row filter with itself. */
+    private static LikelihoodSums solveSequentially(FilterCase testCase, StageSolver solver) {
+        LocalSeries series = LocalSeries.of(testCase.getRows(), 1);
+        StagePlan plan = new StagePlan(testCase.spec(), new RowSource(series), 0, 0, series.getRowCount(), false);
+        return new RangeEvaluation(testCase.spec().order(), testCase.coefficients(), plan, solver)
+                .evaluate()
+                .result()
+                .sums();
+    }
+
+    private static LikelihoodSums solveChunks(
+            FilterCase testCase, int chunkCount, boolean seedsStates, PassListener listener) {
+        return new ChunkedSolver(LocalSeries.of(testCase.getRows(), chunkCount), testCase.spec(), seedsStates, listener)
+                .evaluate(testCase.coefficients())
+                .sums();
+    }
+}
