@@ -28,7 +28,7 @@ final class ResolvedOptions {
                 .map(StoredFits::parseOutcome)
                 .toList();
         completeLegacyFits = completeFits.stream()
-                .filter(fit -> !isResolved || fit.getDrawVersion() != GapSampler.VERSION)
+                .filter(fit -> !isResolved || (!fit.hasSums() && fit.getDrawVersion() != GapSampler.VERSION))
                 .toList();
     }
 

@@ -6,6 +6,7 @@ import com.google.common.primitives.Doubles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.FitSums;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.draw.GapSampler;
@@ -31,6 +32,10 @@ final class StoredFits {
                 .addAllStandardErrors(Doubles.asList(model.standardErrors()))
                 .setRowCount(model.rowCount())
                 .setSumOfSquares(model.sumOfSquares())
+                .setSums(StoredFit.Sums.newBuilder()
+                        .setLogDeterminant(model.sums().logDeterminant())
+                        .setResidualCount(model.sums().residualCount())
+                        .setObservationCount(model.sums().observationCount()))
                 .setAtBoundary(model.atBoundary())
                 .setIterationCount(model.iterationCount())
                 .setPassCount(model.passCount())
@@ -38,7 +43,6 @@ final class StoredFits {
                 .addAllLastResiduals(Doubles.asList(model.lastResiduals()))
                 .putAllRankScores(result.rankScores().scoresByStartRow())
                 .setGapCount(rows.gapCount())
-                .setDrawVersion(GapSampler.VERSION)
                 .setChunkCount(result.chunkCount())
                 .setBytesRedistributed(result.bytesRedistributed())
                 .setLastKey(rows.lastKey())
@@ -49,6 +53,9 @@ final class StoredFits {
                     .setReadingCount(rows.readingCount())
                     .setTimeInterval(requireNonNull(rows.interval()))
                     .setWarning(rows.warning());
+        }
+        if (rows.onGap() == OnGap.DRAW) {
+            fit.setDrawVersion(GapSampler.VERSION);
         }
         if (rows.schedule() != null) {
             fit.setSchedule(GridMessages.toMessage(rows.schedule()));
@@ -69,7 +76,7 @@ final class StoredFits {
                 Doubles.toArray(fit.getCoefficientsList()),
                 Doubles.toArray(fit.getStandardErrorsList()),
                 fit.getRowCount(),
-                fit.getSumOfSquares(),
+                toSums(order, fit),
                 fit.getAtBoundary(),
                 fit.getIterationCount(),
                 fit.getPassCount(),
@@ -87,6 +94,16 @@ final class StoredFits {
                 fit.hasRecentVariance() ? AnalysisResults.toRecentVariance(fit.getRecentVariance()) : null,
                 fit.getChunkCount(),
                 fit.getBytesRedistributed());
+    }
+
+    private static FitSums toSums(Order order, StoredFit fit) {
+        return fit.hasSums()
+                ? new FitSums(
+                        fit.getSumOfSquares(),
+                        fit.getSums().getLogDeterminant(),
+                        fit.getSums().getResidualCount(),
+                        fit.getSums().getObservationCount())
+                : FitSums.ofCompleteRows(order, fit.getRowCount(), fit.getSumOfSquares());
     }
 
     private static FittedRows toRows(StoredFit fit) {

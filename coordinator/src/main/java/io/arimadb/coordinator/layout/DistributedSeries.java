@@ -125,12 +125,12 @@ final class DistributedSeries implements TableSeries {
 
     @Override
     public SeriesRows readRows(long firstRowIndex, int count) {
-        return SeriesRows.of(shared.runner.readValues(firstRowIndex, count));
+        return shared.runner.readRows(firstRowIndex, count);
     }
 
     @Override
     public long getFilledRowCount() {
-        return 0;
+        return shared.runner.sequence().getFilledRowCount();
     }
 
     @Override

@@ -2,13 +2,11 @@ package io.arimadb.coordinator.layout;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.UserIdentity;
-import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.model.draw.BreakShift;
@@ -19,13 +17,10 @@ import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.grid.KeySample;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.TimeGrid;
-import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.GridMessages;
-import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.DrawInputs;
 import io.arimadb.rpc.proto.GridPlacement;
-import io.arimadb.rpc.proto.ValueSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -279,25 +274,8 @@ final class DrawPlanner {
     }
 
     private Readings readRange(Range range) {
-        List<SeriesPart> sources = parts.subList(range.firstPart, range.endPart);
-        List<ChunkItem> items = new ArrayList<>();
-        int remainingCount = range.count;
-        for (SeriesPart part : sources) {
-            int offset = items.isEmpty() ? range.offset : 0;
-            int count = Math.min(remainingCount, part.rowCount() - offset);
-            items.add(part.reference()
-                    .createItem()
-                    .setRead(ValueSlice.newBuilder().setFirstIndex(offset).setCount(count))
-                    .build());
-            remainingCount -= count;
-        }
-        List<Chunk> chunks = Lists.transform(sources, part -> part.reference().chunk());
-        double[] values = Doubles.concat(dispatcher.readItems(context, chunks, items).stream()
-                .map(result -> ChunkMessages.decodeDoubles(result.getValues()))
-                .toArray(double[][]::new));
-        long[] keys = new KeyReader(dispatcher, context, sources)
-                .readKeys(List.of(new KeySample.Window(range.offset, range.count)))
+        return new KeyReader(dispatcher, context, parts.subList(range.firstPart, range.endPart))
+                .readReadings(List.of(new KeySample.Window(range.offset, range.count)))
                 .getFirst();
-        return new Readings(keys, values, range.count);
     }
 }

@@ -1,59 +1,111 @@
 package io.arimadb.coordinator.layout;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.model.grid.KeySample.Window;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.ValueSlice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 
-/** Reads the keys of consecutive parts by row index. Equally spaced keys are computed, so they cost no message. */
+/** Reads the keys of consecutive parts by row index, and their values. Equally spaced keys are computed, so they cost no message. */
 record KeyReader(ChunkDispatcher dispatcher, SeriesContext context, List<SeriesPart> parts) {
-    private record Destination(long[] keys, int offset) {}
+    /** {@code count} rows of {@code part}, from its row {@code firstRow}, which lie at {@code offset} in a window. */
+    private record Slice(SeriesPart part, int firstRow, int count, int windowIndex, int offset) {}
 
-    /** Returns the keys of each of the ascending, disjoint {@code windows}. */
+    /** Returns the keys of each of {@code windows}, whose first indexes ascend. */
     List<long[]> readKeys(List<Window> windows) {
-        List<long[]> results = new ArrayList<>();
-        List<Chunk> chunks = new ArrayList<>();
-        List<ChunkItem> items = new ArrayList<>();
-        List<Destination> destinations = new ArrayList<>();
+        List<long[]> keys =
+                windows.stream().map(window -> new long[window.length()]).toList();
+        List<Slice> irregular = new ArrayList<>();
+        for (Slice slice : listSlices(windows)) {
+            if (slice.part.keyStep() == 0) {
+                irregular.add(slice);
+            }
+            for (int i = 0; i < slice.count; i++) {
+                keys.get(slice.windowIndex)[slice.offset + i] =
+                        slice.part.firstKey() + (slice.firstRow + i) * slice.part.keyStep();
+            }
+        }
+        readSlices(
+                irregular,
+                ChunkItem.Builder::setReadKeys,
+                (slice, result) -> System.arraycopy(
+                        Longs.toArray(result.getKeysList()),
+                        0,
+                        keys.get(slice.windowIndex),
+                        slice.offset,
+                        slice.count));
+        return keys;
+    }
+
+    /** As {@link #readKeys}, with the values. */
+    List<Readings> readReadings(List<Window> windows) {
+        List<Readings> readings = readKeys(windows).stream()
+                .map(keys -> new Readings(keys, new double[keys.length], keys.length))
+                .toList();
+        readSlices(
+                listSlices(windows),
+                ChunkItem.Builder::setRead,
+                (slice, result) -> System.arraycopy(
+                        ChunkMessages.toRows(List.of(result.getRows())).values(),
+                        0,
+                        readings.get(slice.windowIndex).values(),
+                        slice.offset,
+                        slice.count));
+        return readings;
+    }
+
+    private List<Slice> listSlices(List<Window> windows) {
+        List<Slice> slices = new ArrayList<>();
         int partIndex = 0;
         long partStart = 0;
-        for (Window window : windows) {
-            long[] keys = new long[window.length()];
-            results.add(keys);
-            for (int offset = 0; offset < keys.length; ) {
+        for (int windowIndex = 0; windowIndex < windows.size(); windowIndex++) {
+            Window window = windows.get(windowIndex);
+            while (window.firstIndex() < partStart) {
+                partStart -= parts.get(--partIndex).rowCount();
+            }
+            for (int offset = 0; offset < window.length(); offset += slices.getLast().count) {
                 while (window.firstIndex() + offset
                         >= partStart + parts.get(partIndex).rowCount()) {
                     partStart += parts.get(partIndex++).rowCount();
                 }
                 SeriesPart part = parts.get(partIndex);
                 int firstRow = (int) (window.firstIndex() + offset - partStart);
-                int count = Math.min(keys.length - offset, part.rowCount() - firstRow);
-                if (part.keyStep() == 0) {
-                    chunks.add(part.reference().chunk());
-                    items.add(part.reference()
-                            .createItem()
-                            .setReadKeys(ValueSlice.newBuilder()
-                                    .setFirstIndex(firstRow)
-                                    .setCount(count))
-                            .build());
-                    destinations.add(new Destination(keys, offset));
-                }
-                for (int i = 0; i < count; i++) {
-                    keys[offset++] = part.firstKey() + (firstRow + i) * part.keyStep();
-                }
+                int count = Math.min(window.length() - offset, part.rowCount() - firstRow);
+                slices.add(new Slice(part, firstRow, count, windowIndex, offset));
             }
         }
-        List<ChunkItemResult> fetched = items.isEmpty() ? List.of() : dispatcher.readItems(context, chunks, items);
-        for (int i = 0; i < fetched.size(); i++) {
-            long[] keys = Longs.toArray(fetched.get(i).getKeysList());
-            System.arraycopy(keys, 0, destinations.get(i).keys, destinations.get(i).offset, keys.length);
+        return slices;
+    }
+
+    private void readSlices(
+            List<Slice> slices,
+            BiFunction<ChunkItem.Builder, ValueSlice, ChunkItem.Builder> operation,
+            BiConsumer<Slice, ChunkItemResult> consumer) {
+        if (slices.isEmpty()) {
+            return;
         }
-        return results;
+        List<ChunkItem> items = slices.stream()
+                .map(slice -> operation
+                        .apply(
+                                slice.part.reference().createItem(),
+                                ValueSlice.newBuilder()
+                                        .setFirstIndex(slice.firstRow)
+                                        .setCount(slice.count)
+                                        .build())
+                        .build())
+                .toList();
+        List<Chunk> chunks =
+                slices.stream().map(slice -> slice.part.reference().chunk()).toList();
+        Streams.forEachPair(slices.stream(), dispatcher.readItems(context, chunks, items).stream(), consumer);
     }
 }

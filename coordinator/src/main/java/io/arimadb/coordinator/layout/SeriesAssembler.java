@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.layout;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.chunk.Chunk;
@@ -104,7 +105,9 @@ final class SeriesAssembler {
     ChunkSequence createSequence(GapFill fill) {
         List<SeriesPart> parts = createParts(fill);
         return new ChunkSequence(
-                Lists.transform(parts, SeriesPart::reference), Lists.transform(parts, SeriesPart::rowCount));
+                Lists.transform(parts, SeriesPart::reference),
+                Lists.transform(parts, SeriesPart::rowCount),
+                fill.kind() == GapFill.Kind.MASK ? plan.getMaskedRowCount() : 0);
     }
 
     /** Returns how many rows of the plan's sequence each chunk of {@code table} has, without the empty ones. */
@@ -118,7 +121,7 @@ final class SeriesAssembler {
 
     /** Returns the keys of the rows of {@code createSequence(GapFill.NONE)}. */
     long[] readKeys(long firstRowIndex, int count) {
-        return new KeyReader(dispatcher, context, createParts(GapFill.NONE))
+        return createReader()
                 .readKeys(List.of(new KeySample.Window(firstRowIndex, count)))
                 .getFirst();
     }
@@ -185,6 +188,10 @@ final class SeriesAssembler {
                 .toList();
     }
 
+    private KeyReader createReader() {
+        return new KeyReader(dispatcher, context, createParts(GapFill.NONE));
+    }
+
     private List<SelectedChunk> selectRows(List<Chunk> storedChunks) {
         List<SelectedChunk> whole = describeChunks(Lists.transform(storedChunks, ChunkReference::ofWholeChunk));
         var altered = describeChunks(whole.stream()
@@ -224,6 +231,9 @@ final class SeriesAssembler {
         }
         List<GridStatistics> scans = scanChunks(plan.grid(), fill);
         Iterator<DrawInputs> drawInputs = planDraws(fill, scans).iterator();
+        Map<Long, ByteString> precedingLines = fill.kind() == GapFill.Kind.MASK && fill.getPeriod() > 1
+                ? new PrecedingSeasons(plan.grid(), fill).readLines(createReader(), scans, memory)
+                : Map.of();
         List<SeriesPart> parts = new ArrayList<>();
         GridStatistics preceding = GridStatistics.EMPTY;
         for (int i = 0; i < chunks.size(); i++) {
@@ -237,7 +247,8 @@ final class SeriesAssembler {
                 parts.add(SeriesPart.of(chunk.reference, chunk.statistics));
             } else if (scan.readingCount() > 0) {
                 RowSelection.Builder selection = createSelection(chunk)
-                        .setPlacement(GridMessages.toMessage(createGridSelection(plan.grid(), i), fill));
+                        .setPlacement(GridMessages.toMessage(createGridSelection(plan.grid(), i), fill))
+                        .setPrecedingLines(precedingLines.getOrDefault(preceding.readingCount(), ByteString.EMPTY));
                 if (preceding.readingCount() > 0) {
                     selection.setPrevious(ChunkMessages.toMessage(preceding.last()));
                 }

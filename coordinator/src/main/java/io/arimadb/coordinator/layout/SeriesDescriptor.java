@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.arimadb.model.Order;
+import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.RowOptions;
-import io.arimadb.model.gaps.Seasons;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.storage.KeyRange;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * equal keys with a gap policy select the same values.
  *
  * @param onGap null for the default, which {@link #resolveFor} chooses
- * @param seasons those that drawn values reproduce, which {@link #resolveFor} takes from an order
+ * @param fill the rows that the gaps get, which {@link #resolveFor} takes from the policy and an order
  */
 public record SeriesDescriptor(
         String tableName,
@@ -24,11 +24,11 @@ public record SeriesDescriptor(
         KeyRange keyRange,
         OnDuplicate onDuplicate,
         @Nullable OnGap onGap,
-        Seasons seasons) {
+        GapFill fill) {
 
     public SeriesDescriptor(
             String tableName, String valueColumn, KeyRange keyRange, OnDuplicate onDuplicate, @Nullable OnGap onGap) {
-        this(tableName, valueColumn, keyRange, onDuplicate, onGap, Seasons.NONE);
+        this(tableName, valueColumn, keyRange, onDuplicate, onGap, GapFill.NONE);
     }
 
     /** Names a whole column with the default options. */
@@ -38,22 +38,22 @@ public record SeriesDescriptor(
 
     /** Returns the series that {@code order} is fitted on. */
     public SeriesDescriptor resolveFor(Order order) {
-        OnGap policy = requireNonNullElse(onGap, OnGap.DRAW);
-        Seasons drawnSeasons = policy == OnGap.DRAW ? Seasons.of(order) : Seasons.NONE;
-        return new SeriesDescriptor(tableName, valueColumn, keyRange, onDuplicate, policy, drawnSeasons);
+        OnGap policy = requireNonNullElse(onGap, OnGap.DEFAULT);
+        return new SeriesDescriptor(tableName, valueColumn, keyRange, onDuplicate, policy, GapFill.of(policy, order));
     }
 
+    /** A policy that fills gaps also needs {@link #resolveFor}. */
     public SeriesDescriptor withOnGap(OnGap policy) {
         return new SeriesDescriptor(tableName, valueColumn, keyRange, onDuplicate, policy);
     }
 
     public SeriesDescriptor withLastKey(long lastKey) {
         return new SeriesDescriptor(
-                tableName, valueColumn, new KeyRange(keyRange.firstKey(), lastKey), onDuplicate, onGap, seasons);
+                tableName, valueColumn, new KeyRange(keyRange.firstKey(), lastKey), onDuplicate, onGap, fill);
     }
 
     /** The gap policy must be resolved. */
     public RowOptions toRowOptions() {
-        return new RowOptions(keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap), seasons);
+        return new RowOptions(keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap), fill);
     }
 }

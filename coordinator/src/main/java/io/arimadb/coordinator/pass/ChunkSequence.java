@@ -14,8 +14,16 @@ public final class ChunkSequence {
     private final List<Chunk> chunks;
     private final long[] firstRowIndexes;
     private final long[] digestPrefixSums;
+    private final long filledRowCount;
 
+    /** For rows without a mask. */
     public ChunkSequence(List<ChunkReference> references, List<Integer> rowCounts) {
+        this(references, rowCounts, 0);
+    }
+
+    /** @param filledRowCount the rows that the chunks' masks tell from the readings */
+    public ChunkSequence(List<ChunkReference> references, List<Integer> rowCounts, long filledRowCount) {
+        this.filledRowCount = filledRowCount;
         this.references = List.copyOf(references);
         this.chunks = references.stream().map(ChunkReference::chunk).toList();
         firstRowIndexes = new long[references.size() + 1];
@@ -33,6 +41,10 @@ public final class ChunkSequence {
 
     public long getRowCount() {
         return firstRowIndexes[chunks.size()];
+    }
+
+    public long getFilledRowCount() {
+        return filledRowCount;
     }
 
     public int getChunkRowCount(int chunkIndex) {

@@ -6,12 +6,12 @@ import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
-import com.google.protobuf.ByteString;
 import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -25,6 +25,7 @@ import io.arimadb.rpc.proto.PassId;
 import io.arimadb.rpc.proto.PassInput;
 import io.arimadb.rpc.proto.PeerRead;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
+import io.arimadb.rpc.proto.RowsMessage;
 import io.arimadb.rpc.proto.ValueSlice;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.rpc.scheduler.Clock;
@@ -113,8 +114,8 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                         .isPresent());
     }
 
-    public double[] readValues(long firstRowIndex, int count) {
-        return ChunkMessages.decodeDoubles(Blocking.awaitOrCancel(startRead(firstRowIndex, count)));
+    public SeriesRows readRows(long firstRowIndex, int count) {
+        return ChunkMessages.toRows(Blocking.awaitOrCancel(startRead(firstRowIndex, count)));
     }
 
     /** Has the workers store a task's output, one value per row, as blocks of (time, value) rows. */
@@ -144,11 +145,11 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
         return request;
     }
 
-    private ListenableFuture<ByteString> startRead(long firstRowIndex, int count) {
+    private ListenableFuture<List<RowsMessage>> startRead(long firstRowIndex, int count) {
         List<Read> reads = listReads(firstRowIndex, count);
         return Futures.transform(
                 dispatcher.startReads(context, Lists.transform(reads, Read::chunk), Lists.transform(reads, Read::item)),
-                results -> ByteString.copyFrom(Lists.transform(results, ChunkItemResult::getValues)),
+                results -> Lists.transform(results, ChunkItemResult::getRows),
                 directExecutor());
     }
 
@@ -213,7 +214,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             } else {
                 items.add(addHistory(item, historyLength));
             }
-            byteCount += item.getSerializedSize() + (long) sentHistoryLength * Double.BYTES;
+            byteCount += item.getSerializedSize() + (long) sentHistoryLength * SeriesRows.BYTES_PER_ROW;
             if (byteCount >= ChunkLimits.TARGET_MESSAGE_BYTES) {
                 break;
             }
@@ -269,11 +270,11 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 historyLength <= SHORT_READ_LENGTH
                         ? SHORT_READ_LENGTH
                         : IntMath.ceilingPowerOfTwo(Math.max(historyLength, LONG_READ_LENGTH)));
-        int firstByteIndex = Math.max(0, readCount - historyLength) * Double.BYTES;
         return Futures.transform(
                 startRead(endRowIndex - readCount, readCount),
-                values -> item.toBuilder()
-                        .setPass(item.getPass().toBuilder().setHistory(values.substring(firstByteIndex)))
+                parts -> item.toBuilder()
+                        .setPass(
+                                item.getPass().toBuilder().addAllHistory(ChunkMessages.sliceTail(parts, historyLength)))
                         .build(),
                 directExecutor());
     }

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.simulation;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.kernel.RecurrenceTask;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.MergeNode;
@@ -224,7 +225,9 @@ final class SimulatedChunkService {
             } else if (item.hasRead()) {
                 double[] values = new double[item.getRead().getCount()];
                 Arrays.fill(values, chunk.value);
-                response.addResultsBuilder().setIndex(item.getIndex()).setValues(ChunkMessages.encodeDoubles(values));
+                response.addResultsBuilder()
+                        .setIndex(item.getIndex())
+                        .setRows(ChunkMessages.toMessage(SeriesRows.of(values)));
             } else if (omittedItems.contains(item)) {
                 cluster.recordSituation(Situation.PASS_PREEMPTED, true);
             } else if (item.getPass().hasHistoryChunk()) {
@@ -232,8 +235,9 @@ final class SimulatedChunkService {
                                 chunksById.get(item.getPass().getHistoryChunk().getId()))
                         .flatMap(predecessor -> runTask(request, item, chunk.value, predecessor.value, outputsByIndex))
                         .ifPresent(nodeSink);
-            } else if (item.getPass().hasHistory()) {
-                double[] history = ChunkMessages.decodeDoubles(item.getPass().getHistory());
+            } else if (item.getPass().getHistoryCount() > 0) {
+                double[] history =
+                        ChunkMessages.toRows(item.getPass().getHistoryList()).values();
                 runTask(request, item, chunk.value, history[history.length - 1], outputsByIndex)
                         .ifPresent(nodeSink);
             } else if (item.getIndex() == 0 || previous != null) {
@@ -263,7 +267,7 @@ final class SimulatedChunkService {
                 .getFirst();
         double state = 0;
         if (task.groups().isChained(item.getIndex())) {
-            double[] handed = item.getPass().hasHistory() ? input : outputsByIndex.get(item.getIndex() - 1);
+            double[] handed = item.getPass().getHistoryCount() > 0 ? input : outputsByIndex.get(item.getIndex() - 1);
             if (handed == null) {
                 return Optional.empty();
             }

@@ -19,7 +19,7 @@ public final class SequentialSeries {
     /** {@code tableChunks} are the default chunks of the table from which {@code series} was selected. */
     public SequentialSeries(PreparedSeries series, ChunkBoundaries tableChunks, FitOptions options) {
         values = MemorySegment.ofArray(series.values());
-        chunks = LocalSeries.ofChunks(values, tableChunks.countRows(series.keys()));
+        chunks = LocalSeries.ofChunks(series.rows(), tableChunks.countRows(series.keys()));
         plan = series.plan();
         estimator = new Estimator(options);
     }

@@ -1,8 +1,12 @@
 package io.arimadb.model.gaps;
 
+import io.arimadb.model.Order;
 import io.arimadb.model.readings.KeyRuns;
+import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.series.GapRule;
+import io.arimadb.model.series.RowMask;
 import java.util.Arrays;
 import java.util.List;
 
@@ -12,7 +16,7 @@ import java.util.List;
  *
  * @param seasons a shortened gap keeps the phase of the longest
  * @param maxGapLength for {@link Kind#DRAW}, the number of missing readings above which a gap can get a {@code BreakShift}. It does
- *     not depend on {@code seasons}, so that all orders of a search lose the same jumps
+ *     not depend on {@code seasons}, so that all orders of a search lose the same jumps. For {@link Kind#MASK}, that of its {@link GapRule}
  * @param hasSections for {@link Kind#DRAW}, whether the series is long enough for {@code GapSampler} to cut it into sections
  */
 public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasSections) {
@@ -42,11 +46,27 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
         BRIDGE,
         /** One NaN for each missing reading. A gap that is longer than any lag is shortened by whole periods. */
         MARK,
+        /** The rows of a {@link GapRule}, with a {@link RowMask}. */
+        MASK,
         /**
          * One row for each missing reading, which {@code GapSampler} draws. A long gap is a break, with a fixed number of rows
          * and a {@code BreakShift}.
          */
         DRAW
+    }
+
+    /** Returns the fill of the series that {@code order} is fitted on. Orders with equal fills share a series. */
+    public static GapFill of(OnGap onGap, Order order) {
+        return switch (onGap) {
+            case LIKELIHOOD -> {
+                GapRule rule = GapRule.of(order);
+                yield new GapFill(Kind.MASK, new Seasons(List.of(rule.period()), false), rule.maxShortLength(), false);
+            }
+            case DRAW -> new GapFill(Kind.DRAW, Seasons.of(order), 0, false);
+            case INTERPOLATE -> INTERPOLATE;
+            case BRIDGE -> BRIDGE;
+            case ERROR, IGNORE, CONSECUTIVE -> NONE;
+        };
     }
 
     public static GapFill createMarking(int period) {
@@ -57,6 +77,16 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
     public static GapFill createDrawing(Seasons seasons, long readingCount) {
         int limit = Math.clamp(Long.highestOneBit(readingCount) / 4, MIN_DRAWN_LENGTH_LIMIT, MAX_DRAWN_LENGTH_LIMIT);
         return new GapFill(Kind.DRAW, seasons, limit, readingCount >= MIN_SECTIONED_READING_COUNT);
+    }
+
+    /** Completes the result of {@link #of} for a series of {@code readingCount} readings. */
+    public GapFill withReadingCount(long readingCount) {
+        return kind == Kind.DRAW ? createDrawing(seasons, readingCount) : this;
+    }
+
+    /** Requires {@link Kind#MASK}. */
+    public GapRule getRule() {
+        return new GapRule(maxGapLength, getPeriod());
     }
 
     /** A break has at least two seasons, so that its sides can be compared at equal phases. */
@@ -90,7 +120,12 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
             case NONE -> 0;
             case INTERPOLATE -> missingCount;
             case BRIDGE -> Math.clamp((long) Math.sqrt((double) missingCount), MIN_BRIDGE_LIMIT, MAX_BRIDGE_LIMIT);
-            case MARK -> MAX_MARKED_LENGTH - Math.floorMod(MAX_MARKED_LENGTH - missingCount, period);
+            case MARK -> {
+                // A shortened gap must still be long under the order's GapRule.
+                int maxLength = Math.max(MAX_MARKED_LENGTH, (GapRule.MIN_SEASON_COUNT + 1) * period);
+                yield maxLength - Math.floorMod(maxLength - missingCount, period);
+            }
+            case MASK -> getRule().getRowCount(missingCount);
             case DRAW ->
                 missingCount <= getMaxDrawnLength()
                         ? missingCount

@@ -4,7 +4,11 @@ import com.google.common.primitives.ImmutableIntArray;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Reading;
 import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.series.GapRule;
+import io.arimadb.model.series.RowMask;
+import io.arimadb.model.series.SeriesRows;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a {@link GapFill} inserts among readings with distinct grid times. Immutable. */
@@ -18,6 +22,9 @@ public final class GapLayout {
 
     /** The number of filled rows before each gap, and then that of all. */
     private final int[] filledCounts;
+
+    /** The gaps that are long under a {@link GapFill.Kind#MASK}, by the index of the reading that ends them. */
+    private final BitSet longGapEnds = new BitSet();
 
     /** Receives a gap of {@code missingCount} grid times before the reading at {@code endIndex}. */
     @FunctionalInterface
@@ -34,6 +41,9 @@ public final class GapLayout {
         ImmutableIntArray.Builder lengths = ImmutableIntArray.builder().add(0);
         visitGaps(keys, grid, previous, (endIndex, missingCount) -> {
             ends.add(endIndex);
+            if (fill.kind() == GapFill.Kind.MASK && fill.getRule().isLong(missingCount)) {
+                longGapEnds.set(endIndex);
+            }
             lengths.add(Math.toIntExact(fill.getLength(missingCount)));
         });
         endIndexes = ends.build().toArray();
@@ -64,6 +74,23 @@ public final class GapLayout {
         insertRows(values, previous == null ? Double.NaN : previous.value());
     }
 
+    /**
+     * As {@link #insertRows(double[])} for a {@link GapFill.Kind#MASK}. {@code values} has {@link #getRowCount} elements.
+     *
+     * @param precedingLines as in {@link GapRule#addSeasonalShape}
+     */
+    public SeriesRows insertMaskedRows(double[] values, double[] precedingLines) {
+        insertRows(values);
+        byte[] mask = new byte[values.length];
+        for (int gap = 0; gap < endIndexes.length; gap++) {
+            int index = endIndexes[gap];
+            byte code = longGapEnds.get(index) ? RowMask.LONG_GAP : RowMask.MISSING;
+            Arrays.fill(mask, index + filledCounts[gap], index + filledCounts[gap + 1], code);
+        }
+        fill.getRule().addSeasonalShape(values, mask, precedingLines);
+        return SeriesRows.of(values, mask);
+    }
+
     /** Returns the key of each row. A filled row has that of the reading that ends its gap. */
     public KeyRuns createRowKeys() {
         KeyRuns.Builder rowKeys = new KeyRuns.Builder(keys.step());
@@ -87,12 +114,13 @@ public final class GapLayout {
         for (int gap = endIndexes.length - 1, end = keys.getRowCount(); gap >= 0; end = endIndexes[gap--]) {
             int index = endIndexes[gap];
             double level = index == 0 ? previousValue : values[index - 1];
-            double rise = values[index] - level;
+            double nextValue = values[index];
             int length = filledCounts[gap + 1] - filledCounts[gap];
             System.arraycopy(values, index, values, index + filledCounts[gap + 1], end - index);
-            for (int step = 1; step <= length; step++) {
-                values[index + filledCounts[gap] + step - 1] =
-                        fill.kind() == GapFill.Kind.MARK ? Double.NaN : level + rise * step / (length + 1);
+            if (fill.kind() == GapFill.Kind.MARK) {
+                Arrays.fill(values, index + filledCounts[gap], index + filledCounts[gap + 1], Double.NaN);
+            } else {
+                GapRule.drawLine(values, index + filledCounts[gap], length, level, nextValue);
             }
         }
     }

@@ -1,15 +1,17 @@
 package io.arimadb.model.gaps;
 
+import io.arimadb.model.Order;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 
 /**
  * How a table's rows become a series. Both key bounds are inclusive.
  *
- * @param seasons for {@link OnGap#DRAW}
+ * @param fill the {@link GapFill#of} of {@code onGap} and the fitted order
  */
-public record RowOptions(long firstKey, long lastKey, OnDuplicate onDuplicate, OnGap onGap, Seasons seasons) {
+public record RowOptions(long firstKey, long lastKey, OnDuplicate onDuplicate, OnGap onGap, GapFill fill) {
+    /** For an order without seasons and with at most two differences. */
     public RowOptions(long firstKey, long lastKey, OnDuplicate onDuplicate, OnGap onGap) {
-        this(firstKey, lastKey, onDuplicate, onGap, Seasons.NONE);
+        this(firstKey, lastKey, onDuplicate, onGap, GapFill.of(onGap, Order.of(0, 0, 0)));
     }
 }

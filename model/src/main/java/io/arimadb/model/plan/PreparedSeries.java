@@ -2,6 +2,7 @@ package io.arimadb.model.plan;
 
 import io.arimadb.model.draw.GapSampler;
 import io.arimadb.model.gaps.GapFill;
+import io.arimadb.model.gaps.GapLayout;
 import io.arimadb.model.gaps.GridSelection;
 import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.gaps.RowOptions;
@@ -9,6 +10,7 @@ import io.arimadb.model.grid.KeySample;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.series.SeriesRows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -18,7 +20,7 @@ import java.util.function.LongFunction;
  *
  * @param keys for each value, its reading's time, or for a filled row the time of the reading that ends its gap
  */
-public record PreparedSeries(long[] keys, double[] values, SeriesPlan plan) {
+public record PreparedSeries(long[] keys, SeriesRows rows, SeriesPlan plan) {
     /** As {@link #create(Readings, RowOptions, SeriesColumns)} for a table that has only integer keys and values. */
     public static PreparedSeries create(Readings readings, RowOptions options, LongFunction<String> keyFormatter) {
         return create(readings, options, new SeriesColumns(SeriesColumns.KeyType.INTEGER, keyFormatter, List.of()));
@@ -42,12 +44,19 @@ public record PreparedSeries(long[] keys, double[] values, SeriesPlan plan) {
         Readings kept = plan.statistics().getOmittedCount() == 0
                 ? rows
                 : new GridSelection(plan.grid(), null, null).selectReadings(rows);
+        if (plan.getMaskedRowCount() > 0) {
+            GapLayout layout = new GapLayout(KeyRuns.of(kept), plan.grid(), plan.fill(), null);
+            return new PreparedSeries(
+                    layout.createRowKeys().readKeys(0, layout.getRowCount()),
+                    layout.insertMaskedRows(Arrays.copyOf(kept.values(), layout.getRowCount()), new double[0]),
+                    plan);
+        }
         Readings filled = plan.statistics().filledCount() == 0 ? kept : fillGaps(kept, plan);
         return filled.count() == filled.keys().length
-                ? new PreparedSeries(filled.keys(), filled.values(), plan)
+                ? new PreparedSeries(filled.keys(), SeriesRows.of(filled.values()), plan)
                 : new PreparedSeries(
                         Arrays.copyOf(filled.keys(), filled.count()),
-                        Arrays.copyOf(filled.values(), filled.count()),
+                        SeriesRows.of(Arrays.copyOf(filled.values(), filled.count())),
                         plan);
     }
 
@@ -55,6 +64,10 @@ public record PreparedSeries(long[] keys, double[] values, SeriesPlan plan) {
         return plan.fill().kind() == GapFill.Kind.DRAW
                 ? new GapSampler(plan.grid(), plan.fill()).fillSeries(readings)
                 : plan.fill().fillGaps(readings, plan.grid());
+    }
+
+    public double[] values() {
+        return rows.values();
     }
 
     public long gapCount() {

@@ -61,21 +61,20 @@ public record SeriesPlan(
             String warning = irregular ? defect + ", so the rows count as consecutive" : "";
             return new SeriesPlan(grid, GridStatistics.createComplete(rows), onGap, GapFill.NONE, columns, warning);
         }
-        GapFill fill = switch (onGap) {
-            case INTERPOLATE -> GapFill.INTERPOLATE;
-            case BRIDGE -> GapFill.BRIDGE;
-            case DRAW -> GapFill.createDrawing(options.seasons(), rows.keyCount());
-            default -> GapFill.NONE;
-        };
+        GapFill fill = options.fill().withReadingCount(rows.keyCount());
         GridStatistics statistics = scanner.apply(grid, fill);
         String warning = describeDefects(grid, statistics, columns);
         if (onGap == OnGap.ERROR && statistics.missingCount() > 0) {
-            throw createException(warning + "; set on_gap => 'draw'");
+            throw createException(warning + "; set on_gap => 'likelihood'");
         }
         if (statistics.filledCount() <= statistics.readingCount()) {
             return new SeriesPlan(grid, statistics, onGap, fill, columns, warning);
         }
         String advice = "narrow time_from and time_to, or set on_gap => 'consecutive' if nothing is missing";
+        if (onGap == OnGap.LIKELIHOOD) {
+            return new SeriesPlan(
+                    grid, statistics, onGap, fill, columns, warning + "; most readings are missing; " + advice);
+        }
         if (onGap == OnGap.INTERPOLATE || !fill.seasons().periods().isEmpty()) {
             throw createException(warning + "; at most half of a series can be filled, so " + advice);
         }
@@ -88,13 +87,18 @@ public record SeriesPlan(
                 warning + "; most readings are missing, so the estimation joins the rows across the gaps; " + advice);
     }
 
+    /** Returns the number of rows that a mask tells from the readings. */
+    public long getMaskedRowCount() {
+        return onGap == OnGap.LIKELIHOOD ? statistics.filledCount() : 0;
+    }
+
     public long getDrawnRowCount() {
         return onGap == OnGap.DRAW ? statistics.filledCount() : 0;
     }
 
     /** Returns {@code model}, which was estimated on this plan's rows, with the row count that its fit reports. */
     public FittedModel adjustRowCount(FittedModel model) {
-        if (onGap == OnGap.INTERPOLATE || statistics.filledCount() == 0) {
+        if (onGap == OnGap.LIKELIHOOD || onGap == OnGap.INTERPOLATE || statistics.filledCount() == 0) {
             return model;
         }
         Arguments.checkRowCount(

@@ -34,7 +34,7 @@ public interface ChunkedSeries {
      */
     TaskResult runTask(ChunkTask task, List<double[]> chunkInputs);
 
-    /** Returns the {@code count} rows that start at {@code firstRowIndex}. */
+    /** Returns a copy of the {@code count} rows that start at {@code firstRowIndex}. */
     SeriesRows readRows(long firstRowIndex, int count);
 
     default double[] readValues(long firstRowIndex, int count) {

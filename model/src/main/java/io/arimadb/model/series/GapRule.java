@@ -17,7 +17,9 @@ public record GapRule(int maxShortLength, int period) {
     /** Rounding errors grow with the gap's length to the power {@code 2d}. */
     private static final int MAX_SHORT_LENGTH_OF_THIRD_DIFFERENCES = 64;
 
-    private static final int MIN_SEASON_COUNT = 8;
+    /** A gap of this many seasons is short. */
+    public static final int MIN_SEASON_COUNT = 8;
+
     private static final int MIN_LONG_GAP_ROW_COUNT = 16;
 
     public static GapRule of(Order order) {

@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
  * @param mask a {@link RowMask} code for each row, or an empty array, which means that all rows are readings
  */
 public record SeriesRows(List<double[]> columns, byte[] mask) {
+    /** The size of a value with its mask code. */
+    public static final int BYTES_PER_ROW = Double.BYTES + 1;
+
     static final byte[] NO_MASK = {};
 
     public static final SeriesRows EMPTY = of(new double[0]);
@@ -89,11 +92,8 @@ public record SeriesRows(List<double[]> columns, byte[] mask) {
         return marked;
     }
 
-    /** Returns the rows from {@code start} up to {@code end}. */
+    /** Returns a copy of the rows from {@code start} up to {@code end}. */
     public SeriesRows slice(int start, int end) {
-        if (start == 0 && end == getRowCount()) {
-            return this;
-        }
         return new SeriesRows(
                 columns.stream()
                         .map(column -> Arrays.copyOfRange(column, start, end))
@@ -103,6 +103,6 @@ public record SeriesRows(List<double[]> columns, byte[] mask) {
 
     /** Returns the last {@code maxCount} rows, or all if there are fewer. */
     public SeriesRows sliceTail(int maxCount) {
-        return slice(Math.max(0, getRowCount() - maxCount), getRowCount());
+        return maxCount >= getRowCount() ? this : slice(getRowCount() - maxCount, getRowCount());
     }
 }

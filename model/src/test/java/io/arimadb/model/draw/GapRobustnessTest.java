@@ -14,8 +14,8 @@ import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.RowOptions;
-import io.arimadb.model.gaps.Seasons;
 import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.rank.CommonRows;
@@ -579,7 +579,7 @@ class GapRobustnessTest {
                                 .mapToDouble(key -> values[(int) key])
                                 .toArray(),
                         keys.length),
-                new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, Seasons.of(order)),
+                new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, GapFill.of(OnGap.DRAW, order)),
                 Long::toString);
     }
 

@@ -9,6 +9,7 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.TestSeries;
 import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.gaps.Seasons;
 import io.arimadb.model.generator.SeriesGenerator;
@@ -602,7 +603,8 @@ class GapSamplerTest {
                         Arrays.stream(rows).mapToLong(row -> firstKey + row).toArray(),
                         Arrays.stream(rows).mapToDouble(values).toArray(),
                         rows.length),
-                new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, seasons),
+                new RowOptions(
+                        0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, GapFill.createDrawing(seasons, rows.length)),
                 Long::toString);
     }
 }

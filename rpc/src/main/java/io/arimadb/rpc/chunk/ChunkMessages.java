@@ -1,14 +1,17 @@
 package io.arimadb.rpc.chunk;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.model.readings.Occurrences;
 import io.arimadb.model.readings.Reading;
 import io.arimadb.model.readings.ReadingStatistics;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.rpc.proto.ChunkDescription;
 import io.arimadb.rpc.proto.KeyGrid;
 import io.arimadb.rpc.proto.OccurrencesMessage;
 import io.arimadb.rpc.proto.ReadingMessage;
+import io.arimadb.rpc.proto.RowsMessage;
 import io.arimadb.storage.KeyRange;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -33,6 +36,44 @@ public final class ChunkMessages {
                 .asDoubleBuffer()
                 .get(values);
         return values;
+    }
+
+    public static RowsMessage toMessage(SeriesRows rows) {
+        return RowsMessage.newBuilder()
+                .addAllColumns(Lists.transform(rows.columns(), ChunkMessages::encodeDoubles))
+                .setMask(UnsafeByteOperations.unsafeWrap(rows.mask()))
+                .build();
+    }
+
+    /** Joins consecutive {@code parts}. */
+    public static SeriesRows toRows(List<RowsMessage> parts) {
+        return SeriesRows.concat(parts.stream()
+                .map(part -> new SeriesRows(
+                        part.getColumnsList().stream()
+                                .map(ChunkMessages::decodeDoubles)
+                                .toList(),
+                        part.getMask().toByteArray()))
+                .toList());
+    }
+
+    /** Returns the last {@code maxCount} rows of consecutive {@code parts}, without copying them. */
+    public static List<RowsMessage> sliceTail(List<RowsMessage> parts, int maxCount) {
+        List<RowsMessage> tail = new ArrayList<>();
+        for (int index = parts.size() - 1, remainingCount = maxCount; index >= 0 && remainingCount > 0; index--) {
+            RowsMessage part = parts.get(index);
+            int rowCount = part.getColumns(0).size() / Double.BYTES;
+            int firstRow = Math.max(0, rowCount - remainingCount);
+            tail.add(RowsMessage.newBuilder()
+                    .addAllColumns(
+                            Lists.transform(part.getColumnsList(), column -> column.substring(firstRow * Double.BYTES)))
+                    .setMask(
+                            part.getMask().isEmpty()
+                                    ? part.getMask()
+                                    : part.getMask().substring(firstRow))
+                    .build());
+            remainingCount -= rowCount;
+        }
+        return tail.reversed();
     }
 
     /** Encodes each array, or returns an empty list if all are empty. */

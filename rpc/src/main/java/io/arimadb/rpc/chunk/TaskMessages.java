@@ -3,7 +3,6 @@ package io.arimadb.rpc.chunk;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.primitives.ImmutableDoubleArray;
-import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.GapProducts;
 import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.kernel.ChunkMomentsTask;
@@ -11,6 +10,7 @@ import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
+import io.arimadb.model.likelihood.filter.FilterTask;
 import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.FixedPoint;
@@ -67,6 +67,7 @@ public final class TaskMessages {
                         .setFirstRowIndex(task.firstRowIndex())
                         .setLagCount(task.lagCount())
                         .setCenter(task.center());
+            case FilterTask task -> message.setFilter(LikelihoodMessages.toMessage(task));
             case GapResiduals task -> message.setGapResiduals(encodeGapResiduals(task));
             case GapProducts task -> {
                 message.getGapProductsBuilder()
@@ -111,6 +112,7 @@ public final class TaskMessages {
                         task.getLagCount(),
                         task.getCenter());
             }
+            case FILTER -> LikelihoodMessages.toTask(message.getFilter());
             case GAP_RESIDUALS -> decodeGapResiduals(message.getGapResiduals());
             case GAP_PRODUCTS -> {
                 GapProductsMessage task = message.getGapProducts();
@@ -127,19 +129,12 @@ public final class TaskMessages {
     private static RecurrenceTaskMessage encodeRecurrenceTask(RecurrenceTask task) {
         Recurrence.Parameters parameters = task.recurrence().getParameters();
         RecurrenceMessage.Builder recurrence = RecurrenceMessage.newBuilder()
+                .addAllFactors(OrderMessages.toMessages(parameters.order()))
                 .addAllCoefficients(parameters.coefficients().asList())
                 .setDerivativeOrder(RecurrenceMessage.DerivativeOrder.valueOf(
                         parameters.derivativeOrder().name()))
                 .setPrecision(RecurrenceMessage.Precision.valueOf(
                         parameters.precision().name()));
-        for (Order.Factor factor : parameters.order().factors()) {
-            recurrence
-                    .addFactorsBuilder()
-                    .setP(factor.p())
-                    .setD(factor.d())
-                    .setQ(factor.q())
-                    .setPeriod(factor.period());
-        }
         return RecurrenceTaskMessage.newBuilder()
                 .setRecurrence(recurrence)
                 .setSeriesRowCount(task.seriesRowCount())
@@ -153,11 +148,8 @@ public final class TaskMessages {
 
     private static RecurrenceTask decodeRecurrenceTask(RecurrenceTaskMessage task) {
         RecurrenceMessage recurrence = task.getRecurrence();
-        List<Order.Factor> factors = recurrence.getFactorsList().stream()
-                .map(factor -> new Order.Factor(factor.getP(), factor.getD(), factor.getQ(), factor.getPeriod()))
-                .toList();
         Recurrence.Parameters parameters = new Recurrence.Parameters(
-                new Order(factors),
+                OrderMessages.toOrder(recurrence.getFactorsList()),
                 ImmutableDoubleArray.copyOf(recurrence.getCoefficientsList()),
                 DerivativeOrder.valueOf(recurrence.getDerivativeOrder().name()),
                 Precision.valueOf(recurrence.getPrecision().name()));

@@ -14,6 +14,8 @@ import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.filter.FilterTask;
 import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.FixedPoint;
@@ -66,6 +68,21 @@ class TaskMessagesTest {
                     }
                 }
             }
+        }
+    }
+
+    @Test
+    void likelihoodTasksEqualTheirDecodedMessages() throws InvalidProtocolBufferException {
+        ImmutableDoubleArray coefficients = ImmutableDoubleArray.of(0.3, -0.6);
+        for (FilterTask.Mode mode : FilterTask.Mode.values()) {
+            FilterTask task = new FilterTask(
+                    new LikelihoodSpec(Order.of(1, 1, 1), true),
+                    List.of(coefficients, ImmutableDoubleArray.of(-0.0, 0.1)),
+                    Precision.DOUBLE,
+                    mode,
+                    100,
+                    1L << 33);
+            assertThat(copyThroughBytes(task)).isEqualTo(task);
         }
     }
 

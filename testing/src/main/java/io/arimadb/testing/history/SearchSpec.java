@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ascii;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
+import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.RowOptions;
-import io.arimadb.model.gaps.Seasons;
 import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
@@ -43,11 +43,10 @@ record SearchSpec(String orders, long firstKey, @Nullable OnGap onGap, boolean s
 
     /** Throws {@code INVALID_SERIES} where the fit of {@code order} must fail. */
     PreparedSeries selectSeries(Rows rows, Order order) {
-        OnGap resolved = requireNonNullElse(onGap, OnGap.DRAW);
-        Seasons seasons = resolved == OnGap.DRAW ? Seasons.of(order) : Seasons.NONE;
+        OnGap resolved = requireNonNullElse(onGap, OnGap.DEFAULT);
         return PreparedSeries.create(
                 rows.toReadings(firstKey),
-                new RowOptions(firstKey, Long.MAX_VALUE, OnDuplicate.ERROR, resolved, seasons),
+                new RowOptions(firstKey, Long.MAX_VALUE, OnDuplicate.ERROR, resolved, GapFill.of(resolved, order)),
                 Long::toString);
     }
 }

@@ -8,8 +8,8 @@ import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.estimator.SequentialSeries;
+import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.RowOptions;
-import io.arimadb.model.gaps.Seasons;
 import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
@@ -145,7 +145,7 @@ class DrawnReadingsTest {
                     .filter(stack -> stack.contains("drawEdgeWindows"))
                     .toList();
 
-            session.execute("SELECT * FROM arima_submit('%s', 'value', '(1,0,0)(0,1,0)[1440]')");
+            session.execute("SELECT * FROM arima_submit('%s', 'value', '(1,0,0)(0,1,0)[1440]', on_gap => 'draw')");
 
             assertThat(await().atMost(Duration.ofMinutes(2)).until(drawStacks, stacks -> !stacks.isEmpty()))
                     .noneMatch(stack -> stack.contains("VirtualThread"));
@@ -158,11 +158,11 @@ class DrawnReadingsTest {
 
     private static void assertSequentialFits(SearchSession session, Readings readings, String orders)
             throws SQLException {
-        for (SearchSession.Fit fit : session.runSearch(orders, "include_mean => true")) {
+        for (SearchSession.Fit fit : session.runSearch(orders, "include_mean => true", "on_gap => 'draw'")) {
             Order order = Order.parse(fit.model());
             PreparedSeries series = PreparedSeries.create(
                     readings,
-                    new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, Seasons.of(order)),
+                    new RowOptions(0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, GapFill.of(OnGap.DRAW, order)),
                     Long::toString);
             FittedModel expected = new SequentialSeries(
                             series, SearchSession.findChunks(readings), FitOptions.DEFAULT.withIncludeMean(true))

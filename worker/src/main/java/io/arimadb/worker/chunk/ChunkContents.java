@@ -8,6 +8,7 @@ import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.ChunkDescription;
@@ -23,7 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
-/** A chunk in off-heap memory: its values as the kernel reads them, followed by its packed {@link KeyRuns}. */
+/** A chunk in off-heap memory: its rows as the kernels read them, followed by its packed {@link KeyRuns}. */
 final class ChunkContents implements AutoCloseable {
     /** Covers decoding a run of keys, or building and packing it. */
     static final long HEAP_BYTES_PER_RUN = 48;
@@ -31,18 +32,27 @@ final class ChunkContents implements AutoCloseable {
     private final MemoryPool.Allocation allocation;
     private final MemorySegment memory;
     private final ChunkValues values;
+    private final MemorySegment packedKeys;
     private final ChunkDescription description;
     private final long keyStep;
     private final int runCount;
 
-    private ChunkContents(MemoryPool pool, long byteSize, KeyRuns keys, ChunkDescription description) {
-        int rowCount = keys.getRowCount();
-        this.keyStep = keys.step();
-        this.runCount = keys.firstKeys().length;
-        this.allocation = pool.allocate(byteSize);
-        this.memory = allocation.memory();
-        this.values = ChunkValues.wrap(memory.asSlice(0, ChunkValues.getByteSize(rowCount)), rowCount);
-        this.description = description;
+    /** @param rowWriter fills the first {@code rowBytes} of the memory */
+    private ChunkContents(
+            MemoryPool pool,
+            KeyRuns keys,
+            long rowBytes,
+            Function<MemorySegment, ChunkValues> rowWriter,
+            ReadingStatistics statistics) {
+        ByteWriter keyBytes = packKeys(keys);
+        keyStep = keys.step();
+        runCount = keys.firstKeys().length;
+        description = ChunkMessages.toMessage(statistics);
+        allocation = pool.allocate(rowBytes + keyBytes.size());
+        memory = allocation.memory();
+        values = rowWriter.apply(memory.asSlice(0, rowBytes));
+        packedKeys = memory.asSlice(rowBytes);
+        MemorySegment.copy(keyBytes.getBytes(), 0, packedKeys, ValueLayout.JAVA_BYTE, 0, keyBytes.size());
     }
 
     static ChunkContents fromReadings(MemoryPool pool, Readings readings, ReadingStatistics statistics) {
@@ -50,20 +60,28 @@ final class ChunkContents implements AutoCloseable {
     }
 
     static ChunkContents create(MemoryPool pool, KeyRuns keys, double[] values, ReadingStatistics statistics) {
+        int rowCount = keys.getRowCount();
+        return new ChunkContents(
+                pool,
+                keys,
+                ChunkValues.getByteSize(rowCount),
+                target -> ChunkValues.write(values, rowCount, target),
+                statistics);
+    }
+
+    static ChunkContents create(MemoryPool pool, KeyRuns keys, SeriesRows rows, ReadingStatistics statistics) {
+        return new ChunkContents(
+                pool, keys, ChunkValues.getByteSize(rows), target -> ChunkValues.write(rows, target), statistics);
+    }
+
+    private static ByteWriter packKeys(KeyRuns keys) {
         long[] runFields = Arrays.copyOf(keys.firstKeys(), keys.firstKeys().length);
         ByteWriter packedKeys = new ByteWriter();
         LongCodec codec = new LongCodec();
         codec.encode(runFields, 0, runFields.length, packedKeys);
         Arrays.setAll(runFields, run -> keys.firstRows()[run + 1]);
         codec.encode(runFields, 0, runFields.length, packedKeys);
-        int rowCount = keys.getRowCount();
-        long keyOffset = ChunkValues.getByteSize(rowCount);
-        ChunkContents contents =
-                new ChunkContents(pool, keyOffset + packedKeys.size(), keys, ChunkMessages.toMessage(statistics));
-        ChunkValues.write(values, rowCount, contents.values.getSegment());
-        MemorySegment.copy(
-                packedKeys.getBytes(), 0, contents.memory, ValueLayout.JAVA_BYTE, keyOffset, packedKeys.size());
-        return contents;
+        return packedKeys;
     }
 
     List<Integer> findBreakEnds(GridPlacement placement) {
@@ -117,13 +135,12 @@ final class ChunkContents implements AutoCloseable {
     }
 
     private KeyRuns decodeKeys() {
-        ByteReader packedKeys = new ByteReader(
-                memory.asSlice(ChunkValues.getByteSize(values.getRowCount())).toArray(ValueLayout.JAVA_BYTE));
+        ByteReader keyBytes = new ByteReader(packedKeys.toArray(ValueLayout.JAVA_BYTE));
         LongCodec codec = new LongCodec();
         long[] firstKeys = new long[runCount];
-        codec.decode(packedKeys, firstKeys, 0, runCount);
+        codec.decode(keyBytes, firstKeys, 0, runCount);
         long[] firstRows = new long[runCount + 1];
-        codec.decode(packedKeys, firstRows, 1, runCount);
+        codec.decode(keyBytes, firstRows, 1, runCount);
         int[] rows = new int[firstRows.length];
         Arrays.setAll(rows, run -> (int) firstRows[run]);
         return new KeyRuns(keyStep, firstKeys, rows);

@@ -9,6 +9,7 @@ import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.series.ChunkChain;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -27,7 +28,6 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -215,9 +215,8 @@ final class ChunkProcessor {
         return store.readChunk(item.getView(), chunk -> {
             ChunkItemResult.Builder result = ChunkItemResult.newBuilder().setIndex(item.getIndex());
             if (item.hasRead()) {
-                result.setValues(ChunkMessages.encodeDoubles(chunk.getValues()
-                        .readValues(
-                                item.getRead().getFirstIndex(), item.getRead().getCount())));
+                result.setRows(ChunkMessages.toMessage(chunk.getValues()
+                        .readRows(item.getRead().getFirstIndex(), item.getRead().getCount())));
             } else if (item.hasReadKeys()) {
                 result.addAllKeys(Longs.asList(chunk.callWithKeys(keys -> keys.readKeys(
                         item.getReadKeys().getFirstIndex(), item.getReadKeys().getCount()))));
@@ -261,27 +260,26 @@ final class ChunkProcessor {
                         .orElse(null));
     }
 
-    private List<TaskInput> createInputs(PassInput pass, double[] history) {
+    private List<TaskInput> createInputs(PassInput pass, SeriesRows history) {
         List<double[]> chunkInputs = ChunkMessages.decodeArrays(pass.getChunkInputsList(), tasks.size());
         List<TaskInput> inputs = new ArrayList<>();
         for (int i = 0; i < tasks.size(); i++) {
-            int start = Math.max(0, history.length - tasks.get(i).historyLength());
-            double[] taskHistory = start == 0 ? history : Arrays.copyOfRange(history, start, history.length);
+            SeriesRows taskHistory = history.sliceTail(tasks.get(i).historyLength());
             inputs.add(new TaskInput(tasks.get(i), pass.getFirstRowIndex(), taskHistory, chunkInputs.get(i)));
         }
         return inputs;
     }
 
-    /** Collects the values before a chunk from the preceding items, back to one that carries its own history. */
-    private Optional<double[]> readHistory(int position) {
+    /** Collects the rows before a chunk from the preceding items, back to one that carries its own history. */
+    private Optional<SeriesRows> readHistory(int position) {
         int remainingCount = (int)
                 Math.min(historyLength, request.getItems(position).getPass().getFirstRowIndex());
-        double[] history = new double[0];
+        List<SeriesRows> newestFirst = new ArrayList<>();
         for (int current = position; remainingCount > 0; current--) {
             PassInput pass = request.getItems(current).getPass();
             int maximumCount = remainingCount;
-            Optional<double[]> preceding = pass.hasHistory()
-                    ? Optional.of(ChunkMessages.decodeDoubles(pass.getHistory()))
+            Optional<SeriesRows> preceding = pass.getHistoryCount() > 0
+                    ? Optional.of(ChunkMessages.toRows(ChunkMessages.sliceTail(pass.getHistoryList(), maximumCount)))
                     : store.readChunk(
                             pass.hasHistoryChunk()
                                     ? pass.getHistoryChunk()
@@ -290,20 +288,15 @@ final class ChunkProcessor {
             if (preceding.isEmpty()) {
                 return Optional.empty();
             }
-            if (current == position && preceding.get().length == remainingCount) {
-                return preceding;
-            }
-            history = current == position ? new double[remainingCount] : history;
-            int count = Math.min(remainingCount, preceding.get().length);
-            remainingCount -= count;
-            System.arraycopy(preceding.get(), preceding.get().length - count, history, remainingCount, count);
+            newestFirst.add(preceding.get());
+            remainingCount -= preceding.get().getRowCount();
         }
-        return Optional.of(history);
+        return Optional.of(SeriesRows.concat(newestFirst.reversed()));
     }
 
-    private static double[] readTail(ChunkValues values, int maximumCount) {
+    private static SeriesRows readTail(ChunkValues values, int maximumCount) {
         int count = Math.min(maximumCount, values.getRowCount());
-        return values.readValues(values.getRowCount() - count, count);
+        return values.readRows(values.getRowCount() - count, count);
     }
 
     private Optional<ChunkItemResult> writeOutputs(int position) {

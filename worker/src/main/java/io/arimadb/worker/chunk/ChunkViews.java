@@ -11,6 +11,7 @@ import io.arimadb.model.readings.Reading;
 import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.DrawInputs;
@@ -88,12 +89,17 @@ final class ChunkViews {
         GapFill fill = GridMessages.toFill(options.getPlacement());
         Reading previous = options.hasPrevious() ? ChunkMessages.toReading(options.getPrevious()) : null;
         GapLayout layout = new GapLayout(keys, grid, fill, previous);
-        long byteCount = (long) Double.BYTES * layout.getRowCount()
+        long byteCount = (long) SeriesRows.BYTES_PER_ROW * layout.getRowCount()
                 + BYTES_PER_FILLED_ROW * (layout.getRowCount() - keys.getRowCount())
                 + ChunkContents.HEAP_BYTES_PER_RUN * keys.firstKeys().length;
         return WorkingMemory.PROCESS.callWithBytes(byteCount, () -> {
             double[] values = new double[layout.getRowCount()];
             valueReader.accept(values);
+            if (fill.kind() == GapFill.Kind.MASK) {
+                SeriesRows rows =
+                        layout.insertMaskedRows(values, ChunkMessages.decodeDoubles(options.getPrecedingLines()));
+                return ChunkContents.create(pool, layout.createRowKeys(), rows, statistics);
+            }
             if (options.hasDrawInputs()) {
                 DrawInputs inputs = options.getDrawInputs();
                 FairExecutor.runCancelably(() -> new GapSampler(grid, fill)

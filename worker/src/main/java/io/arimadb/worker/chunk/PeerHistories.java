@@ -1,13 +1,14 @@
 package io.arimadb.worker.chunk;
 
-import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.ChunkItem;
+import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.PeerRead;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
+import io.arimadb.rpc.proto.RowsMessage;
 import java.time.Duration;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -31,23 +32,23 @@ final class PeerHistories {
         ProcessChunksRequest.Builder completed = request.toBuilder();
         for (ChunkItem.Builder item : completed.getItemsBuilderList()) {
             for (PeerRead read : item.getPass().getHistoryReadsList()) {
-                Optional<ByteString> values = cache.findValue(read.getItem())
-                        .map(ByteString.class::cast)
-                        .or(() -> readValues(peers, request.getQueueKey(), read));
-                if (values.isEmpty()) {
+                Optional<RowsMessage> rows = cache.findValue(read.getItem())
+                        .map(RowsMessage.class::cast)
+                        .or(() -> readRows(peers, request.getQueueKey(), read));
+                if (rows.isEmpty()) {
                     return Optional.empty();
                 }
                 // Every evaluation reads its history again. A summary's result is cached instead.
                 if (request.getPartialSumsCount() == 0) {
-                    cache.getValue(read.getItem(), values.get().size(), values::get);
+                    cache.getValue(read.getItem(), rows.get().getSerializedSize(), rows::get);
                 }
-                item.getPassBuilder().setHistory(item.getPass().getHistory().concat(values.get()));
+                item.getPassBuilder().addHistory(rows.get());
             }
         }
         return Optional.of(completed.build());
     }
 
-    private static Optional<ByteString> readValues(ChunkClient peers, String queueKey, PeerRead read) {
+    private static Optional<RowsMessage> readRows(ChunkClient peers, String queueKey, PeerRead read) {
         ProcessChunksRequest request = ProcessChunksRequest.newBuilder()
                 .setQueueKey(queueKey)
                 .addItems(read.getItem())
@@ -56,7 +57,7 @@ final class PeerHistories {
             ProcessChunksResponse response = peers.call(
                     read.getWorkerId(),
                     stub -> stub.withDeadlineAfter(READ_TIMEOUT).processChunks(request));
-            return response.getResultsList().stream().findFirst().map(result -> result.getValues());
+            return response.getResultsList().stream().findFirst().map(ChunkItemResult::getRows);
         } catch (ArimadbException e) {
             LOGGER.debug("Reading a history from worker {} failed: {}", read.getWorkerId(), e.getMessage());
             return Optional.empty();

@@ -3,6 +3,7 @@ package io.arimadb.worker.chunk;
 import com.google.common.math.IntMath;
 import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.TaskSize;
 import io.arimadb.rpc.chunk.ChunkLimits;
 import java.math.RoundingMode;
@@ -38,7 +39,7 @@ record RequestSize(long byteCount, int concurrency) {
         List<TaskSize> sizes =
                 tasks.stream().map(task -> task.estimateSize(1, rowCount)).toList();
         long historyBytes = tasks.stream()
-                .mapToLong(task -> (long) task.historyLength() * Double.BYTES)
+                .mapToLong(task -> (long) task.historyLength() * SeriesRows.BYTES_PER_ROW)
                 .sum();
         long sumBytes = sizes.stream().mapToLong(TaskSize::sumBytes).sum();
         long outputBytes = sizes.stream().mapToLong(TaskSize::outputBytes).sum();

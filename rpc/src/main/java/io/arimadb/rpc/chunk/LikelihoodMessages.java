@@ -1,0 +1,49 @@
+package io.arimadb.rpc.chunk;
+
+import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.filter.FilterTask;
+import io.arimadb.rpc.proto.FilterTaskMessage;
+import io.arimadb.rpc.proto.LikelihoodSpecMessage;
+import io.arimadb.rpc.proto.RecurrenceMessage;
+
+/** Converts between the tasks of the likelihood of observed readings and their messages. */
+final class LikelihoodMessages {
+    private LikelihoodMessages() {}
+
+    static FilterTaskMessage toMessage(FilterTask task) {
+        FilterTaskMessage.Builder message = FilterTaskMessage.newBuilder()
+                .setSpec(toMessage(task.spec()))
+                .setPrecision(
+                        RecurrenceMessage.Precision.valueOf(task.precision().name()))
+                .setMode(FilterTaskMessage.Mode.valueOf(task.mode().name()))
+                .setHistoryLength(task.historyLength())
+                .setSeriesRowCount(task.seriesRowCount());
+        task.candidates().forEach(candidate -> message.addCandidatesBuilder().addAllCoefficients(candidate.asList()));
+        return message.build();
+    }
+
+    static FilterTask toTask(FilterTaskMessage message) {
+        return new FilterTask(
+                toSpec(message.getSpec()),
+                message.getCandidatesList().stream()
+                        .map(candidate -> ImmutableDoubleArray.copyOf(candidate.getCoefficientsList()))
+                        .toList(),
+                Precision.valueOf(message.getPrecision().name()),
+                FilterTask.Mode.valueOf(message.getMode().name()),
+                message.getHistoryLength(),
+                message.getSeriesRowCount());
+    }
+
+    private static LikelihoodSpecMessage toMessage(LikelihoodSpec spec) {
+        return LikelihoodSpecMessage.newBuilder()
+                .addAllFactors(OrderMessages.toMessages(spec.order()))
+                .setHasStationaryStart(spec.hasStationaryStart())
+                .build();
+    }
+
+    private static LikelihoodSpec toSpec(LikelihoodSpecMessage message) {
+        return new LikelihoodSpec(OrderMessages.toOrder(message.getFactorsList()), message.getHasStationaryStart());
+    }
+}
