@@ -2,7 +2,9 @@ package io.arimadb.cli.client;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
+import com.google.common.primitives.Doubles;
 import io.arimadb.rpc.NodeAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,25 +83,38 @@ public final class ConnectionOptions {
         throw new SQLException(String.join("\n", failures));
     }
 
-    /** In the modes allow and prefer, libpq continues without TLS if the server offers none or cannot be verified. */
+    /**
+     * In the modes allow and prefer, libpq continues without TLS if the server offers none or cannot be verified. Both attempts
+     * share one timeout.
+     */
     private Connection openConnection(NodeAddress address) throws SQLException {
         Map<String, String> properties = getProperties();
-        if (Set.of("allow", "prefer").contains(properties.getOrDefault("sslmode", "prefer")) && hasRootCertificate()) {
-            try {
-                properties.put("sslmode", "verify-ca");
-                return new Endpoint(address.toString(), properties).connect();
-            } catch (SQLException e) {
-                properties.put("sslmode", "disable");
-                try {
-                    return new Endpoint(address.toString(), properties).connect();
-                } catch (SQLException plaintextFailure) {
-                    throw new SQLException(
-                            "with TLS: %s; without TLS: %s".formatted(e.getMessage(), plaintextFailure.getMessage()),
-                            e);
+        if (!Set.of("allow", "prefer").contains(properties.getOrDefault("sslmode", "prefer"))
+                || !hasRootCertificate()) {
+            return new Endpoint(address.toString(), properties).connect();
+        }
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        try {
+            properties.put("sslmode", "verify-ca");
+            return new Endpoint(address.toString(), properties).connect();
+        } catch (SQLException e) {
+            Double timeoutSeconds = Doubles.tryParse(properties.getOrDefault("loginTimeout", ""));
+            if (timeoutSeconds != null && timeoutSeconds > 0) {
+                long remainingSeconds =
+                        Math.round(timeoutSeconds - stopwatch.elapsed().toMillis() / 1000.0);
+                if (remainingSeconds <= 0) {
+                    throw e;
                 }
+                properties.put("loginTimeout", Long.toString(remainingSeconds));
+            }
+            properties.put("sslmode", "disable");
+            try {
+                return new Endpoint(address.toString(), properties).connect();
+            } catch (SQLException plaintextFailure) {
+                throw new SQLException(
+                        "with TLS: %s; without TLS: %s".formatted(e.getMessage(), plaintextFailure.getMessage()), e);
             }
         }
-        return new Endpoint(address.toString(), properties).connect();
     }
 
     private List<NodeAddress> getAddresses() {

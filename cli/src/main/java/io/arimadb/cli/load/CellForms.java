@@ -56,7 +56,6 @@ final class CellForms {
     private final Deque<Row> tail = new ArrayDeque<>();
 
     private final BitSet finalZeroColumns = new BitSet();
-    private int minCellCount = Integer.MAX_VALUE;
 
     private CellForms(RowLayout layout, LoadOptions options) {
         this.layout = layout;
@@ -91,11 +90,6 @@ final class CellForms {
         return finalZeroColumns.get(column);
     }
 
-    /** Returns the fewest cells, empty ones included, of a row that has all columns. */
-    int getMinCellCount() {
-        return minCellCount;
-    }
-
     private CellForms scanPart(FilePart part) {
         part.readRows(this::addRow);
         return this;
@@ -114,7 +108,6 @@ final class CellForms {
             });
         }
         finalZeroColumns.or(next.finalZeroColumns);
-        minCellCount = Math.min(minCellCount, next.minCellCount);
         next.tail.forEach(this::addRow);
     }
 
@@ -136,11 +129,7 @@ final class CellForms {
 
     private void flushTail(int keptRowCount) {
         while (tail.size() > keptRowCount) {
-            Row row = tail.remove();
-            if (row.cells().size() >= layout.getFileColumnNames().size()) {
-                minCellCount = Math.min(minCellCount, row.cells().size());
-            }
-            layout.convertRow(row, this::addCells);
+            layout.convertRow(tail.remove(), this::addCells);
         }
     }
 

@@ -1,14 +1,12 @@
 package io.arimadb.cli.load;
 
 import io.arimadb.cli.load.file.Row;
-import java.util.ArrayList;
-import java.util.List;
 
 /** The encoded rows of a part of a file, and what only the whole file can decide. {@link FileAssembler} merges them. */
 final class EncodedPart {
     final CopyBuffer rows = new CopyBuffer();
     final KeySample keySample = new KeySample();
-    final List<DeferredRow> deferredRows = new ArrayList<>();
+    final DeferredRows deferredRows = new DeferredRows();
     final Footer footer = new Footer();
     final KeyOrder keyOrder = new KeyOrder();
     final ColumnTotals totals;

@@ -1,16 +1,10 @@
 package io.arimadb.cli.load;
 
-import static java.util.Objects.requireNonNull;
-
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.Row;
-import io.arimadb.cli.load.text.DecimalSeparator;
-import io.arimadb.expression.type.DateTimes;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class FileAssembler {
     private final RowEncoder encoder;
     private final KeySample keySample = new KeySample();
-    private final List<DeferredRow> deferredRows = new ArrayList<>();
+    private final DeferredRows deferredRows = new DeferredRows();
     private final Footer footer = new Footer();
     private final KeyOrder keyOrder = new KeyOrder();
     private final ColumnTotals totals;
@@ -44,7 +38,7 @@ final class FileAssembler {
         checksum.update(part.rows.getBytes());
         footer.append(part.footer);
         keySample.addAll(part.keySample);
-        deferredRows.addAll(part.deferredRows);
+        deferredRows.append(part.deferredRows);
         keyOrder.append(part.keyOrder);
         totals.append(part.totals);
         if (part.rows.getKeys().getCount() == 0) {
@@ -62,11 +56,6 @@ final class FileAssembler {
         KeyParser parser = encoder.getKeyParser();
         if (parser != null) {
             keyOrder.checkClockTimes(file, parser);
-            if (parser.getTimeParser().hasAssumedUtc()) {
-                file.printNotice(
-                        encoder.getTimeColumn(),
-                        "reading times without an offset as UTC; for local times, pass --time-zone");
-            }
         }
         EncodedPart deferredPart = encodeDeferredRows();
         checksum.update(deferredPart.rows.getBytes());
@@ -74,7 +63,7 @@ final class FileAssembler {
         CopyBuffer lastRows = heldRows;
         heldRows = null;
         if (lastRows == null) {
-            checkPeriodLengths(Optional.empty());
+            encoder.checkSubtotals(0);
             return List.of(deferredPart.rows);
         }
         deferredPart.totals.append(totals);
@@ -90,35 +79,22 @@ final class FileAssembler {
                 Footer.reportSkippedRow(file, row, "the total");
             }
         });
-        checkPeriodLengths(totalRow);
+        encoder.checkSubtotals(totalRow.map(Row::number).orElse(0L));
         return List.of(lastRows, deferredPart.rows);
-    }
-
-    private void checkPeriodLengths(Optional<Row> totalRow) {
-        KeyParser parser = encoder.getKeyParser();
-        if (parser != null) {
-            FormatDetector.checkPeriodLengths(
-                    encoder.getFile(),
-                    parser.getTimeParser().format(),
-                    encoder.getTimeColumn(),
-                    totalRow.map(Row::number).orElse(0L));
-        }
     }
 
     private EncodedPart encodeDeferredRows() {
         EncodedPart part = new EncodedPart(encoder.getFieldCount());
-        if (!deferredRows.isEmpty()) {
-            KeyParser parser = requireNonNull(encoder.getKeyParser());
+        KeyParser parser = encoder.getKeyParser();
+        if (parser != null) {
             ClockChangeResolver resolver = new ClockChangeResolver(
                     encoder.getFile(),
                     parser,
-                    findSeriesFunction(),
-                    !encoder.getSeriesSources().isEmpty(),
-                    getDirection(),
+                    this::proposeSeriesOption,
                     (row, instant) ->
                             encoder.encodeRow(row, parser.getTimeParser().toStoredValue(instant), part));
             if (encoder.getFile().options().getPeriodColumn() == null) {
-                resolver.resolveLocalTimes(deferredRows, resolver.isSortedByLocalTime(deferredRows));
+                deferredRows.getSeries().forEach(resolver::resolveLocalTimes);
             } else {
                 new PeriodResolver(encoder.getFile(), parser, resolver).resolvePeriods(deferredRows);
             }
@@ -128,41 +104,13 @@ final class FileAssembler {
         return part;
     }
 
-    private Function<Row, String> findSeriesFunction() {
-        List<Integer> columns = encoder.getSeriesSources().isEmpty()
-                ? detectSeriesColumn().stream().toList()
-                : encoder.getSeriesSources();
-        return row -> String.join("\0", columns.stream().map(row::getCell).toList());
-    }
-
-    /** At a single time, a numeric identifier cannot be distinguished from a reading. */
-    private Optional<Integer> detectSeriesColumn() {
-        KeySample sample = keySample;
-        if (keySample.getGroups().size() <= 1) {
-            sample = new KeySample();
-            sample.addAll(keySample);
-            for (DeferredRow row : deferredRows) {
-                sample.addRow(DateTimes.toEpochMicros(row.localTime()), row.row());
-            }
-        }
-        return RepeatedTimes.find(sample)
-                .filter(RepeatedTimes::isMajority)
-                .flatMap(repeats -> repeats.findSeriesColumn(
-                                encoder.getFile().columnNames().size())
-                        .filter(column -> repeats.groups().size() > 1
-                                || repeats.getDistinctValues(column).stream().noneMatch(DecimalSeparator::isNumber)));
-    }
-
-    /** Returns 1 if the file's times mostly increase, -1 if they mostly decrease, and 0 if it has no order. */
-    private int getDirection() {
-        if (!keyOrder.hasSteps()) {
-            return deferredRows
-                            .getLast()
-                            .localTime()
-                            .isBefore(deferredRows.getFirst().localTime())
-                    ? -1
-                    : 1;
-        }
-        return keyOrder.getDirection();
+    private String proposeSeriesOption() {
+        List<String> names = encoder.getFile().columnNames();
+        return LoadOptions.formatOption(
+                "--series-columns",
+                RepeatedTimes.find(keySample)
+                        .flatMap(repeats -> repeats.findSeriesColumn(names.size()))
+                        .map(names::get)
+                        .orElse("COLUMN,..."));
     }
 }

@@ -3,6 +3,7 @@ package io.arimadb.cli.load;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DateFormat;
 import io.arimadb.cli.load.text.DateFormats;
@@ -10,22 +11,15 @@ import io.arimadb.cli.load.text.DateOrder;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.TimeRanges;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Detects the formats of a file's dates and numbers, and refuses ambiguous ones. */
 final class FormatDetector {
-    private static final Pattern HUNDREDS = Pattern.compile("-?[1-9]\\d{2}");
-    private static final Pattern UNGROUPED_INTEGER = Pattern.compile("-?[1-9]\\d{0,2}");
-    /** The days from the first to the last date of a week. */
-    private static final int MIN_SUBTOTAL_DAYS = 6;
-
     private FormatDetector() {}
 
     static DateFormat detectDateFormat(SourceFile file, int column, boolean isKey) {
@@ -33,61 +27,27 @@ final class FormatDetector {
         if (ranges != TimeRanges.Kind.NONE) {
             file.printNotice(column, "storing the start of each interval");
         }
+        if (isKey && !file.options().isoWeeks) {
+            file.getForms(column).stream()
+                    .filter(value -> DateFormats.isCompactWeek(value)
+                            && DateFormats.findCompactType(value).isPresent())
+                    .findFirst()
+                    .ifPresent(value -> file.printNotice(
+                            column, "reading %s as a month; for weeks, pass --iso-weeks".formatted(value)));
+        }
         DateOrder order = file.options().dateOrder;
         return new DateFormat(
                 order != null ? order : detectDateOrder(file, column, ranges),
                 ranges,
                 detectRangeConvention(file, column),
-                isKey && file.options().serialDates ? file.input().getSerialEpoch() : null);
+                isKey && file.options().serialDates ? file.input().getSerialEpoch() : null,
+                isKey && file.options().isoWeeks);
     }
 
     static TimeRanges.Convention detectRangeConvention(SourceFile file, int column) {
         return TimeRanges.findConvention(
                 Stream.concat(file.sample().stream().map(row -> row.getCell(column)), file.getForms(column).stream())
                         .toList());
-    }
-
-    /** Refuses a month, a quarter or a range of days among shorter periods. --last-row decides the row {@code exemptRowNumber}. */
-    static void checkPeriodLengths(SourceFile file, DateFormat format, int timeColumn, long exemptRowNumber) {
-        List<String> values = file.forms().getCells(timeColumn).stream()
-                .filter(cell -> cell.rowNumber() != exemptRowNumber)
-                .map(CellForms.Cell::text)
-                .sorted(Comparator.comparingInt(DateFormats::countMonths).reversed())
-                .toList();
-        if (!values.isEmpty()
-                && DateFormats.countMonths(values.getFirst()) > DateFormats.countMonths(values.getLast())) {
-            throw createSubtotalError(file, timeColumn, values.getFirst(), values.getLast());
-        }
-        if (format.ranges() == TimeRanges.Kind.NONE) {
-            return;
-        }
-        Function<String, Long> dayCounter = value -> TimeRanges.countDays(value, format.order());
-        values.stream().max(Comparator.comparing(dayCounter)).ifPresent(longest -> {
-            long dayCount = dayCounter.apply(longest);
-            // A range may stand for a weekend among single dates, and ranges of days may have any lengths.
-            int minDayCount = longest.contains(":") ? MIN_SUBTOTAL_DAYS : 1;
-            values.stream()
-                    .filter(value -> dayCounter.apply(value) == 0
-                            && DateFormats.countMonths(value) == 0
-                            && (value.contains(":")
-                                    ? dayCount >= minDayCount
-                                    : dayCount >= MIN_SUBTOTAL_DAYS
-                                            && TimeRanges.removeSeparatedEnd(value)
-                                                    .equals(value)))
-                    .findFirst()
-                    .ifPresent(value -> {
-                        throw createSubtotalError(file, timeColumn, longest, value);
-                    });
-        });
-    }
-
-    private static InvalidInputException createSubtotalError(
-            SourceFile file, int timeColumn, String value, String shorterValue) {
-        return file.createValueError(
-                timeColumn,
-                value,
-                "the period is longer than that of \"%s\", so the row may be a subtotal; remove such rows, or write their first days if they are readings"
-                        .formatted(shorterValue));
     }
 
     static TimeRanges.Kind detectRanges(SourceFile file, int column) {
@@ -137,7 +97,7 @@ final class FormatDetector {
             throw file.createValueError(
                     column,
                     example.get(),
-                    "the order of day and month is ambiguous; pass "
+                    "the order of %s is ambiguous; pass ".formatted(DateOrder.describeAmbiguousFields(candidates))
                             + candidates.stream()
                                     .map(order -> "--date-order " + Ascii.toLowerCase(order.name()))
                                     .collect(joining(" or ")));
@@ -163,7 +123,7 @@ final class FormatDetector {
             }
         }
         if (conventionalCount + oppositeCount == 0) {
-            numericColumns.forEach(column -> checkAssumedSeparator(file, column, conventional));
+            numericColumns.forEach(column -> checkHasNoSeparator(file, column));
         }
         if (oppositeCount > conventionalCount) {
             checkShowsGrouping(file, numericColumns, opposite);
@@ -193,33 +153,14 @@ final class FormatDetector {
                 "the separator may mark decimals or thousands; pass --decimal-separator point or --decimal-separator comma");
     }
 
-    /**
-     * In a number such as 1.234, the dialect's separator is assumed to be decimal, except beside a number such as 872:
-     * a writer of three decimals would have written 872.000. The other character is never assumed to separate thousands.
-     */
-    private static void checkAssumedSeparator(SourceFile file, int column, DecimalSeparator assumed) {
-        List<String> values =
-                file.getTextForms(column).stream().filter(assumed::accepts).toList();
-        Pattern integer = file.input().hasVaryingSeparator() ? UNGROUPED_INTEGER : HUNDREDS;
-        Optional<String> decimal = findValueWith(values, assumed);
-        Optional<String> ambiguous = findValueWith(values, assumed.getOpposite())
-                .or(() -> decimal.filter(
-                        _ -> file.input().findConventionalSeparator().isEmpty()
-                                || values.stream().anyMatch(integer.asMatchPredicate())));
-        if (ambiguous.isPresent()) {
-            throw createSeparatorError(file, column, ambiguous.get());
-        }
-        if (decimal.isPresent() && assumed == DecimalSeparator.COMMA) {
-            file.printNotice(
-                    column,
-                    "reading %s with a decimal comma; if the comma separates thousands, pass --decimal-separator point"
-                            .formatted(decimal.get()));
-        }
-    }
-
-    private static Optional<String> findValueWith(List<String> values, DecimalSeparator separator) {
-        return values.stream()
-                .filter(value -> value.indexOf(separator.getCharacter()) >= 0)
-                .findFirst();
+    /** Refuses a number such as 1.234 in a file in which no number shows the convention. Between commas, a point is decimal. */
+    private static void checkHasNoSeparator(SourceFile file, int column) {
+        CharMatcher separators = CharMatcher.anyOf(file.input().isCommaDelimited() ? "," : ",.");
+        file.getTextForms(column).stream()
+                .filter(value -> DecimalSeparator.isNumber(value) && separators.matchesAnyOf(value))
+                .findFirst()
+                .ifPresent(value -> {
+                    throw createSeparatorError(file, column, value);
+                });
     }
 }

@@ -89,12 +89,8 @@ final class KeyOrder {
         firstShortIncrease = firstShortIncrease == null ? next.firstShortIncrease : firstShortIncrease;
     }
 
-    boolean hasSteps() {
-        return increasingStepCount + decreasingStepCount > 0;
-    }
-
     /** Returns 1 if the keys mostly increase, -1 if they mostly decrease, and 0 if they have no order. */
-    int getDirection() {
+    private int getDirection() {
         long balance = increasingStepCount - decreasingStepCount;
         return 3 * Math.abs(balance) < increasingStepCount + decreasingStepCount ? 0 : Long.signum(balance);
     }
@@ -121,7 +117,7 @@ final class KeyOrder {
         if (repeatedRow != null
                 && 2 * zeroStepCount < keyCount
                 && file.options().getPeriodColumn() == null
-                && (timeParser.type() == ColumnType.TIMESTAMP || timeParser.hasAssumedUtc())) {
+                && timeParser.type() == ColumnType.TIMESTAMP) {
             file.noticeConsumer()
                     .accept(
                             "%s: the time repeats or steps back, but a fit needs one row for each time; if the times are local and clocks go back here, pass the file's zone with --time-zone, and use a timestamptz column"

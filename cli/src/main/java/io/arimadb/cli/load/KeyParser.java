@@ -3,6 +3,7 @@ package io.arimadb.cli.load;
 import static io.arimadb.cli.load.text.PeriodColumns.MINUTES_PER_DAY;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Range;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.TimeParser.ParsedTime;
 import io.arimadb.cli.load.file.Row;
@@ -19,6 +20,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -45,6 +47,7 @@ final class KeyParser {
     private final TimeParser parser;
     private final DateFormat timeOfDayFormat;
     private final boolean hasCompactClockTimes;
+    private final boolean hasHourRanges;
     private final boolean hasPeriods;
 
     KeyParser(SourceFile file, int timeColumn, ColumnType type) {
@@ -59,11 +62,16 @@ final class KeyParser {
                 ? List.of()
                 : Stream.concat(file.readSampleValues(secondColumn).stream(), file.getForms(secondColumn).stream())
                         .toList();
+        hasHourRanges = timesOfDay.stream()
+                .anyMatch(text -> !TimeRanges.expandHourRange(text).equals(text));
+        TimeRanges.Kind ranges =
+                timesOfDay.isEmpty() ? TimeRanges.Kind.NONE : FormatDetector.detectRanges(file, secondColumn);
         timeOfDayFormat = new DateFormat(
                 DateOrder.YMD,
-                timesOfDay.isEmpty() ? TimeRanges.Kind.NONE : FormatDetector.detectRanges(file, secondColumn),
+                hasHourRanges && ranges == TimeRanges.Kind.NONE ? TimeRanges.Kind.SEPARATED : ranges,
                 TimeRanges.findConvention(timesOfDay),
-                null);
+                null,
+                false);
         hasCompactClockTimes = DateFormats.areCompactClockTimes(timesOfDay);
     }
 
@@ -90,14 +98,35 @@ final class KeyParser {
         return parser.isStartOfDay(row.getCell(timeColumn));
     }
 
+    /** Returns whether the file has a range, a week, a month or a quarter as the time of a row. */
+    boolean mayHaveRanges() {
+        if (secondColumn != ColumnMapping.ABSENT) {
+            return timeOfDayFormat.ranges() != TimeRanges.Kind.NONE;
+        }
+        return parser.format().ranges() != TimeRanges.Kind.NONE
+                || file.getForms(timeColumn).stream()
+                        .anyMatch(text -> !parser.format().findPeriod(text).isZero());
+    }
+
+    /** See {@link DateFormat#findRange}. Also returns nothing for an invalid time, which is reported when its row is encoded. */
+    Optional<Range<Long>> findRange(Row row) {
+        try {
+            return secondColumn == ColumnMapping.ABSENT
+                    ? parser.format().findRange(row.getCell(timeColumn))
+                    : timeOfDayFormat.findRange(parseDate(row) + " " + expandTimeOfDay(row.getCell(secondColumn)));
+        } catch (ArimadbException _) {
+            return Optional.empty();
+        }
+    }
+
     /** Returns whether the row's time of day is written as midnight at the start of its date, and not as 24:00. */
     boolean isWrittenAsMidnight(Row row) {
         String cell = row.getCell(getClockColumn());
-        if (hasPeriods || cell.matches("(.*[ T])?24:?00.*")) {
+        if (hasPeriods || cell.matches("(.*[ T])?24[:.h]?00.*")) {
             return false;
         }
         return secondColumn == ColumnMapping.ABSENT
-                ? cell.contains(":") && parser.isStartOfDay(cell)
+                ? hasTimeOfDay(cell) && parser.isStartOfDay(cell)
                 : parseTimeOfDay(LocalDate.EPOCH, cell).micros() == 0;
     }
 
@@ -137,13 +166,15 @@ final class KeyParser {
         return PeriodLabel.find(cell).orElseThrow(() -> new InvalidInputException("expected a period number"));
     }
 
+    private boolean hasTimeOfDay(String cell) {
+        return cell.contains(":")
+                || DateFormats.findType(parser.format().ranges().removeEnd(cell))
+                        .filter(type -> type != ColumnType.DATE)
+                        .isPresent();
+    }
+
     private ParsedTime parseTimeOfDay(LocalDate date, String cell) {
-        String clockTime =
-                hasCompactClockTimes && COMPACT_CLOCK_TIME.matcher(cell).matches()
-                        ? new StringBuilder(Strings.padStart(cell, 4, '0'))
-                                .insert(2, ':')
-                                .toString()
-                        : cell;
+        String clockTime = expandTimeOfDay(cell);
         if (!DateFormats.isClockTime(clockTime)) {
             throw new InvalidInputException(
                     "expected a time of day, such as 13:30 (for numbered hours, see --period-column)");
@@ -151,8 +182,19 @@ final class KeyParser {
         return parser.parseText(date + " " + clockTime, timeOfDayFormat);
     }
 
+    /** Inserts the colons that 1330 and 13 - 14 lack. */
+    private String expandTimeOfDay(String cell) {
+        if (hasCompactClockTimes && COMPACT_CLOCK_TIME.matcher(cell).matches()) {
+            return new StringBuilder(Strings.padStart(cell, 4, '0'))
+                    .insert(2, ':')
+                    .toString();
+        }
+        return hasHourRanges ? TimeRanges.expandHourRange(cell) : cell;
+    }
+
     /** Returns an instant, or on a day with a clock change the start that the period has on the clock. */
     private ParsedTime parsePeriodStart(Day day, PeriodLabel label) {
+        parser.checkAcceptsLocalTimes();
         long periodIndex = (long) label.number() - file.options().firstPeriod;
         if (day.hasClockChange) {
             LocalDateTime start = day.date.atStartOfDay().plusMinutes(periodIndex * file.options().periodMinutes);

@@ -53,7 +53,6 @@ public final class LoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         UsageException.checkOptions(options::validate);
-        UsageException.checkOptions(replaceOptions::validate);
         checkPathsAreDistinct();
         Stopwatch stopwatch = Stopwatch.createStarted();
         // After a failure, closing the connection aborts the transaction.

@@ -37,6 +37,11 @@ final class LoadOptions {
         OFFSET
     }
 
+    enum Subtotals {
+        SKIP,
+        KEEP
+    }
+
     enum LastRow {
         TOTAL,
         READING
@@ -45,7 +50,8 @@ final class LoadOptions {
     @Option(
             names = "--time-column",
             paramLabel = "COLUMN",
-            description = "Default: the table's, or for a new table the first timestamp, date or integer column.")
+            description =
+                    "Default: the table's, or for a new table the timestamp, date or integer column (refused if ambiguous).")
     @Nullable
     String timeColumn;
 
@@ -122,11 +128,27 @@ final class LoadOptions {
     LastRow lastRow;
 
     @Option(
+            names = "--subtotals",
+            paramLabel = "skip|keep",
+            description = "What to do with a row whose range of time contains a shorter one (default: refused).")
+    @Nullable
+    Subtotals subtotals;
+
+    @Option(
             names = "--time-zone",
             paramLabel = "ZONE",
             description = "The zone of times that have no offset, such as Europe/London.")
     @Nullable
     ZoneId timeZone;
+
+    @Option(
+            names = "--repeated-hour",
+            split = ",",
+            paramLabel = "ascending|descending|first|second",
+            description =
+                    "For a series without an exact interval through the hour that repeats in autumn: the order of its rows, or"
+                            + " their occurrence. The first value that fits applies (default: refused).")
+    List<RepeatedHour.Rule> repeatedHourRules = new ArrayList<>();
 
     @Option(
             names = "--date-order",
@@ -139,6 +161,9 @@ final class LoadOptions {
             names = "--serial-dates",
             description = "The time column holds a spreadsheet's serial numbers, such as 45322.5.")
     boolean serialDates;
+
+    @Option(names = "--iso-weeks", description = "The time column holds ISO 8601 weeks without a W, such as 202405.")
+    boolean isoWeeks;
 
     @Option(
             names = "--unit",
@@ -189,6 +214,9 @@ final class LoadOptions {
             if (!filter.contains("=")) {
                 throw new InvalidInputException("--where takes COLUMN=VALUE, but is %s", filter);
             }
+        }
+        if (serialDates && isoWeeks) {
+            throw new InvalidInputException("--serial-dates and --iso-weeks cannot be combined");
         }
         if (midnight != null && getPeriodColumn() != null) {
             throw new InvalidInputException("--midnight cannot be combined with --period-column or --unpivot");

@@ -102,7 +102,6 @@ final class ParallelEncoder {
             List<RowEncoder> encoders, Function<RowEncoder, KeySample> sampleFunction, OptionalLong duplicateKey) {
         if (duplicateKey.isPresent()) {
             MergedIdentifierCheck.checkFiles(encoders, sampleFunction);
-            encoders.parallelStream().forEach(SubtotalRangeCheck::checkFile);
         }
         Set<List<String>> checkedColumns = new HashSet<>();
         boolean hasReportedRepeats = false;

@@ -6,17 +6,19 @@ import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.DeferredRows.Entry;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneRules;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Assigns instants to the periods of days with a clock change. Markets number them in two ways. By elapsed time, a day
@@ -28,34 +30,36 @@ record PeriodResolver(SourceFile file, KeyParser parser, ClockChangeResolver res
         CLOCK
     }
 
-    private record SeriesDay(String series, LocalDate date) {}
+    /** The rows of one series on one date, in file order. */
+    private record SeriesDay(LocalDate date, List<DeferredRow> rows) {}
 
-    /** Emits {@code rows}, which are in the file's order. A day that does not show its numbering follows the others. */
-    void resolvePeriods(List<DeferredRow> rows) {
-        Map<SeriesDay, List<DeferredRow>> days = rows.stream()
-                .collect(groupingBy(
-                        row -> new SeriesDay(resolver.getSeries(row), parser.parseDate(row.row())),
-                        LinkedHashMap::new,
-                        toList()));
-        Set<Numbering> shownNumberings = days.entrySet().stream()
-                .flatMap(day -> findNumbering(day.getKey().date, day.getValue()).stream())
+    /** Emits {@code deferredRows}. A day that does not show its numbering follows the others. */
+    void resolvePeriods(DeferredRows deferredRows) {
+        List<SeriesDay> days = new ArrayList<>();
+        for (List<Entry> entries : deferredRows.getSeries()) {
+            entries.stream()
+                    .flatMap(entry -> Stream.ofNullable(entry.row()))
+                    .collect(groupingBy(row -> parser.parseDate(row.row()), LinkedHashMap::new, toList()))
+                    .forEach((date, rows) -> days.add(new SeriesDay(date, rows)));
+        }
+        Set<Numbering> shownNumberings = days.stream()
+                .flatMap(day -> findNumbering(day.date, day.rows).stream())
                 .collect(toSet());
-        boolean isSortedByLocalTime = resolver.isSortedByLocalTime(rows);
-        days.forEach((day, dayRows) -> {
-            Numbering numbering = findNumbering(day.date, dayRows)
+        for (SeriesDay day : days) {
+            Numbering numbering = findNumbering(day.date, day.rows)
                     .or(() -> Optional.ofNullable(file.options().periodNumbering))
                     .or(() -> shownNumberings.stream().findFirst().filter(_ -> shownNumberings.size() == 1))
-                    .orElseGet(() -> checkPrecedeChange(day.date, dayRows));
+                    .orElseGet(() -> checkPrecedeChange(day.date, day.rows));
             if (numbering == Numbering.CLOCK) {
-                resolver.resolveLocalTimes(
-                        dayRows.stream()
-                                .map(row -> getClockPeriod(day.date, row, dayRows))
-                                .toList(),
-                        isSortedByLocalTime);
-                return;
+                resolver.resolveLocalTimes(day.rows.stream()
+                        .map(row -> Entry.of(
+                                getClockPeriod(day.date, row, day.rows),
+                                parser.getTimeParser().getZone()))
+                        .toList());
+            } else {
+                day.rows.forEach(row -> emitElapsedPeriod(day.date, row));
             }
-            dayRows.forEach(row -> emitElapsedPeriod(day.date, row));
-        });
+        }
     }
 
     /** Returns either numbering, since they agree until the clocks change, or throws if a row is later. */

@@ -1,7 +1,6 @@
 package io.arimadb.cli.load;
 
 import io.arimadb.cli.client.ColumnNames;
-import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
@@ -12,7 +11,8 @@ import picocli.CommandLine.Option;
 final class ReplaceOptions {
     @Option(
             names = "--replace",
-            description = "Replaces the rows at the files' times. Refused if it would delete data that the files lack.")
+            description =
+                    "Replaces the rows at the files' times. Refused if the files lack a stored row or value in their range of time.")
     boolean replacesMatchingRows;
 
     @Option(names = "--replace-times", description = "First deletes all rows at the files' times.")
@@ -27,7 +27,8 @@ final class ReplaceOptions {
             names = "--series-columns",
             split = ",",
             paramLabel = "COLUMN",
-            description = "The table's columns that identify a series. Replacing keeps the series that the files lack.")
+            description =
+                    "The table's columns that identify a series, at clock changes and for replacing, which keeps the series that the files lack.")
     List<String> seriesColumns = new ArrayList<>();
 
     boolean isEnabled() {
@@ -45,11 +46,5 @@ final class ReplaceOptions {
         return seriesColumns.stream()
                 .map(name -> ColumnNames.getIndex(names, name, table))
                 .toList();
-    }
-
-    void validate() {
-        if (!isEnabled() && !seriesColumns.isEmpty()) {
-            throw new InvalidInputException("--series-columns requires --replace, --replace-times or --replace-range");
-        }
     }
 }

@@ -16,7 +16,6 @@ import java.io.DataInput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,9 +45,6 @@ final class Replacement {
         @Nullable
         SortedKeys keys;
 
-        /** Where the series is regular at a longer interval than the files are together. */
-        KeyRangeSet coarseRanges = KeyRangeSet.EMPTY;
-
         SortedKeys getKeys() {
             if (keys == null) {
                 keys = new SortedKeys(unsortedKeys.build());
@@ -70,20 +66,11 @@ final class Replacement {
     /** The floating-point {@link #seriesColumns} that --column-type does not confirm. A stored 1.1 may have been 1.10. */
     private final List<Integer> unconfirmedColumns;
 
-    private final List<Integer> allColumns;
-    private final LongStream.Builder unsortedFractionRowHashes = LongStream.builder();
-    /** Of the files' rows that have a fraction in {@link #unconfirmedColumns}. */
-    private final SortedKeys fractionRowHashes;
-
     private final List<Integer> absentColumns;
     private final Map<InputFile, LongSummaryStatistics> extentsByFile = new HashMap<>();
     private final Map<List<@Nullable ByteBuffer>, Series> seriesByIdentifier = new HashMap<>();
     private final LongStream.Builder unsortedLabelHashes = LongStream.builder();
     private final SortedKeys labelHashes;
-    private final Map<InputFile, LongStream.Builder> unsortedKeysByFile = new HashMap<>();
-    private final Map<InputFile, Long> maxStepsByFile = new HashMap<>();
-    private final SortedKeys keys;
-    private final long maxStep;
     private long rowCount;
 
     /** Reads all files once. */
@@ -94,7 +81,6 @@ final class Replacement {
         this.options = options;
         seriesColumns = options.findSeriesColumns(table, schema);
         labelColumns = seriesColumns.isEmpty() ? listPossibleLabels(schema) : seriesColumns;
-        allColumns = IntStream.range(0, schema.columns().size()).boxed().toList();
         unconfirmedColumns = seriesColumns.stream()
                 .filter(column -> encoders.stream().anyMatch(encoder -> encoder.isUnconfirmedIdentifier(column)))
                 .toList();
@@ -110,43 +96,34 @@ final class Replacement {
                     options.seriesColumns);
         }
         ParallelEncoder.encodeFiles("Checking", encoders, this::addRows);
-        fractionRowHashes = new SortedKeys(unsortedFractionRowHashes.build());
         labelHashes = new SortedKeys(unsortedLabelHashes.build());
-        keys = new SortedKeys(unsortedKeysByFile.entrySet().stream().flatMapToLong(entry -> {
-            SortedKeys fileKeys = new SortedKeys(entry.getValue().build());
-            maxStepsByFile.put(entry.getKey(), fileKeys.findEvidentMaxStep());
-            return fileKeys.streamKeys();
-        }));
-        maxStep = keys.findMaxStep();
-        if (!options.replacesTimes) {
-            seriesByIdentifier.values().forEach(series -> series.coarseRanges = findCoarseRanges(series));
-        }
     }
 
     /** Returns the ranges to delete. */
     KeyRangeSet findRanges() {
-        if (options.replacesRange) {
+        if (options.replacesRange || !options.replacesTimes) {
             return getExtents();
         }
-        List<KeyRange> ranges = new ArrayList<>(SortedKeys.joinClosestRanges(keys.findRuns(maxStep), MAX_RANGE_COUNT));
-        seriesByIdentifier.values().forEach(series -> ranges.addAll(series.coarseRanges.ranges()));
-        return new KeyRangeSet(SortedKeys.joinClosestRanges(new KeyRangeSet(ranges).ranges(), MAX_RANGE_COUNT));
+        SortedKeys keys = new SortedKeys(seriesByIdentifier.values().stream()
+                .flatMapToLong(series -> series.getKeys().streamKeys()));
+        return new KeyRangeSet(SortedKeys.joinClosestRanges(keys.findRuns(), MAX_RANGE_COUNT));
     }
 
     /**
      * Returns whether the files replace a stored row in {@link #findRanges}. Call it once for each.
      *
-     * @throws InvalidInputException if --replace would lose data or mix two intervals, or the series of {@code row} is uncertain
+     * @throws InvalidInputException if --replace would lose data or keep a row between the times of a file, or the series of {@code row} is uncertain
      */
     boolean isReplaced(CopyRow row) {
         if (!isMatched(row)) {
             return false;
         }
-        Optional<Integer> column = findFractionColumn(row);
-        if (column.isPresent() && !fractionRowHashes.matchOccurrence(row.hashKeyAndFields(allColumns))) {
+        Optional<Integer> column =
+                unconfirmedColumns.stream().filter(row::hasFraction).findFirst();
+        if (column.isPresent()) {
             String name = getColumnName(column.get());
             throw new InvalidInputException(
-                    "the files would change %s, but the column \"%s\" holds numbers, so that row may be of a series that was written %s0. If no two identifiers are equal as numbers, pass %s; otherwise use a table in which the column is text",
+                    "the files would replace %s, but the column \"%s\" holds numbers, so that row may be of a series that was written %s0. If no two identifiers are equal as numbers, pass %s; otherwise use a table in which the column is text",
                     describeRow(row),
                     name,
                     row.formatField(column.get()),
@@ -158,10 +135,6 @@ final class Replacement {
         return true;
     }
 
-    private Optional<Integer> findFractionColumn(CopyRow row) {
-        return unconfirmedColumns.stream().filter(row::hasFraction).findFirst();
-    }
-
     private boolean isMatched(CopyRow row) {
         long key = row.getKey();
         Series series = seriesByIdentifier.get(row.selectFields(seriesColumns));
@@ -169,9 +142,7 @@ final class Replacement {
             return false;
         }
         if (options.replacesRange) {
-            return series.files.stream()
-                    .map(file -> requireNonNull(extentsByFile.get(file)))
-                    .anyMatch(extent -> extent.getMin() <= key && key <= extent.getMax());
+            return isWithinFile(series, key);
         }
         boolean isAtFileTime = series.getKeys().contains(key);
         if (options.replacesTimes) {
@@ -179,24 +150,21 @@ final class Replacement {
         }
         if (isAtFileTime) {
             checkHasReplacement(row);
-        } else if (series.getKeys().isBetweenNeighbors(key, maxStep) || series.coarseRanges.contains(key)) {
+        } else if (isWithinFile(series, key)) {
             throw new InvalidInputException(
-                    "--replace would mix two intervals: %s lies between two consecutive times of the files. To delete all rows from each file's earliest time to its latest, pass --replace-range; to keep the rows between the files' times, pass --replace-times",
-                    describeRow(row));
+                    "--replace would keep %s, which lies between the first and the last time of a file, and so could mix two intervals. %sTo keep such rows, as for scattered corrections, pass --replace-times; to delete all rows from each file's earliest time to its latest, pass --replace-range",
+                    describeRow(row),
+                    seriesColumns.isEmpty() && !labelColumns.isEmpty()
+                            ? "If the table has several series, name the columns that identify one with --series-columns. "
+                            : "");
         }
         return isAtFileTime;
     }
 
-    private KeyRangeSet findCoarseRanges(Series series) {
-        return series.getKeys()
-                .findCoarseRanges(
-                        maxStep,
-                        (range, spacing) -> series.files.stream().anyMatch(file -> {
-                            LongSummaryStatistics extent = requireNonNull(extentsByFile.get(file));
-                            return spacing <= maxStepsByFile.getOrDefault(file, 0L)
-                                    && extent.getMin() <= range.firstKey()
-                                    && range.lastKey() <= extent.getMax();
-                        }));
+    private boolean isWithinFile(Series series, long key) {
+        return series.files.stream()
+                .map(file -> requireNonNull(extentsByFile.get(file)))
+                .anyMatch(extent -> extent.getMin() <= key && key <= extent.getMax());
     }
 
     /** Any column may identify a series, except a number that is the only column beside the time. */
@@ -243,16 +211,9 @@ final class Replacement {
             series.files.add(file);
             if (!options.replacesRange) {
                 series.unsortedKeys.add(row.getKey());
-                unsortedKeysByFile
-                        .computeIfAbsent(file, _ -> LongStream.builder())
-                        .add(row.getKey());
                 unsortedLabelHashes.add(row.hashKeyAndFields(labelColumns));
+                rowCount++;
             }
-            boolean hasFraction = findFractionColumn(row).isPresent();
-            if (hasFraction) {
-                unsortedFractionRowHashes.add(row.hashKeyAndFields(allColumns));
-            }
-            rowCount += hasFraction || !options.replacesRange ? 1 : 0;
         }
         long byteCount = rowCount * BYTES_PER_ROW + (long) seriesByIdentifier.size() * BYTES_PER_SERIES;
         if (byteCount > Runtime.getRuntime().maxMemory() || rowCount > Integer.MAX_VALUE / 2) {

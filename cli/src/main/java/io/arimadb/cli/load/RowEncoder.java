@@ -5,6 +5,7 @@ import static io.arimadb.expression.type.TextValues.quoteForMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.DoubleMath;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
@@ -16,27 +17,22 @@ import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.expression.type.ColumnTypes;
-import io.arimadb.expression.type.DateTimes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.TextValues;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of one file to the table's types. Thread-safe. */
 final class RowEncoder {
-    private static final Pattern SPLIT_NUMBER = Pattern.compile("(^|,)[-+]?\\d+(\\.\\d{3})*,(\\d+|\\d{3}\\.\\d+)(,|$)");
-
     private final SourceFile file;
     private final DecimalSeparator decimalSeparator;
     private final NullMarkers nullMarkers;
@@ -46,6 +42,8 @@ final class RowEncoder {
     private final int periodColumn;
     /** Null if the times are integers. */
     private final @Nullable KeyParser keyParser;
+
+    private final @Nullable SubtotalRangeCheck subtotalCheck;
 
     /**
      * A column of the table and the index of the file's column that fills it.
@@ -99,6 +97,7 @@ final class RowEncoder {
         fields.stream()
                 .filter(field -> field.source != ColumnMapping.ABSENT && field.source != periodColumn)
                 .forEach(this::checkForms);
+        subtotalCheck = keyParser == null ? null : new SubtotalRangeCheck(file, keyParser);
     }
 
     SourceFile getFile() {
@@ -187,20 +186,37 @@ final class RowEncoder {
                                 field -> !isMissing(file.getValue(row, field.source), field, getSeparator(row, field)));
     }
 
+    private List<String> getSeries(Row row) {
+        return seriesSources.isEmpty() ? List.of() : List.copyOf(Lists.transform(seriesSources, row::getCell));
+    }
+
+    /** See {@link SubtotalRangeCheck#checkFile}. */
+    void checkSubtotals(long exemptRowNumber) {
+        if (subtotalCheck != null) {
+            subtotalCheck.checkFile(exemptRowNumber);
+        }
+    }
+
     EncodedPart encodePart(FilePart filePart) {
         EncodedPart part = new EncodedPart(fields.size());
+        boolean recordsNeighbors =
+                keyParser != null && keyParser.getTimeParser().isZoned() && periodColumn == ColumnMapping.ABSENT;
         KeyParser.Receiver receiver = new KeyParser.Receiver() {
             @Override
             public void acceptKey(Row row, long key) {
                 encodeRow(row, key, part);
+                if (recordsNeighbors) {
+                    part.deferredRows.addEntry(getSeries(row), new DeferredRows.Entry(key, null));
+                }
             }
 
             @Override
             public void deferRow(Row row, LocalDateTime localTime, boolean isRepeat) {
-                part.deferredRows.add(new DeferredRow(row, localTime, isRepeat, hasReading(row)));
-                ZoneId zone = requireNonNull(keyParser).getTimeParser().getZone();
-                part.keyOrder.addToWindow(
-                        row, DateTimes.toEpochMicros(localTime.atZone(zone).toInstant()));
+                DeferredRows.Entry entry = DeferredRows.Entry.of(
+                        new DeferredRow(row, localTime, isRepeat, hasReading(row)),
+                        requireNonNull(keyParser).getTimeParser().getZone());
+                part.deferredRows.addEntry(getSeries(row), entry);
+                part.keyOrder.addToWindow(row, entry.key());
             }
         };
         Consumer<Row> keyReader = keyParser != null
@@ -210,7 +226,9 @@ final class RowEncoder {
             if (row.getCell(keyField.source).isEmpty()) {
                 throw file.createCellError(row, keyField.source, "the time is missing");
             }
-            keyReader.accept(row);
+            if (subtotalCheck == null || !subtotalCheck.isSkipped(row)) {
+                keyReader.accept(row);
+            }
         };
         filePart.readRows(row -> {
             long rowCount = part.rows.getKeys().getCount();
@@ -341,14 +359,7 @@ final class RowEncoder {
                     names.size(),
                     names);
         }
-        if (cellCount > file.forms().getMinCellCount()
-                && cellCount > names.size()
-                && getInput().findConventionalSeparator().equals(Optional.of(DecimalSeparator.POINT))
-                && SPLIT_NUMBER.matcher(String.join(",", row.cells())).find()) {
-            throw new InvalidInputException(
-                    "%s: the row has more cells than other rows, so a comma may have split a number; quote that number, or remove the final delimiter",
-                    getInput().describeLocation(row));
-        }
+        getInput().checkTrailingCells(row, names.size());
     }
 
     private void checkIsNoExcludedHeader(Row row) {

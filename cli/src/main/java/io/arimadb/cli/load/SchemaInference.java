@@ -57,6 +57,11 @@ final class SchemaInference {
     private TableSchema createSchema() {
         String timeColumn = file.layout().getTimeColumn();
         int timeIndex = timeColumn != null ? file.getColumnIndex(timeColumn) : chooseTimeColumn();
+        if (timeColumn == null
+                && file.options().getSecondTimeColumn() == null
+                && types.get(timeIndex).isTemporal()) {
+            CandidateTimeCheck.checkTimeColumn(file, types, timeIndex);
+        }
         if (!givenTypes.containsKey(timeIndex)) {
             types.set(timeIndex, inferTimeType(timeIndex));
         }
@@ -81,6 +86,9 @@ final class SchemaInference {
         if (types.get(column).isTemporal()) {
             return types.get(column);
         }
+        if (file.options().isoWeeks) {
+            return ColumnType.DATE;
+        }
         if (file.options().serialDates) {
             return file.getForms(column).stream().allMatch(INTEGER.asMatchPredicate())
                     ? ColumnType.DATE
@@ -98,6 +106,13 @@ final class SchemaInference {
         }
         if (!isMajority(values, DecimalSeparator::isNumber)) {
             return ColumnType.TIMESTAMP;
+        }
+        if (isCompactWeek(column)) {
+            throw file.createValueError(
+                    column,
+                    values.getFirst(),
+                    "the time column may hold years with their weeks, or integers; pass --iso-weeks or "
+                            + integerOption);
         }
         if (isSerial(column) && (hasCalendarName(column) || !isInteger(column))) {
             throw file.createValueError(
@@ -125,7 +140,9 @@ final class SchemaInference {
                         column -> types.get(column).isTemporal(),
                         column -> ColumnNames.isTimeName(file.columnNames().get(column)) && !isClockTime(column),
                         column -> (column == 0 || hasCalendarName(column))
-                                && (isSerial(column) || findCompactType(column).isPresent())
+                                && (isSerial(column)
+                                        || isCompactWeek(column)
+                                        || findCompactType(column).isPresent())
                                 && (hasCalendarName(column) || isInteger(column)),
                         column -> column == 0 && isIncreasing(column))
                 .orElseGet(this::guessTimeColumn);
@@ -164,6 +181,10 @@ final class SchemaInference {
 
     private boolean isSerial(int column) {
         return !samples.get(column).isEmpty() && isMajority(samples.get(column), DateFormat::isRecentSerialDate);
+    }
+
+    private boolean isCompactWeek(int column) {
+        return !samples.get(column).isEmpty() && samples.get(column).stream().allMatch(DateFormats::isCompactWeek);
     }
 
     private boolean isClockTime(int column) {

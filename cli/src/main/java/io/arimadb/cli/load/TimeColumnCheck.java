@@ -61,11 +61,16 @@ final class TimeColumnCheck {
         TimeColumnCheck check = new TimeColumnCheck(encoder, sample);
         check.checkPeriodColumns();
         Optional<RepeatedTimes> repeats = RepeatedTimes.find(sample);
+        if (!check.file.isNewTable()) {
+            check.checkAppendedMidnights(sample);
+        }
         repeats.ifPresent(check::reportRepeats);
-        IntStream.range(0, check.names.size())
-                .filter(column ->
-                        TIME_OF_DAY_NAME.matcher(check.names.get(column)).matches())
-                .forEach(column -> check.checkTimeOfDayColumn(sample, column));
+        if (check.file.isNewTable()) {
+            IntStream.range(0, check.names.size())
+                    .filter(column ->
+                            TIME_OF_DAY_NAME.matcher(check.names.get(column)).matches())
+                    .forEach(column -> check.checkTimeOfDayColumn(sample, column));
+        }
         return repeats.isPresent();
     }
 
@@ -114,8 +119,24 @@ final class TimeColumnCheck {
         }
     }
 
+    /** Refuses to append only midnights to a timestamp column if another column than the reading may hold their times of day. */
+    private void checkAppendedMidnights(KeySample sample) {
+        if (!isDaily || timeType == ColumnType.DATE || names.size() <= 2 || isTimeColumnChosen()) {
+            return;
+        }
+        List<Row> rows = sample.getGroups().stream().flatMap(List::stream).toList();
+        String advice = RepeatedTimes.find(sample)
+                .flatMap(this::findTimeOfDayAdvice)
+                .or(() -> IntStream.range(0, names.size())
+                        .filter(column -> rows.stream().allMatch(row -> isTimeOfDay(row.getCell(column))))
+                        .mapToObj(column -> formatOption("--time-of-day-column", names.get(column)))
+                        .findFirst())
+                .orElse("--time-of-day-column, --period-column or --date-columns");
+        reportProblem("the times are all at midnight; if other columns hold the time of day, pass " + advice, true);
+    }
+
     /**
-     * Refuses a time of day in {@code column} if the dates cannot repeat to show that it belongs to them: the file has one date, or two in an append, or its date
+     * Refuses a time of day in {@code column} of a new table if the dates cannot repeat to show that it belongs to them: the file has one date, or its date
      * parts were combined without the hour only because no hour is 0.
      */
     private void checkTimeOfDayColumn(KeySample sample, int column) {
@@ -125,8 +146,7 @@ final class TimeColumnCheck {
                 || column == timeColumn
                 || isTimeColumnChosen()
                 || !(dateNames.isEmpty() || dateNames.size() == 3)
-                || !(sample.getGroups().size() <= (file.isNewTable() ? 1 : 2) || (isHour && !dateNames.isEmpty()))
-                || (!file.isNewTable() && timeType == ColumnType.DATE)) {
+                || !(sample.getGroups().size() <= 1 || (isHour && !dateNames.isEmpty()))) {
             return;
         }
         List<Row> rows = sample.getGroups().stream().flatMap(List::stream).toList();
@@ -222,7 +242,7 @@ final class TimeColumnCheck {
     }
 
     private Optional<String> findTimeOfDayAdvice(int column, List<String> values) {
-        if (values.stream().allMatch(DateFormats::isClockTime)
+        if (values.stream().allMatch(TimeColumnCheck::isTimeOfDay)
                 || (hasPeriodName(column) && DateFormats.areCompactClockTimes(values))) {
             return Optional.of(formatOption("--time-of-day-column", names.get(column)));
         }
@@ -268,11 +288,18 @@ final class TimeColumnCheck {
                 file.input().getPath(),
                 name,
                 problem,
-                file.layout().getTimeColumn() == null ? formatOption("--time-column", name) : "--date-columns");
+                file.layout().getTimeColumn() == null
+                        ? formatOption("--time-column", name)
+                        : formatOption(
+                                "--date-columns", String.join(",", file.layout().getDateColumnNames())));
     }
 
     private boolean hasPeriodName(int column) {
         return PERIOD_NAME.matcher(names.get(column)).matches();
+    }
+
+    private static boolean isTimeOfDay(String cell) {
+        return DateFormats.isClockTime(TimeRanges.expandHourRange(cell));
     }
 
     private static String formatPeriodColumnOptions(String columnName, OptionalInt minutes, int firstPeriod) {

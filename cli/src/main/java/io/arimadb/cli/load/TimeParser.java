@@ -21,7 +21,6 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneRules;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,16 +28,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Converts the cells of one temporal column to stored values: days or microseconds since 1970.
  *
- * @param timeZone the zone of text without an offset; null means UTC for a timestamptz column
- * @param hasOffsets whether the column's cells state their offsets; set by the first cell if {@code timeZone} is null
+ * @param timeZone the zone of text without an offset, which a timestamptz column requires for such text
  */
 record TimeParser(
         ColumnType type,
         DateFormat format,
         @Nullable ZoneId timeZone,
         ZoneAbbreviations abbreviations,
-        RangeOffsets rangeOffsets,
-        AtomicReference<@Nullable Boolean> hasOffsets) {
+        RangeOffsets rangeOffsets) {
     private static final CharMatcher ZONE_PADDING = CharMatcher.anyOf("() ");
     private static final Pattern PREFIXED_OFFSET = Pattern.compile("(?i)(UTC?|GMT) ?(?<offset>[-+][\\d:]+)");
 
@@ -51,13 +48,7 @@ record TimeParser(
     record ParsedTime(long micros, boolean isInstant, boolean isRepeat) {}
 
     TimeParser(ColumnType type, DateFormat format, @Nullable ZoneId timeZone) {
-        this(
-                type,
-                format,
-                timeZone,
-                new ZoneAbbreviations(timeZone),
-                new RangeOffsets(timeZone),
-                new AtomicReference<>());
+        this(type, format, timeZone, new ZoneAbbreviations(timeZone), new RangeOffsets(timeZone));
     }
 
     /** A local time that occurs twice means its second occurrence, as in PostgreSQL. */
@@ -97,14 +88,9 @@ record TimeParser(
     private ParsedTime resolveRangeStart(TimeRanges.RangeText range, long assumedMicros, DateFormat textFormat) {
         long startMicros = parseLocalMicros(DateFormats.toIsoText(range.start(), textFormat.order()));
         LocalDateTime start = DateTimes.toLocalDateTime(startMicros);
-        boolean hasEndDate = !DateFormats.isClockTime(range.end());
-        String endText = hasEndDate ? range.end() : start.toLocalDate() + " " + range.end();
-        LocalDateTime end =
-                DateTimes.toLocalDateTime(parseLocalMicros(DateFormats.toIsoText(endText, textFormat.order())));
         RangeOffsets.Range localRange = new RangeOffsets.Range(
                 start,
-                // An end less than an hour before the start is in the hour that repeats.
-                hasEndDate || end.isAfter(start.minusHours(1)) ? end : end.plusDays(1),
+                TimeRanges.parseEnd(range.end(), start, textFormat.order()),
                 ZONE_PADDING.trimFrom(range.zone()),
                 ZoneOffset.ofTotalSeconds((int) ((startMicros - assumedMicros) / DateTimes.MICROS_PER_SECOND)));
         ZoneOffset offset = rangeOffsets.findStartOffset(localRange, textFormat.rangeConvention());
@@ -144,8 +130,8 @@ record TimeParser(
             throw new InvalidInputException(
                     "the suffix marks the hour that repeats when clocks go back; pass the file's zone with --time-zone, and use a timestamptz column");
         }
-        if (timeZone == null && type != ColumnType.DATE) {
-            checkOffsetIsConsistent(time.isInstant);
+        if (!time.isInstant) {
+            checkAcceptsLocalTimes();
         }
         long micros = time.micros;
         if (timeZone != null && type == ColumnType.TIMESTAMPTZ && !time.isInstant) {
@@ -184,20 +170,26 @@ record TimeParser(
         return date;
     }
 
+    /** Returns the time as {@code text} writes it, without its offset or zone. */
+    LocalDateTime parseLocalTime(String text) {
+        return DateFormats.parseLocalTime(format.toIsoText(text));
+    }
+
     boolean isStartOfDay(String text) {
-        String isoText = format.toIsoText(text);
-        return parseLocalMicros(isoText.substring(0, DateFormats.findZoneIndex(isoText))) % DateTimes.MICROS_PER_DAY
-                == 0;
+        return parseLocalTime(text).toLocalTime().equals(LocalTime.MIDNIGHT);
+    }
+
+    /** A table does not record the zone of its earlier loads, so any default could shift the times. */
+    void checkAcceptsLocalTimes() {
+        if (type == ColumnType.TIMESTAMPTZ && timeZone == null) {
+            throw new InvalidInputException(
+                    "the time has no offset, but its column has the type timestamptz; pass its zone with --time-zone, which takes a region or UTC");
+        }
     }
 
     /** Returns whether local times are converted to instants by the rules of --time-zone. */
     boolean isZoned() {
         return type == ColumnType.TIMESTAMPTZ && timeZone != null;
-    }
-
-    /** Returns whether times without an offset have been read as UTC, for lack of --time-zone. */
-    boolean hasAssumedUtc() {
-        return type == ColumnType.TIMESTAMPTZ && Boolean.FALSE.equals(hasOffsets.get());
     }
 
     ZoneId getZone() {
@@ -233,17 +225,6 @@ record TimeParser(
                 .findOffset(zone, DateTimes.toLocalDateTime(parseLocalMicros(localTime)))
                 .map(ZoneOffset::getId)
                 .orElse(zone);
-    }
-
-    /** Beside times with an offset, those without one are local, and UTC is no safe default. */
-    private void checkOffsetIsConsistent(boolean hasOffset) {
-        if (hasOffsets.get() == null) {
-            hasOffsets.compareAndSet(null, hasOffset);
-        }
-        if (!Boolean.valueOf(hasOffset).equals(hasOffsets.get())) {
-            throw new InvalidInputException(
-                    "only some times of this column name a zone or an offset; pass the zone of the others with --time-zone");
-        }
     }
 
     private static long parseInstantMicros(String isoText) {

@@ -42,7 +42,7 @@ final class TypeInference {
         }
         TimeRanges.Kind ranges = FormatDetector.findRanges(file, column).orElse(TimeRanges.Kind.SEPARATED);
         Function<String, Optional<ColumnType>> typeFinder = value -> DateFormats.findType(ranges.removeEnd(value));
-        if (isMajority(values, value -> typeFinder.apply(value).isPresent())) {
+        if (isMajority(values, value -> typeFinder.apply(value).isPresent() && !DateFormats.isImpossibleDate(value))) {
             List<ColumnType> temporalTypes = file.getForms(column).stream()
                     .flatMap(value -> typeFinder.apply(value).stream())
                     .toList();

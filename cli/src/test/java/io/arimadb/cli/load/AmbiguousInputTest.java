@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -62,63 +63,12 @@ class AmbiguousInputTest {
 
     @Test
     void refusesToDropZoneOfParquetInstant() throws Exception {
-        Path file = directory.resolve("data.parquet");
-        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
-                Statement statement = duckDb.createStatement()) {
-            statement.execute("COPY (SELECT TIMESTAMPTZ '2024-01-02 12:00:00+11' AS ts, 1 AS mw) TO "
-                    + quoteString(file.toString()));
-        }
+        Path file = writeParquet("SELECT TIMESTAMPTZ '2024-01-02 12:00:00+11' AS ts, 1 AS mw");
         TableSchema schema = createSchema("mw");
 
         assertThatThrownBy(() -> loadIntoTable(schema, file)).hasMessageContainingAll("row 1", "--time-zone");
         assertThat(loadIntoTable(schema, file, "--time-zone=Australia/Sydney").rows())
                 .containsExactly("2024-01-02 12:00:00|1");
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "2024-01-31, 2024-01, 2024-02-01",
-        "31 Jan 2024, Jan 2024, 1 Feb 2024",
-        "20240131, 202401, 20240201",
-        "2024-01-31 23:00, 01/2024, 2024-02-01 00:00",
-        "2024-03, 2024-Q1, 2024-04",
-        "2024-01-01 00:00 - 2024-01-01 01:00, 2024-01-01 00:00 - 2024-01-02 00:00, 2024-01-02 00:00 - 2024-01-02 01:00",
-        "2024-01-31, 2024-01-01 - 2024-01-31, 2024-02-01",
-        "31.01.2024 23:00, 31.01.2024 - 01.02.2024, 01.02.2024 00:00",
-        "2024-01-31 23:00 - 2024-02-01 00:00, 2024-01-01 - 2024-01-31, 2024-02-01 00:00 - 2024-02-01 01:00",
-        "2024-01-31 23:00, 2024-01-01 00:00 - 2024-02-01 00:00, 2024-02-01 00:00"
-    })
-    void refusesSubtotalRow(String before, String subtotal, String after) throws Exception {
-        Path file = writeFile("date,v\n%s,1\n%s,30\n%s,2\n".formatted(before, subtotal, after));
-
-        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("line 3", subtotal, "subtotal");
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "2024-01-05, 2024-01-06 - 2024-01-07, 2024-01-08",
-        "2024-01-05 - 2024-01-07, 2024-01-08 - 2024-03-31, 2024-04-01 - 2024-04-30",
-        "2024-01-05 10:00 - 2024-01-05 11:00, 2024-01-06 10:00 - 2024-01-26 11:00, 2024-01-07 10:00 - 2024-01-07 12:00",
-        "2024-07-01 00:00, 2024-08-01 00:00, 2024-09-01 00:00;2024-10-01 00:00",
-        "2024-01-01 00:00, 2025-01-01 00:00, 2026-01-01 00:00;2027-01-01 00:00",
-        "2024-01-01 00:00, 2024-01-03 00:00, 2024-01-04 00:00;2024-01-05 00:00"
-    })
-    void acceptsPeriodsOfUnequalLength(String first, String second, String others) throws Exception {
-        String rows = String.join(";", first, second, others).replace(";", ",1\n") + ",1\n";
-
-        assertThat(loadIntoNewTable(writeFile("date,v\n" + rows)).rows())
-                .isEqualTo(rows.lines()
-                        .map(row -> row.replaceAll(" - .*,", ",")
-                                .replace(":00", ":00:00")
-                                .replace(',', '|'))
-                        .toList());
-    }
-
-    @Test
-    void skipsFinalMonthlyTotalOnRequest() throws Exception {
-        Path file = writeFile("date,v\n2024-01-01,1\n2024-01-02,2\n2024-01-03,4\n2024-01,7\n");
-
-        assertThat(LoadedFile.loadWithAdvice(file).rows()).hasSize(3);
     }
 
     @ParameterizedTest
@@ -147,9 +97,76 @@ class AmbiguousInputTest {
                 .containsExactly("1|1234", "2|" + integer);
     }
 
+    @ParameterizedTest
+    @CsvSource({"'\t', ., comma, point", "|, ., comma, point", ";, ',', point, comma"})
+    void refusesNumbersThatAllFitBothConventions(String delimiter, String mark, String grouping, String decimal)
+            throws Exception {
+        Path file = writeFile("ts_v\n1_1#234\n2_2#100\n".replace("_", delimiter).replace("#", mark));
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("line 2", "--decimal-separator");
+        assertThat(loadIntoNewTable(file, "--decimal-separator=" + grouping).rows())
+                .containsExactly("1|1234", "2|2100");
+        assertThat(loadIntoNewTable(file, "--decimal-separator=" + decimal).rows())
+                .containsExactly("1|1.234", "2|2.1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ts,v\n1,1.234\n2,87\n",
+                "ts,v\n1,1.234\n2,872\n",
+                "ts\tv\n1\t1.234\n2\t0.872\n",
+                "ts;v\n1;1,234\n2;8,72\n"
+            })
+    void readsThreeDecimalsBetweenCommasOrBesideUnambiguousNumber(String content) throws Exception {
+        assertThat(loadIntoNewTable(writeFile(content)).rows()).startsWith("1|1.234");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ts,kwh,note\n1,1,204.5,\n2,1,205.5,\n", "ts,kwh,note,\n1,1,204.5,,\n"})
+    void refusesNumberThatIsSplitInEveryRow(String content) throws Exception {
+        Path file = writeFile(content);
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("line 2", "more cells");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {",", ",,,"})
+    void trailingDelimitersMustBeDeclaredOrInHeader(String suffix) throws Exception {
+        String rows = "1,2.5%1$s\n2,3.5%1$s\n".formatted(suffix);
+
+        assertThat(LoadedFile.loadWithAdvice(writeFile("ts,kwh\n" + rows)).rows())
+                .containsExactly("1|2.5", "2|3.5");
+        assertThat(loadIntoNewTable(writeFile("ts,kwh" + suffix + "\n" + rows)).rows())
+                .containsExactly("1|2.5", "2|3.5");
+    }
+
     @Test
-    void readsThreeDecimalsBesideSmallIntegerBetweenCommas() throws Exception {
-        assertThat(loadIntoNewTable(writeFile("ts,v\n1,1.234\n2,87\n")).rows()).containsExactly("1|1.234", "2|87");
+    void declaredTrailingDelimiterHidesNoSplitNumber() throws Exception {
+        Path file = writeFile("ts,kwh,note\n1,950.5,,\n2,1,204.5,,\n3,950.5,,\n");
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--trailing-delimiters=1"))
+                .hasMessageContainingAll("line 3", "more cells");
+    }
+
+    @Test
+    void readsParquetColumnNamedLikeRowNumberOfDuckDb() throws Exception {
+        Path file = writeParquet("SELECT i AS ts, -i AS file_row_number, i / 2 AS kwh FROM range(200000) t(i)");
+
+        assertThat(loadIntoNewTable(file).rows())
+                .hasSize(200_000)
+                .doesNotHaveDuplicates()
+                .startsWith("0|0|0")
+                .endsWith("199999|-199999|99999.5");
+    }
+
+    private Path writeParquet(String query) throws SQLException {
+        Path file = directory.resolve("data.parquet");
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("COPY (" + query + ") TO " + quoteString(file.toString()));
+        }
+        return file;
     }
 
     private static TableSchema createSchema(String valueColumn) {

@@ -163,7 +163,7 @@ class CellConversionTest {
                 .hasMessageContainingAll("\"1.234\"", "--decimal-separator");
         assertThatThrownBy(() -> loadRows("ts,v\n1,\"1,234\"\n")).hasMessageContaining("--decimal-separator");
         assertThat(loadRows("ts;v\n1;1.234\n", "--decimal-separator=comma")).containsExactly("1|1234");
-        assertThat(loadRows("ts;v\n1;1,234\n")).containsExactly("1|1.234");
+        assertThat(loadRows("ts;v\n1;1,234\n", "--decimal-separator=comma")).containsExactly("1|1.234");
     }
 
     @ParameterizedTest
@@ -236,8 +236,8 @@ class CellConversionTest {
 
     @Test
     void matchesColumnsOfExistingTableByName() throws Exception {
-        LoadedFile loaded = loadIntoTable(TABLE, writeFile("Demand MW,Note,TS\n12.0,a,2024-01-31\n"));
-        assertThat(loaded.rows()).containsExactly("2024-01-31 00:00:00|12");
+        LoadedFile loaded = loadIntoTable(TABLE, writeFile("Demand MW,Note,TS\n12.0,a,2024-01-31 13:00\n"));
+        assertThat(loaded.rows()).containsExactly("2024-01-31 13:00:00|12");
         assertThat(loaded.notices()).singleElement().asString().contains("[Note]");
         assertThatThrownBy(() -> loadIntoTable(TABLE, writeFile("ts,temperature\n2024-01-31,12\n")))
                 .hasMessageContainingAll("[demand_mw]", "--columns");
@@ -265,7 +265,7 @@ class CellConversionTest {
 
             assertThatThrownBy(() -> loadRows(content, option, "--time-zone=UTC"))
                     .hasMessageContainingAll("line 2", "--time-suffix end");
-            assertThat(loadRows(content, option, "--time-zone=UTC", "--time-suffix=end")
+            assertThat(loadRows(content, option, "--time-zone=UTC", "--time-suffix=end", "--subtotals=keep")
                             .getFirst())
                     .startsWith("2024-01-31 " + start);
             assertThat(loadRows(content, option, "--time-zone=UTC", "--time-suffix=offset")

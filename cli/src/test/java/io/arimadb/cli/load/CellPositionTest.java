@@ -35,8 +35,8 @@ class CellPositionTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             ts;mw        | %1$tF %1$tR;872          | 2024-03-01 00:00;1,024        | --decimal-separator
             ts;mw        | %1$tF %1$tR;872          | 2024-03-01 00:00;1.024        | --decimal-separator
-            ts,mw        | %1$tF %1$tR,872          | 2024-03-01 00:00,1.024        | --decimal-separator
-            ts,mw        | %1$tF %1$tR,1.024        | 2024-03-01 00:00,872          | --decimal-separator
+            ts,mw        | %1$tF %1$tR,872          | 2024-03-01 00:00,1.024        | 1.024
+            ts,mw        | %1$tF %1$tR,1.024        | 2024-03-01 00:00,872          | 1.024
             ts;mw        | %1$tF %1$tR;0            | 2024-03-01 00:00;12.345       | --decimal-separator
             ts;mw        | %1$tF %1$tR;1,024        | 2024-03-01 00:00;1,000.5      | 1000.5
             ts;mw        | %1$tF %1$tR;1,024        | 2024-03-01 00:00;1.5          | --decimal-separator
@@ -89,11 +89,13 @@ class CellPositionTest {
     @Test
     void skippedFooterAndNullMarkerDecideNoFormat() throws Exception {
         String rows = "ts;a;b\n2024-01-31;1,234;-999.0\n2024-02-01;2,345;3,456\n";
+        Path file = writeFile(rows + "Average;1,790.1;3.46\n");
 
-        assertThat(loadIntoNewTable(writeFile(rows + "Average;1,790.1;3.46\n"), "--null=-999")
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--null=-999")).hasMessageContaining("decimals or thousands");
+        assertThat(loadIntoNewTable(file, "--null=-999", "--decimal-separator=comma")
                         .rows())
                 .containsExactly("2024-01-31|1.234|NULL", "2024-02-01|2.345|3.456");
-        assertThat(loadIntoNewTable(writeFile("ts,a,b\n1,2,3,\n2,3,4,\nTotal,5,7\n"))
+        assertThat(loadIntoNewTable(writeFile("ts,a,b\n1,2,3,\n2,3,4,\nTotal,5,7,,\n"), "--trailing-delimiters=1")
                         .rows())
                 .hasSize(2);
     }
@@ -113,7 +115,9 @@ class CellPositionTest {
                 .toList());
         lines.add(index, movedRow);
         try {
-            return loadIntoNewTable(writeFile(header + "\n" + String.join("\n", lines))).rows().stream()
+            return loadIntoNewTable(writeFile(header + "\n" + String.join("\n", lines)), "--time-column=ts")
+                    .rows()
+                    .stream()
                     .sorted()
                     .toList();
         } catch (InvalidInputException e) {

@@ -67,34 +67,13 @@ class ClockChangeTest {
         for (String time : List.of("00:00", "01:00", "01:00", "02:00", "03:00")) {
             lines.addAll(List.of("2024-11-03 " + time + ",A," + lines.size() / 2, "2024-11-03 " + time + ",B,-1"));
         }
-        assertThat(loadIntoNewTable(writeFile("time,zone,v", lines), NEW_YORK).rows())
+        assertThat(loadWithSeriesColumns(null, List.of(1), writeFile("time,zone,v", lines), NEW_YORK)
+                        .rows())
                 .contains(
                         "2024-11-03 05:00:00+00|A|1",
                         "2024-11-03 05:00:00+00|B|-1",
                         "2024-11-03 06:00:00+00|A|2",
                         "2024-11-03 06:00:00+00|B|-1");
-    }
-
-    @Test
-    void placesSingleOccurrenceByItsNeighbors() throws Exception {
-        assertThat(loadIntoNewTable(writeTimes("2024-11-03 ", "01:00 01:30 01:30 02:00"), NEW_YORK)
-                        .rows())
-                .containsExactly(
-                        "2024-11-03 05:00:00+00|0",
-                        "2024-11-03 05:30:00+00|1",
-                        "2024-11-03 06:30:00+00|2",
-                        "2024-11-03 07:00:00+00|3");
-        LoadedFile onePass = loadIntoNewTable(writeTimes("2024-11-03 ", "01:00 02:00"), NEW_YORK);
-        onePass.assertIsSeries("2024-11-03T06:00", 60, 2);
-        assertThat(onePass.getNotice("occurs only once")).contains("--time-zone");
-    }
-
-    @Test
-    void appliesIntervalEndsOfOneYearToAnother() throws Exception {
-        Path file =
-                writeTimes("", "2023-11-05_01:00 2023-11-05_03:00 2024-11-03_01:00 2024-11-03_02:00 2024-11-03_02:00");
-        assertThat(loadIntoNewTable(file, NEW_YORK).rows())
-                .contains("2023-11-05 05:00:00+00|0", "2024-11-03 05:00:00+00|2");
     }
 
     @Test
@@ -105,7 +84,7 @@ class ClockChangeTest {
         lines.add("2024-11-03T01:00,2");
         Collections.shuffle(lines, new Random(1));
         Path file = writeFile("time,v", lines);
-        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("not in order of time");
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("show this time twice");
     }
 
     @Test
@@ -145,18 +124,18 @@ class ClockChangeTest {
     @CsvSource({"01:00 02:00_(CEST) 02:00_(CET) 03:00", "01:00+02:00 02:00+02:00 02:00+01:00 03:00"})
     void requiresZoneIfOnlySomeTimesNameOne(String times) throws Exception {
         Path file = writeTimes("2024-10-27 ", times);
-        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("only some", "--time-zone");
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("no offset", "--time-zone");
         loadIntoNewTable(file, "--time-zone=Europe/Berlin").assertIsSeries("2024-10-26T23:00", 60, 4);
     }
 
     @Test
-    void requiresZoneForOtherColumnAndReportsAssumedUtc() throws Exception {
+    void requiresZoneForEveryColumnOfInstants() throws Exception {
         Path file = writeFile("ts,read_at", List.of("1,2024-01-31 10:00", "2,2024-01-31 11:00 CET"));
         assertThatThrownBy(() -> loadIntoNewTable(file, "--time-column=ts"))
-                .hasMessageContainingAll("read_at", "only some");
-        assertThat(loadIntoNewTable(writeTimes("2024-01-31 ", "10:00"), "--column-type=time=timestamp with time zone")
-                        .getNotice("as UTC"))
-                .contains("--time-zone");
+                .hasMessageContainingAll("read_at", "no offset");
+        assertThat(loadIntoNewTable(file, "--time-column=ts", "--time-zone=Europe/Berlin")
+                        .rows())
+                .containsExactly("1|2024-01-31 09:00:00+00", "2|2024-01-31 10:00:00+00");
     }
 
     @ParameterizedTest
@@ -265,8 +244,8 @@ class ClockChangeTest {
     @ParameterizedTest
     @ValueSource(ints = {15, 60})
     void resolvesEachSeriesInItsOwnDirection(int stepMinutes) throws Exception {
-        LoadedFile loaded =
-                loadIntoNewTable(writeSeriesOfBothDirections("2024-11-02T00:00:00Z", stepMinutes), NEW_YORK);
+        LoadedFile loaded = loadWithSeriesColumns(
+                null, List.of(1), writeSeriesOfBothDirections("2024-11-02T00:00:00Z", stepMinutes), NEW_YORK);
 
         assertThat(loaded.rows())
                 .hasSize(800)
@@ -275,7 +254,8 @@ class ClockChangeTest {
 
     @Test
     void resolvesDirectionOfSeriesByItsNeighbors() throws Exception {
-        LoadedFile loaded = loadIntoNewTable(writeSeriesOfBothDirections("2024-11-02T00:30:00Z", 60), NEW_YORK);
+        LoadedFile loaded = loadWithSeriesColumns(
+                null, List.of(1), writeSeriesOfBothDirections("2024-11-02T00:30:00Z", 60), NEW_YORK);
 
         assertThat(loaded.rows())
                 .hasSize(800)
@@ -287,7 +267,8 @@ class ClockChangeTest {
         Path file = writeSeriesOfBothDirections("2024-11-02T00:00:00Z", 60);
         Files.writeString(file, "\n2024-11-03T01:00,E,x\n2024-11-03T01:00,E,y", StandardOpenOption.APPEND);
 
-        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("not in order of time");
+        assertThatThrownBy(() -> loadWithSeriesColumns(null, List.of(1), file, NEW_YORK))
+                .hasMessageContainingAll("line 802", "show this time twice");
     }
 
     /** Each series is its identifiers and its interval in minutes. */
@@ -316,39 +297,6 @@ class ClockChangeTest {
         assertThat(loaded.rows())
                 .hasSameSizeAs(lines)
                 .allMatch(row -> row.endsWith("|at " + loaded.getTime(row).toInstant(ZoneOffset.UTC)));
-    }
-
-    @Test
-    void refusesRowOfAnotherSeriesOnlyWithinRepeatedHour() throws Exception {
-        List<String> lines = new ArrayList<>(List.of("2024-11-03 02:00,B,0"));
-        for (String time :
-                List.of("00:00", "00:30", "01:00", "01:15", "01:30", "01:00", "01:30", "02:30", "03:00", "03:30")) {
-            lines.add("2024-11-03 " + time + ",A," + lines.size());
-        }
-        LoadedFile loaded = loadIntoNewTable(writeFile("time,feeder,v", lines), NEW_YORK);
-        assertThat(loaded.rows())
-                .contains(
-                        "2024-11-03 07:00:00+00|B|0",
-                        "2024-11-03 05:00:00+00|A|3",
-                        "2024-11-03 05:15:00+00|A|4",
-                        "2024-11-03 05:30:00+00|A|5",
-                        "2024-11-03 06:00:00+00|A|6",
-                        "2024-11-03 06:30:00+00|A|7");
-        lines.add(2, lines.removeFirst());
-        Path file = writeFile("time,feeder,v", lines);
-
-        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContainingAll("not in order", "--where");
-        assertThat(loadIntoNewTable(file, NEW_YORK, "--where=feeder=A").rows()).contains("2024-11-03 05:15:00+00|A|4");
-    }
-
-    @Test
-    void readsSingleHourOfUnorderedFileAsSecondOccurrence() throws Exception {
-        List<String> lines = new ArrayList<>(IntStream.range(0, 200)
-                .mapToObj(index -> LocalDateTime.parse("2024-11-03T01:00").plusMinutes(15L * index) + "," + index)
-                .toList());
-        Collections.shuffle(lines, new Random(1));
-
-        loadIntoNewTable(writeFile("time,v", lines), NEW_YORK).assertIsSeries("2024-11-03T06:00", 15, 200);
     }
 
     @Test
@@ -399,22 +347,6 @@ class ClockChangeTest {
                 .allMatch(row -> row.endsWith("|at " + loaded.getTime(row).toInstant(ZoneOffset.UTC)));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, 7, 8, 11})
-    void resolvesConstantReadingsWithMissingRow(int missingIndex) throws Exception {
-        List<Instant> times = IntStream.range(0, 20)
-                .filter(index -> index != missingIndex)
-                .mapToObj(index -> Instant.parse("2024-11-03T04:00:00Z").plusSeconds(900L * index))
-                .toList();
-        List<String> lines = times.stream()
-                .map(time -> LocalDateTime.ofInstant(time, ZoneId.of("America/New_York")) + ",0")
-                .toList();
-        LoadedFile loaded = loadIntoNewTable(writeFile("time,v", lines), NEW_YORK);
-
-        assertThat(loaded.rows().stream().map(row -> loaded.getTime(row).toInstant(ZoneOffset.UTC)))
-                .containsExactlyInAnyOrderElementsOf(times);
-    }
-
     @Test
     void resolvesHourlyStationsAtAdjacentMinutes() throws Exception {
         List<String> lines = new ArrayList<>();
@@ -426,7 +358,7 @@ class ClockChangeTest {
                                 LocalDateTime.ofInstant(time, ZoneId.of("America/New_York")), minute, (hour + 4) % 24));
             }
         }
-        LoadedFile loaded = loadIntoNewTable(writeFile("time,station,v", lines), NEW_YORK);
+        LoadedFile loaded = loadWithSeriesColumns(null, List.of(1), writeFile("time,station,v", lines), NEW_YORK);
 
         assertThat(loaded.rows())
                 .hasSameSizeAs(lines)
@@ -446,7 +378,7 @@ class ClockChangeTest {
             lines.add(
                     "%s,S%d,%d".formatted(LocalDateTime.ofInstant(time, ZoneId.of("America/New_York")), station, hour));
         }
-        LoadedFile loaded = loadIntoNewTable(writeFile("time,station,v", lines), NEW_YORK);
+        LoadedFile loaded = loadWithSeriesColumns(null, List.of(1), writeFile("time,station,v", lines), NEW_YORK);
 
         assertThat(loaded.rows())
                 .hasSameSizeAs(lines)
@@ -497,43 +429,13 @@ class ClockChangeTest {
                 .contains("2024-11-03 07:00:00+00|2");
     }
 
-    @Test
-    void resolvesSingleIntervalEndThatPrecedesSecondOccurrence() throws Exception {
-        Path file = writeTimes(
-                "",
-                "2023-11-05_01:00 2023-11-05_02:00 2023-11-05_02:00"
-                        + " 00:30 01:00 01:30 02:00 01:30 02:30 03:00 03:30".replace(" ", " 2024-11-03_"));
-
-        assertThat(loadIntoNewTable(file, NEW_YORK).rows())
-                .contains("2024-11-03 05:30:00+00|5", "2024-11-03 06:00:00+00|6", "2024-11-03 06:30:00+00|7");
-    }
-
-    @Test
-    void reportsDefaultForSingleHourlyIntervalEnd() throws Exception {
-        Path file = writeTimes(
-                "",
-                "2023-11-05_01:00 2023-11-05_02:00 2023-11-05_02:00"
-                        + " 00:00 01:00 02:00 03:00".replace(" ", " 2024-11-03_"));
-        LoadedFile loaded = loadIntoNewTable(file, NEW_YORK);
-
-        assertThat(loaded.rows()).contains("2024-11-03 05:00:00+00|4", "2024-11-03 07:00:00+00|5");
-        assertThat(loaded.getNotice("occurs only once")).contains("read as the second");
-    }
-
     @ParameterizedTest
     @CsvSource({"00:00 01:00, 60", "00:00 00:30 01:00 01:30, 30", "00:00 00:15 00:30 00:45 01:00 01:15, 15"})
     void refusesSeriesThatEndsInHourUnlessItHasOffsets(String times, int stepMinutes) throws Exception {
         assertThatThrownBy(() -> loadIntoNewTable(writeTimes("2024-11-03 ", times), NEW_YORK))
-                .hasMessageContainingAll("ends within that hour", "UTC offsets");
+                .hasMessageContainingAll("show this time twice", "UTC offsets");
         loadIntoNewTable(writeTimes("2024-11-03 ", times.replaceAll("01:..", "$0:00-04:00")), NEW_YORK)
                 .assertIsSeries("2024-11-03T04:00", stepMinutes, times.split(" ", -1).length);
-    }
-
-    @Test
-    void keepsDefaultForSeriesThatEndsInHourAfterGap() throws Exception {
-        assertThat(loadIntoNewTable(writeTimes("2024-11-03 ", "00:00 00:15 00:30 01:30 01:45"), NEW_YORK)
-                        .rows())
-                .endsWith("2024-11-03 06:30:00+00|3", "2024-11-03 06:45:00+00|4");
     }
 
     @Test
@@ -553,7 +455,7 @@ class ClockChangeTest {
     void refusesJitteredHourWithLateRow() throws Exception {
         Path file = writeTimes("2024-11-03 ", "00:21 00:42 01:01 01:22 01:43 01:24 01:05 01:46 02:07 02:28");
 
-        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("not in order of time");
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("show this time twice");
     }
 
     @Test
@@ -565,7 +467,7 @@ class ClockChangeTest {
                 lines.add(LocalDateTime.ofInstant(time, ZoneId.of("America/New_York")) + ",M" + minute + ",at " + time);
             }
         }
-        LoadedFile loaded = loadIntoNewTable(writeFile("time,meter,label", lines), NEW_YORK);
+        LoadedFile loaded = loadWithSeriesColumns(null, List.of(1), writeFile("time,meter,label", lines), NEW_YORK);
 
         assertThat(loaded.rows())
                 .hasSameSizeAs(lines)
@@ -580,7 +482,7 @@ class ClockChangeTest {
         }
         Path file = writeFile("time,v", lines);
 
-        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("it has 4 rows");
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("show this time twice");
     }
 
     @ParameterizedTest
@@ -634,7 +536,7 @@ class ClockChangeTest {
                         "2024-11-03 03:00,5",
                         "2024-11-03 04:00,6"));
 
-        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("it has 4 rows");
+        assertThatThrownBy(() -> loadIntoNewTable(file, NEW_YORK)).hasMessageContaining("show this time twice");
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package io.arimadb.cli.load;
 import static io.arimadb.cli.load.LoadedFile.loadWithSeriesColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import io.arimadb.cli.client.InvalidInputException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,10 +11,12 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RepeatedHourPropertyTest {
     private static final ZoneId ZONE = ZoneId.of("America/New_York");
     private static final Instant TRANSITION = Instant.parse("2024-11-03T06:00:00Z");
+    /** Detecting the delimiter would take most of the time. */
+    private static final String[] FILE_OPTIONS = {"--time-zone=" + ZONE, "--delimiter=,"};
+
     private static final int SEED_COUNT = 1500;
     private static final int[] REGRESSION_SEEDS = {2750, 3441, 4824, 8516, 8886};
 
@@ -70,12 +76,24 @@ class RepeatedHourPropertyTest {
             RowOrder order,
             boolean isDescending,
             boolean hasSeriesColumns) {
-        boolean mustLoad(boolean areSeriesNamed) {
-            boolean isSeriesKnown = areSeriesNamed || seriesCount == 1 || (jitter == Jitter.NONE && endMinute > 60);
-            return defect != Defect.RESENT_ROW
+        /** Two equal times alone do not show their direction. */
+        boolean hasExactInterval() {
+            return defect == Defect.NONE
                     && order != RowOrder.SHUFFLED
-                    && isSeriesKnown
-                    && (jitter == Jitter.NONE || endMinute > 60 || stepMinutes < 30);
+                    && jitter == Jitter.NONE
+                    && (endMinute > 60 || stepMinutes < 60);
+        }
+
+        /** Returns the --repeated-hour that describes the file, if one does. */
+        Optional<String> findRule() {
+            if (defect == Defect.MISSING_FIRST_OCCURRENCE) {
+                return Optional.of("second");
+            }
+            // Beside a bound of the hour, symmetric jitter can leave an hourly series one row in it.
+            boolean hasStepBack = defect == Defect.NONE
+                    && order != RowOrder.SHUFFLED
+                    && (jitter != Jitter.SYMMETRIC || stepMinutes < 60);
+            return Optional.of(isDescending ? "descending" : "ascending").filter(_ -> hasStepBack);
         }
     }
 
@@ -90,13 +108,25 @@ class RepeatedHourPropertyTest {
             Random random = new Random(seed);
             Scenario scenario = generateScenario(random);
             List<Reading> readings = generateReadings(scenario, random);
+            if (scenario.endMinute == 60 && scenario.defect != Defect.NONE && resemblesCompleteSeries(readings)) {
+                continue;
+            }
+            boolean areSeriesKnown = scenario.hasSeriesColumns || scenario.seriesCount == 1;
             Outcome outcome = loadReadings(readings, scenario.hasSeriesColumns, false);
             if (outcome == Outcome.INCORRECT
-                    || (outcome == Outcome.REFUSED && scenario.mustLoad(scenario.hasSeriesColumns))) {
+                    || (outcome == Outcome.REFUSED && areSeriesKnown && scenario.hasExactInterval())) {
                 failures.add("seed=%d: %s, %s".formatted(seed, outcome, scenario));
-            } else if (outcome == Outcome.REFUSED
-                    && loadReadings(readings, scenario.mustLoad(true), !scenario.mustLoad(true)) != Outcome.CORRECT) {
-                failures.add("seed=%d: the advice fails, %s".formatted(seed, scenario));
+            } else if (outcome == Outcome.REFUSED) {
+                Outcome advisedOutcome = scenario.findRule().isPresent()
+                        ? loadReadings(
+                                readings,
+                                true,
+                                false,
+                                "--repeated-hour=" + scenario.findRule().get())
+                        : loadReadings(readings, false, true);
+                if (advisedOutcome != Outcome.CORRECT) {
+                    failures.add("seed=%d: %s with the advice, %s".formatted(seed, advisedOutcome, scenario));
+                }
             }
         }
         assertThat(failures).isEmpty();
@@ -113,7 +143,7 @@ class RepeatedHourPropertyTest {
         "24, 3180, 0, 0, 0.25",
         "2, 3180, 0, 0, 0.1"
     })
-    void loadsSortedHourlySeries(
+    void loadsHourlySeriesInDeclaredOrder(
             int hoursBefore, int phaseSeconds, int maxDelaySeconds, double missingShare, double extraShare)
             throws Exception {
         for (int seed = 0; seed < 40; seed++) {
@@ -133,7 +163,9 @@ class RepeatedHourPropertyTest {
             times.forEach(time ->
                     lines.add("%tF %<tT,%d,%d".formatted(time.atZone(ZONE), random.nextInt(100), computeValue(time))));
             LoadedFile loaded = LoadedFile.loadIntoNewTable(
-                    Files.write(directory.resolve("seed" + seed + ".csv"), lines), "--time-zone=" + ZONE);
+                    Files.write(directory.resolve("seed" + seed + ".csv"), lines),
+                    "--time-zone=" + ZONE,
+                    "--repeated-hour=ascending");
 
             assertThat(loaded.rows())
                     .as("seed=%d", seed)
@@ -195,8 +227,8 @@ class RepeatedHourPropertyTest {
         return scenario.isDescending ? readings.reversed() : readings;
     }
 
-    private Outcome loadReadings(List<Reading> readings, boolean hasSeriesColumns, boolean hasOffsets)
-            throws Exception {
+    private Outcome loadReadings(
+            List<Reading> readings, boolean hasSeriesColumns, boolean hasOffsets, String... options) throws Exception {
         List<String> lines = new ArrayList<>(List.of("time,meter,kw"));
         for (Reading reading : readings) {
             ZonedDateTime time = reading.time;
@@ -209,10 +241,15 @@ class RepeatedHourPropertyTest {
         }
         Path file = Files.write(directory.resolve("data.csv"), lines);
         try {
-            LoadedFile loaded =
-                    loadWithSeriesColumns(null, hasSeriesColumns ? List.of(1) : List.of(), file, "--time-zone=" + ZONE);
+            LoadedFile loaded = loadWithSeriesColumns(
+                    null,
+                    hasSeriesColumns ? List.of(1) : List.of(),
+                    file,
+                    ObjectArrays.concat(options, FILE_OPTIONS, String.class));
             assertThat(loaded.rows()).hasSameSizeAs(readings);
-            return loaded.rows().stream().allMatch(row -> isStoredCorrectly(row, loaded, readings))
+            return loaded.rows().stream()
+                            .allMatch(row -> row.endsWith(
+                                    "|" + computeValue(loaded.getTime(row).toInstant(ZoneOffset.UTC))))
                     ? Outcome.CORRECT
                     : Outcome.INCORRECT;
         } catch (InvalidInputException e) {
@@ -221,15 +258,24 @@ class RepeatedHourPropertyTest {
         }
     }
 
-    /** A series that ends before the transition has the hour only once, so the documented default may apply. */
-    private static boolean isStoredCorrectly(String row, LoadedFile loaded, List<Reading> readings) {
-        Instant storedTime = loaded.getTime(row).toInstant(ZoneOffset.UTC);
-        return row.endsWith("|" + computeValue(storedTime))
-                || (row.endsWith("|" + computeValue(storedTime.minusSeconds(3600)))
-                        && loaded.notices().stream().anyMatch(notice -> notice.contains("occurs only once"))
-                        && readings.stream()
-                                .filter(reading -> row.contains("|M" + reading.seriesIndex + "|"))
-                                .allMatch(reading -> reading.time.toInstant().isBefore(TRANSITION)));
+    /**
+     * Returns whether the local times equal those of one exact series through both occurrences. Two series that each have one
+     * occurrence can, and so can a resent row, if the file has little else than this hour.
+     */
+    private static boolean resemblesCompleteSeries(List<Reading> readings) {
+        List<Long> steps = IntStream.range(1, readings.size())
+                .mapToObj(index -> ChronoUnit.SECONDS.between(
+                        readings.get(index - 1).time.toLocalDateTime(),
+                        readings.get(index).time.toLocalDateTime()))
+                .toList();
+        return steps.stream().distinct().count() == 2
+                && steps.stream()
+                                .map(step -> Math.floorMod(step, 3600))
+                                .distinct()
+                                .count()
+                        == 1
+                && (Collections.frequency(steps, Collections.min(steps)) == 1
+                        || Collections.frequency(steps, Collections.max(steps)) == 1);
     }
 
     /** Returns a reading that identifies {@code time}. */

@@ -49,7 +49,7 @@ class TimeLayoutTest {
         Path file = writeFile(header + "2024,1,1,5,0\n2024,1,2,5,1");
 
         assertThatThrownBy(() -> loadIntoTable(schema, file))
-                .hasMessageContaining("--date-columns Year,Month,Day,Hour");
+                .hasMessageContainingAll("all at midnight", "--period-column", "--date-columns Year,Month,Day");
         loadIntoTable(schema, file, "--date-columns=Year,Month,Day,Hour").assertIsSeries("2024-01-01T05:00", 1440, 2);
         loadIntoTable(schema, file, "--period-column=Hour", "--period-minutes=60")
                 .assertIsSeries("2024-01-01T04:00", 1440, 2);

@@ -31,7 +31,7 @@ class CommandOutcomeTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "load a.csv --table t --series-columns mw",
+                "load a.csv --table t --serial-dates --iso-weeks",
                 "load a.csv --table t --first-period 3",
                 "forecast --fit-id 1 --value-column v",
                 "forecast --fit-id 1 --plot a.jpg"
@@ -87,6 +87,24 @@ class CommandOutcomeTest {
         }
         try (Client client = new Client(cluster.connect())) {
             assertThat(client.findSchema("outcome_hosts")).isPresent();
+        }
+    }
+
+    /** Each attempt waits for the whole timeout, so a second connection would double it. */
+    @Test
+    void timeoutWithTlsEndsTheAttemptsOnItsHost() throws Exception {
+        try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            Map<String, String> environment = Map.of(
+                    "PGHOST", "127.0.0.1",
+                    "PGSSLROOTCERT",
+                            Files.createFile(directory.resolve("ca.crt")).toString(),
+                    "PGCONNECT_TIMEOUT", "2");
+
+            Programs.Result result =
+                    Arimadb.runCommand(environment, "forecast --table t --port " + silent.getLocalPort());
+
+            assertThat(result.exitCode()).isEqualTo(1);
+            assertThat(result.stderr()).contains("timed out").doesNotContain("without TLS");
         }
     }
 

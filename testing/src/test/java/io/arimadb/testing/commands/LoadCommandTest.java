@@ -100,7 +100,7 @@ class LoadCommandTest {
         loadFiles(options + " --series-columns feeder", template.formatted(second, 3, 4))
                 .checkSuccess();
         assertRefusal(loadFiles(options, template.formatted(first, 5, 6)), "--series-columns feeder");
-        // Only a load that changes rows of a fraction needs the type.
+        // Only a load that replaces rows of a fraction needs the type.
         String typeOption = " --column-type feeder=float8";
         String seriesOptions = " --series-columns feeder" + (first.equals("1.5") ? typeOption : "");
         assertThat(loadFiles(options + seriesOptions, template.formatted(first, 5, 6))
@@ -162,10 +162,12 @@ class LoadCommandTest {
     }
 
     @Test
-    void replaceKeepsRowsBetweenCorrections() throws Exception {
+    void onlyReplaceTimesKeepsRowsBetweenCorrections() throws Exception {
         String options = "--table load_corrections --replace";
         loadFiles(options, "ts,mw\n1,1\n2,2\n3,3\n4,4\n5,5\n").checkSuccess();
-        assertThat(loadFiles(options, "ts,mw\n1,10\n5,50\n").checkSuccess()).contains("Deleted 2 rows");
+        assertRefusal(loadFiles(options, "ts,mw\n1,10\n5,50\n"), "--replace-times");
+        assertThat(loadFiles(options + "-times", "ts,mw\n1,10\n5,50\n").checkSuccess())
+                .contains("Deleted 2 rows");
         assertThat(readValues("load_corrections")).containsExactly(10.0, 2.0, 3.0, 4.0, 50.0);
 
         String coarser = "ts,mw\n1,7\n3,8\n5,9\n";
@@ -202,7 +204,7 @@ class LoadCommandTest {
         loadFiles("--table " + table, formatRows(IntStream.range(0, rowCount), 1))
                 .checkSuccess();
         assertThat(loadFiles(
-                                "--replace --table " + table,
+                                "--replace-times --table " + table,
                                 formatRows(IntStream.range(0, rowCount).filter(isCorrected), 2))
                         .checkSuccess())
                 .contains("Deleted " + rowCount / 2 + " rows");

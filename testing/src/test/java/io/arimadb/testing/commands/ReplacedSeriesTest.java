@@ -11,12 +11,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replacing load neither merges two series nor mixes two intervals. */
 @Tag("process")
@@ -45,13 +45,16 @@ class ReplacedSeriesTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/loader/dotted-identifiers.md")
-    void keepsSeriesWhoseFinalZeroWasLoadedWithoutSeriesColumns() throws Exception {
+    void refusesToReplaceEqualRowsOfSeriesThatMayHaveLostItsFinalZero() throws Exception {
         Path file = writeFile(formatRows("1.10", 0, 1, 3));
         Arimadb.runCommand(cluster.getClientEnvironment(), "load --table dotted_append", file)
                 .checkSuccess();
-        replaceRows("dotted_append", writeFile(formatRows("1.1", 0, 1, 3))).checkSuccess();
-        assertThat(countRows("dotted_append")).isEqualTo(6);
+        Path other = writeFile(formatRows("1.1", 0, 1, 3));
+
+        assertThat(replaceRows("dotted_append", other).stderr()).contains("--column-type 'feeder=double precision'");
+        assertThat(replaceRows("dotted_append --column-type feeder=float8", other)
+                        .checkSuccess())
+                .contains("Deleted 3 rows");
     }
 
     @Test
@@ -84,18 +87,46 @@ class ReplacedSeriesTest {
         assertThat(countRows(table + " WHERE mw = 0.5")).isEqualTo(10);
 
         replaceRows(table + option + " --column-type feeder=float8", other).checkSuccess();
-        assertThat(replaceRows(table + option, other).checkSuccess()).contains("Deleted 10 rows");
         assertThat(countRows(table + " WHERE mw = 7.5")).isEqualTo(10);
     }
 
     @Test
-    void acceptsScatteredCorrectionsBesideRegularFile() throws Exception {
-        replaceRows("scattered", writeFile(formatRows("a", 0, 1, 500))).checkSuccess();
+    void scatteredCorrectionsNeedReplaceTimes() throws Exception {
+        replaceRows("scattered", writeFile(formatRows("a", 0, 1, 500) + formatRows("b", 0, 1, 500)))
+                .checkSuccess();
         Path corrections = writeFile("10,a,7\n110,a,7\n215,a,7\n480,a,7\n");
-        assertThat(replaceRows("scattered", corrections, writeFile(formatRows("a", 500, 1, 100)))
+        assertThat(replaceRows("scattered", corrections).stderr()).contains("--replace-times");
+        assertThat(replaceRows("scattered --replace-times", corrections, writeFile(formatRows("a", 500, 1, 100)))
                         .checkSuccess())
                 .contains("Deleted 4 rows");
-        assertThat(countRows("scattered")).isEqualTo(600);
+        assertThat(countRows("scattered")).isEqualTo(1100);
+    }
+
+    @Test
+    void refusesFewHourlyRowsInsideQuarterHourlyFile() throws Exception {
+        replaceRows("mixed_inside", writeFile(formatRows("a", 0, 15, 96))).checkSuccess();
+        Path file = writeFile(formatRows("a", 0, 15, 40) + formatRows("a", 600, 60, 4) + formatRows("a", 840, 15, 40));
+        assertThat(replaceRows("mixed_inside", file).stderr()).contains("at 615", "--replace-range");
+        assertThat(countRows("mixed_inside")).isEqualTo(96);
+
+        replaceRows("mixed_inside --replace-range", file).checkSuccess();
+        assertThat(countRows("mixed_inside")).isEqualTo(84);
+    }
+
+    @Test
+    void seriesColumnsResolveRepeatedHourWithoutReplacing() throws Exception {
+        Path file = writeFile(Stream.of("01", "02", "02", "03")
+                .map(hour -> "2024-10-27 %1$s:00,a,1\n2024-10-27 %1$s:00,b,2\n".formatted(hour))
+                .collect(joining()));
+        String command = "load --table repeated_hour --time-zone Europe/Berlin";
+        assertThat(Arimadb.runCommand(cluster.getClientEnvironment(), command, file)
+                        .stderr())
+                .contains("--series-columns");
+
+        Arimadb.runCommand(cluster.getClientEnvironment(), command + " --series-columns feeder", file)
+                .checkSuccess();
+        assertThat(countRows("repeated_hour WHERE ts = '2024-10-27 00:00+00'")).isEqualTo(2);
+        assertThat(countRows("repeated_hour WHERE ts = '2024-10-27 01:00+00'")).isEqualTo(2);
     }
 
     @ParameterizedTest
@@ -113,7 +144,7 @@ class ReplacedSeriesTest {
         Path[] files = hasTwoFiles
                 ? new Path[] {writeFile(coarseRows), writeFile(fineRows)}
                 : new Path[] {writeFile(coarseRows + fineRows)};
-        assertThat(replaceRows(table, files).stderr()).contains("would mix two intervals");
+        assertThat(replaceRows(table, files).stderr()).contains("could mix two intervals");
         assertThat(countRows(table)).isEqualTo(48);
 
         replaceRows(table + " --replace-range", files).checkSuccess();

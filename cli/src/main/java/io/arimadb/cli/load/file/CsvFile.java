@@ -33,6 +33,7 @@ final class CsvFile implements InputFile {
     private final boolean compressed;
     private final Charset encoding;
     private final char delimiter;
+    private final int trailingDelimiterCount;
     private final Header header;
     private final List<Row> sample;
 
@@ -40,6 +41,7 @@ final class CsvFile implements InputFile {
         this.path = path;
         this.compressed = compressed;
         encoding = options.encoding;
+        trailingDelimiterCount = options.trailingDelimiterCount;
         String prefix = readPrefix();
         delimiter = options.delimiter != null ? options.delimiter : DelimiterDetector.detectDelimiter(path, prefix);
         List<Row> rows = readFirstRows();
@@ -69,8 +71,18 @@ final class CsvFile implements InputFile {
     }
 
     @Override
-    public boolean hasVaryingSeparator() {
-        return delimiter != ',';
+    public boolean isCommaDelimited() {
+        return delimiter == ',';
+    }
+
+    @Override
+    public void checkTrailingCells(Row row, int columnCount) {
+        int extraCellCount = row.cells().size() - Math.max(columnCount, header.cellCount());
+        if (extraCellCount > trailingDelimiterCount) {
+            throw new InvalidInputException(
+                    "%s: the row has more cells than the header, so a delimiter may have split a value such as 1,204.5; quote that value; if the rows only end with more delimiters than the header, pass --trailing-delimiters %d",
+                    describeLocation(row), extraCellCount);
+        }
     }
 
     @Override

@@ -15,6 +15,12 @@ public final class FileOptions {
     @Nullable
     Character delimiter;
 
+    @Option(
+            names = "--trailing-delimiters",
+            paramLabel = "N",
+            description = "How many more delimiters than the header a row may end with (default: 0).")
+    int trailingDelimiterCount;
+
     @Option(names = "--encoding", paramLabel = "NAME", description = "Such as windows-1252 or UTF-16 (default: UTF-8).")
     Charset encoding = UTF_8;
 

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  * The start of the table in a CSV file or a worksheet.
  *
  * @param names empty if the table has no header
+ * @param cellCount the number of cells in the row of names, including empty ones at its end
  * @param line that of the names, or 0
  */
-record Header(List<String> names, long line, long firstDataLine) {
+record Header(List<String> names, int cellCount, long line, long firstDataLine) {
     /** Applies {@code options} to the first {@code rows} that are not blank, and detects what they leave open. */
     static Header find(Path path, List<Row> rows, FileOptions options) {
         Optional<Row> row = findRow(path, rows, options.headerLine);
@@ -22,6 +23,7 @@ record Header(List<String> names, long line, long firstDataLine) {
         long line = row.map(Row::number).orElse(0L);
         return new Header(
                 row.map(header -> header.cells().subList(0, header.getWidth())).orElse(List.of()),
+                row.map(header -> header.cells().size()).orElse(0),
                 line,
                 Math.max(options.dataLine, line + 1));
     }

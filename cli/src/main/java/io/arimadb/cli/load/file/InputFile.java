@@ -52,10 +52,13 @@ public interface InputFile {
     /** Returns the decimal separator that files of this dialect normally use, if there is one. */
     Optional<DecimalSeparator> findConventionalSeparator();
 
-    /** Returns whether the dialect is also written with its conventional decimal separator between thousands. */
-    default boolean hasVaryingSeparator() {
+    /** Returns whether commas delimit the cells. Such a file has no decimal comma, unless a number shows one. */
+    default boolean isCommaDelimited() {
         return false;
     }
+
+    /** Refuses empty cells after the {@code columnCount} columns of {@code row}, if a delimiter within a value could cause them. */
+    default void checkTrailingCells(Row row, int columnCount) {}
 
     /** Returns the day that has the serial number 0. */
     default LocalDate getSerialEpoch() {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -16,6 +17,7 @@ import java.util.regex.Pattern;
 /** A Parquet file. Its values are read as text, which is exact, so that CSV's rules and messages apply to them. */
 final class ParquetFile implements InputFile {
     private static final long CELLS_PER_PART = 1 << 19;
+    private static final String ROW_NUMBER_COLUMN = "file_row_number";
     private static final Pattern NUMERIC_TYPE = Pattern.compile("FLOAT|DOUBLE|DECIMAL\\(.*\\)|U?(\\w+INT|INTEGER)");
 
     private final Path path;
@@ -91,16 +93,19 @@ final class ParquetFile implements InputFile {
 
         @Override
         public void readRows(Consumer<Row> consumer) {
-            String sql = """
-                    SELECT file_row_number, coalesce(COLUMNS(* EXCLUDE file_row_number)::VARCHAR, '')
-                    FROM read_parquet(%s, file_row_number = true) WHERE file_row_number >= %s AND file_row_number < %s
-                    """.formatted(source, startRow, endRow);
+            // A column of the file can hide DuckDB's row numbers. OFFSET is slower, since it reads the skipped rows.
+            String selection = header.stream().anyMatch(ROW_NUMBER_COLUMN::equalsIgnoreCase)
+                    ? "LIMIT %s OFFSET %s".formatted(endRow - startRow, startRow)
+                    : "WHERE %1$s >= %2$s AND %1$s < %3$s".formatted(ROW_NUMBER_COLUMN, startRow, endRow);
+            String sql =
+                    "SELECT coalesce(COLUMNS(*)::VARCHAR, '') FROM read_parquet(%s) %s".formatted(source, selection);
+            AtomicLong rowNumber = new AtomicLong(startRow);
             EmbeddedDuckDb.runQuery(path, sql, result -> {
                 String[] cells = new String[header.size()];
                 for (int index = 0; index < cells.length; index++) {
-                    cells[index] = result.getString(index + 2);
+                    cells[index] = result.getString(index + 1);
                 }
-                consumer.accept(new Row(result.getLong(1) + 1, Arrays.asList(cells), numericColumns::get));
+                consumer.accept(new Row(rowNumber.incrementAndGet(), Arrays.asList(cells), numericColumns::get));
             });
         }
     }

@@ -1,12 +1,19 @@
 package io.arimadb.cli.load.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.expression.type.DateTimeParser;
+import io.arimadb.expression.type.DateTimes;
 import io.arimadb.storage.ColumnType;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.Period;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -23,12 +30,13 @@ public final class DateFormats {
     private static final Pattern DATE_TIME = Pattern.compile(
             """
             ((mon|tue|wed|thu|fri|sat|sun)[a-z]*,?\\h+)?
-            (   (?<first>\\d{1,4}) (?<separator>[-/.]) (?<second>\\d{1,2}) \\k<separator> (?<third>\\d{1,4})
+            (   (?<first>\\d{1,4}) \\h? (?<separator>[-/.]) \\h? (?<second>\\d{1,2}) \\h? \\k<separator> \\h? (?<third>\\d{1,4}) \\.?
               | (?<compact>\\d{8})(?=[T\\h])
               | (?<dayBefore>\\d{1,2})? (st|nd|rd|th)? [-/.\\h]* (?<month>(%s)[a-z]*) [-/.\\h]*
                 ((?<dayAfter>\\d{1,2}) (st|nd|rd|th)? [-/,\\h]+)? (?<year>\\d{4}|\\d{2})
             )
-            (   [T,:\\h]+ (?<hour>\\d{1,2}) (?<minutes>:\\d{2}(:\\d{2}([.,]\\d+)?)?) \\h* (?<meridiem>[ap]m\\b)?
+            (   [T,:\\h]+ (?<hour>\\d{1,2}) [:.h] (?<minute>\\d{2}) ([:.] (?<seconds>\\d{2}([.,]\\d+)?))?
+                \\h* (?<meridiem>[ap]m\\b)?
                 \\h* (?<zone>[-+(*a-z].*)?
             )?
             """.formatted(String.join("|", MonthNames.ABBREVIATIONS)), Pattern.CASE_INSENSITIVE | Pattern.COMMENTS);
@@ -39,6 +47,9 @@ public final class DateFormats {
     private static final Pattern MONTH_AND_YEAR = Pattern.compile("(?<period>\\d{1,2})[-/](?<year>(19|20)\\d{2})");
     private static final Pattern YEAR_AND_QUARTER = Pattern.compile("(?<year>\\d{4})[-/ ]?[Qq](?<period>[1-4])");
     private static final Pattern QUARTER_AND_YEAR = Pattern.compile("[Qq](?<period>[1-4])[-/ ](?<year>\\d{4})");
+    private static final Pattern WEEK_DATE =
+            Pattern.compile("(?<year>\\d{4})[- ]?[Ww](?<week>\\d{1,2})(-?(?<day>[1-7]))?");
+    private static final Pattern COMPACT_WEEK = Pattern.compile("(19|20)\\d{2}(0[1-9]|[1-4]\\d|5[0-3])");
     private static final Pattern CLOCK_TIME = Pattern.compile("\\d{1,2}:\\d{2}.*");
 
     private DateFormats() {}
@@ -47,7 +58,9 @@ public final class DateFormats {
     public static Optional<ColumnType> findType(String text) {
         Matcher matcher = DATE_TIME.matcher(text);
         if (!matcher.matches()) {
-            return findStartOfMonth(text).map(_ -> ColumnType.DATE);
+            return findStartOfMonth(text).isPresent() || WEEK_DATE.matcher(text).matches()
+                    ? Optional.of(ColumnType.DATE)
+                    : Optional.empty();
         }
         if (matcher.group("hour") == null) {
             return Optional.of(ColumnType.DATE);
@@ -64,11 +77,28 @@ public final class DateFormats {
                 : Optional.empty();
     }
 
-    /** Returns 3 if {@code text} is a quarter, 1 if it is a month without a day, and otherwise 0. */
-    public static int countMonths(String text) {
+    /** Returns whether {@code text} can be a year followed by the number of a week, such as 202405. */
+    public static boolean isCompactWeek(String text) {
+        return COMPACT_WEEK.matcher(text).matches();
+    }
+
+    /** Returns whether {@code text} has three numbers that are no date in any order, as the code 2.4.517 has. */
+    public static boolean isImpossibleDate(String text) {
+        Matcher matcher = DATE_TIME.matcher(text);
+        return matcher.matches()
+                && matcher.group("first") != null
+                && Arrays.stream(DateOrder.values()).noneMatch(order -> order.isPlausible(getDateFields(matcher)));
+    }
+
+    /** Returns the length of a quarter, a month or a week without a day, and otherwise zero. */
+    public static Period findPeriod(String text) {
+        Matcher week = WEEK_DATE.matcher(text);
+        if (week.matches() && week.group("day") == null) {
+            return Period.ofWeeks(1);
+        }
         if (YEAR_AND_QUARTER.matcher(text).matches()
                 || QUARTER_AND_YEAR.matcher(text).matches()) {
-            return 3;
+            return Period.ofMonths(3);
         }
         Matcher named = DATE_TIME.matcher(text);
         Matcher compact = COMPACT_DATE_TIME.matcher(text);
@@ -78,7 +108,7 @@ public final class DateFormats {
                         && named.group("month") != null
                         && named.group("dayBefore") == null
                         && named.group("dayAfter") == null);
-        return isMonth ? 1 : 0;
+        return Period.ofMonths(isMonth ? 1 : 0);
     }
 
     /** Returns whether {@code values} are times of day without a colon, such as 30, 100 and 1330. */
@@ -129,8 +159,7 @@ public final class DateFormats {
         Matcher matcher = DATE_TIME.matcher(text);
         if (!startsWithYear(text) && matcher.matches() && matcher.group("first") != null) {
             Arrays.stream(DateOrder.values())
-                    .filter(order -> order.isPlausible(
-                            List.of(matcher.group("first"), matcher.group("second"), matcher.group("third"))))
+                    .filter(order -> order.isPlausible(getDateFields(matcher)))
                     .forEach(orders::add);
         }
         return orders;
@@ -144,10 +173,11 @@ public final class DateFormats {
         Matcher matcher = DATE_TIME.matcher(text);
         if (!matcher.matches()) {
             return findStartOfMonth(text)
+                    .or(() -> findWeekDate(text))
                     .or(() -> expandCompactText(text))
                     .orElseThrow(() -> new InvalidInputException(
                             DecimalSeparator.isNumber(text)
-                                    ? "expected a date or time (for a spreadsheet's serial numbers, pass --serial-dates)"
+                                    ? "expected a date or time (for a spreadsheet's serial numbers, pass --serial-dates; for weeks such as 202405, --iso-weeks)"
                                     : "expected a date or time, such as 2024-01-31 or 2024-01-31 13:30:00"));
         }
         LocalDate date = findDate(matcher, order)
@@ -159,18 +189,56 @@ public final class DateFormats {
         if (matcher.group("hour") == null) {
             return date.toString();
         }
-        return date + " " + getHourOfDay(matcher) + matcher.group("minutes").replace(',', '.') + " "
+        return date + " " + getHourOfDay(matcher) + ":" + matcher.group("minute") + ":"
+                + requireNonNullElse(matcher.group("seconds"), "00").replace(',', '.') + " "
                 + Strings.nullToEmpty(matcher.group("zone"));
+    }
+
+    /** Parses a result of {@link #toIsoText}, and ignores its offset or zone. */
+    public static LocalDateTime parseLocalTime(String isoText) {
+        byte[] bytes = isoText.substring(0, findZoneIndex(isoText)).getBytes(UTF_8);
+        return DateTimes.toLocalDateTime(DateTimeParser.parseTimestamp(bytes, 0, bytes.length));
     }
 
     /** A test without the pattern, since it runs for every row. The ISO parser rejects what passes wrongly. */
     private static boolean isIsoText(String text) {
         return startsWithYear(text)
                 && (text.charAt(4) == '-' || text.charAt(4) == '/' || text.indexOf(':') > MIN_DATE_LENGTH)
-                && text.charAt(4) != '.'
+                && !hasOtherNotation(text)
                 && text.indexOf(',') < 0
                 && text.indexOf('M') < 0
                 && text.indexOf('m') < 0;
+    }
+
+    /** Returns whether a character before the first colon shows a form such as 2024.01.31, 2024 / 01 / 31, 13.30, 13h30 or 2024-W05. */
+    private static boolean hasOtherNotation(String text) {
+        for (int index = 4; index < text.length() && text.charAt(index) != ':'; index++) {
+            char next = text.charAt(index);
+            if (next == '.' || next == 'h' || next == 'W' || next == 'w' || (next == ' ' && index < 6)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static List<String> getDateFields(Matcher matcher) {
+        return List.of(matcher.group("first"), matcher.group("second"), matcher.group("third"));
+    }
+
+    /** Returns the date of an ISO 8601 week date such as 2024-W05-3, or the Monday of a week such as 2024-W05. */
+    private static Optional<String> findWeekDate(String text) {
+        Matcher matcher = WEEK_DATE.matcher(text);
+        if (!matcher.matches()) {
+            return Optional.empty();
+        }
+        String weekDate = matcher.group("year") + "-W" + Strings.padStart(matcher.group("week"), 2, '0') + "-"
+                + requireNonNullElse(matcher.group("day"), "1");
+        try {
+            return Optional.of(
+                    LocalDate.parse(weekDate, DateTimeFormatter.ISO_WEEK_DATE).toString());
+        } catch (DateTimeParseException _) {
+            throw new InvalidInputException("not a valid ISO week");
+        }
     }
 
     private static boolean startsWithYear(String text) {
@@ -211,8 +279,7 @@ public final class DateFormats {
     private static Optional<LocalDate> findDate(Matcher matcher, DateOrder order) {
         String first = matcher.group("first");
         if (first != null) {
-            return (first.length() == 4 ? DateOrder.YMD : order)
-                    .findDate(List.of(first, matcher.group("second"), matcher.group("third")));
+            return (first.length() == 4 ? DateOrder.YMD : order).findDate(getDateFields(matcher));
         }
         String compact = matcher.group("compact");
         if (compact != null) {

@@ -5,12 +5,21 @@ import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The order of day, month and year in a date of three numbers. */
 public enum DateOrder {
     DMY,
     MDY,
     YMD;
+
+    /** Names the fields whose position differs among {@code orders}, which are two or three. */
+    public static String describeAmbiguousFields(Set<DateOrder> orders) {
+        if (!orders.contains(YMD)) {
+            return "day and month";
+        }
+        return orders.contains(MDY) ? "day, month and year" : "day and year";
+    }
 
     /** Returns whether each of the three {@code fields} is in its range, even if the month lacks that day. */
     boolean isPlausible(List<String> fields) {

@@ -1,15 +1,12 @@
 package io.arimadb.cli.load.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Sets;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.expression.type.DateTimeParser;
-import io.arimadb.expression.type.DateTimes;
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,6 +21,8 @@ public final class TimeRanges {
 
     private static final Pattern CLOCK_RANGE = Pattern.compile(
             "(?<start>[^:]*?(?<iso>\\dT)?(?<startClock>\\d{1,2}:\\d{2})(?<startSeconds>:\\d{2})?)-(?<endClock>\\d{1,2}:\\d{2})(?<endSeconds>:\\d{2})?");
+    private static final Pattern HOUR_RANGE =
+            Pattern.compile("(?<start>[01]?\\d|2[0-3])\\h*[-–—]\\h*(?<end>[01]?\\d|2[0-4])");
     private static final int MAX_SHORT_RANGE_MINUTES = 120;
     private static final int MAX_OFFSET_MINUTES = 12 * 60;
     /** The offsets west of Greenwich that are not whole hours: Newfoundland, Venezuela and the Marquesas. */
@@ -48,6 +47,19 @@ public final class TimeRanges {
             }
             Matcher matcher = CLOCK_RANGE.matcher(text);
             return matcher.matches() ? matcher.group("start") : text;
+        }
+
+        /** Returns the end of {@code text} if it is such a range. */
+        Optional<String> findEnd(String text) {
+            if (this == NONE) {
+                return Optional.empty();
+            }
+            Matcher matcher = CLOCK_RANGE.matcher(text);
+            return findSeparatedRange(text)
+                    .map(RangeText::end)
+                    .or(() -> this == CLOCK && matcher.matches()
+                            ? Optional.of(text.substring(matcher.start("endClock")))
+                            : Optional.empty());
         }
     }
 
@@ -148,21 +160,19 @@ public final class TimeRanges {
         return findSeparatedRange(text).map(range -> range.start + range.zone).orElse(text);
     }
 
-    /** Returns the whole days from the start of a range to its end, or 0 unless {@code text} has two valid dates. */
-    public static long countDays(String text, DateOrder order) {
-        try {
-            return findSeparatedRange(text)
-                    .map(range -> (parseLocalMicros(range.end, order) - parseLocalMicros(range.start, order))
-                            / DateTimes.MICROS_PER_DAY)
-                    .orElse(0L);
-        } catch (ArimadbException e) {
-            return 0;
-        }
+    /** Parses the {@code end} of a range. A time of day is on the date of {@code start} or the next. */
+    public static LocalDateTime parseEnd(String end, LocalDateTime start, DateOrder order) {
+        boolean hasDate = DateFormats.findType(end).isPresent();
+        LocalDateTime time = DateFormats.parseLocalTime(
+                DateFormats.toIsoText(hasDate ? end : start.toLocalDate() + " " + end, order));
+        // An end less than an hour before the start is in the hour that repeats.
+        return hasDate || time.isAfter(start.minusHours(1)) ? time : time.plusDays(1);
     }
 
-    private static long parseLocalMicros(String text, DateOrder order) {
-        byte[] bytes = DateFormats.toIsoText(text, order).getBytes(UTF_8);
-        return DateTimeParser.parseTimestamp(bytes, 0, bytes.length);
+    /** Rewrites a range of whole hours such as {@code 13 - 14} as {@code 13:00 - 14:00}. Returns other text unchanged. */
+    public static String expandHourRange(String text) {
+        Matcher matcher = HOUR_RANGE.matcher(text);
+        return matcher.matches() ? matcher.group("start") + ":00 - " + matcher.group("end") + ":00" : text;
     }
 
     private static Optional<RangeText> findSeparatedRange(String text) {

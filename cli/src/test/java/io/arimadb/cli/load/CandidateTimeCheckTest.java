@@ -1,0 +1,84 @@
+package io.arimadb.cli.load;
+
+import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
+import static io.arimadb.cli.load.LoadedFile.loadWithAdvice;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CandidateTimeCheckTest {
+    private static final LocalDateTime START = LocalDateTime.parse("2024-05-14T18:00");
+    private static final int ROW_COUNT = 12;
+
+    @TempDir
+    Path directory;
+
+    /** In a row format, 1$ is the start of the reading, 2$ its end and 3$ the time at which it was received. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            day,start,received_at | %1$tF,%1$tR,%3$tF %3$tT  | 60   | --time-column day --time-of-day-column start
+            received_at,day,start | %3$tF %3$tT,%1$tF,%1$tR  | 1    | --time-column day --time-of-day-column start
+            day,hours,received_at | %1$tF,%1$tH - %2$tH,%3$tF %3$tT | 60 | --time-column day --time-of-day-column hours
+            received_at,start     | %3$tF %3$tT,%1$tF %1$tR  | 60   | --time-column start
+            start,received_at     | %1$tF %1$tR,%3$tF %3$tT  | 60   | --time-column start
+            end,start             | %2$tF %2$tR,%1$tF %1$tR  | 60   | --time-column start
+            """)
+    void refusesTimesThatDisagreeUnlessOptionChooses(String header, String rowFormat, int stepMinutes, String options)
+            throws Exception {
+        Path file = writeSeries(header, rowFormat, stepMinutes);
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("line 2", "different times", options);
+        loadIntoNewTable(file, options.split(" ")).assertIsSeries(START.toString(), stepMinutes, ROW_COUNT);
+    }
+
+    @Test
+    void refusesAuditTimestampBesideDailyReadings() throws Exception {
+        Path file = writeSeries("day,received_at", "%1$tF,%2$tF 03:00:00", 1440);
+
+        loadWithAdvice(file).assertIsSeries("2024-05-14T00:00", 1440, ROW_COUNT);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            time,day          | %1$tF %1$tR,%1$tF
+            day,clock,time    | %1$tF,%1$tR,%1$tF %1$tT
+            time,month        | %1$tF %1$tR,%1$tY-%1$tm
+            time,exported_at  | %1$tF %1$tR,2024-06-01 09:00
+            start,end         | %1$tF %1$tR,%2$tF %2$tR
+            utc,local         | %1$tFT%1$tRZ,%2$tFT%2$tR+01:00
+            """)
+    void acceptsColumnsThatDescribeTheSameTime(String header, String rowFormat) throws Exception {
+        loadIntoNewTable(writeSeries(header, rowFormat, 60)).assertIsSeries(START.toString(), 60, ROW_COUNT);
+    }
+
+    @Test
+    void columnWithMissingValuesIsNoCandidate() throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("data.csv"),
+                "time,corrected_at,v\n2024-05-14 18:00,,0\n2024-05-14 19:00,2024-06-01 09:00,1\n");
+
+        loadIntoNewTable(file).assertIsSeries(START.toString(), 60, 2);
+    }
+
+    private Path writeSeries(String header, String rowFormat, int stepMinutes) throws IOException {
+        List<String> lines = new ArrayList<>(List.of(header + ",v"));
+        for (long index = 0; index < ROW_COUNT; index++) {
+            LocalDateTime start = START.plusMinutes(index * stepMinutes);
+            lines.add(rowFormat.formatted(
+                            start,
+                            start.plusMinutes(stepMinutes),
+                            start.plusHours(5).plusSeconds(37 * index))
+                    + "," + index);
+        }
+        return Files.write(directory.resolve("data.csv"), lines);
+    }
+}
