@@ -1,6 +1,7 @@
 package io.arimadb.model.kernel;
 
 import static io.arimadb.model.DoubleDoubles.getSumError;
+import static io.arimadb.model.kernel.Differences.subtractLag;
 import static io.arimadb.model.kernel.FilterGraph.MAX_TILE_LENGTH;
 import static io.arimadb.model.kernel.VectorKernel.SPECIES;
 
@@ -167,18 +168,6 @@ final class DifferencedRows {
             double low = lowElements[i + distance] - lowElements[i] + getSumError(elements[i + distance], -elements[i]);
             elements[i] = high + low;
             lowElements[i] = getSumError(high, low);
-        }
-    }
-
-    private static void subtractLag(double[] values, int firstIndex, int distance, double[] target, int count) {
-        int i = 0;
-        for (; i < SPECIES.loopBound(count); i += SPECIES.length()) {
-            DoubleVector.fromArray(SPECIES, values, firstIndex + i + distance)
-                    .sub(DoubleVector.fromArray(SPECIES, values, firstIndex + i))
-                    .intoArray(target, i);
-        }
-        for (; i < count; i++) {
-            target[i] = values[firstIndex + i + distance] - values[firstIndex + i];
         }
     }
 }

@@ -4,10 +4,12 @@ import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import io.arimadb.model.series.ChunkValues;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.util.Collections;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.Vector;
 import jdk.incubator.vector.VectorSpecies;
@@ -16,21 +18,21 @@ import jdk.incubator.vector.VectorSpecies;
  * The bytecode of a generated loop's operations, on doubles or on vectors of them. Operands are on the stack; an {@code
  * address} pushes an array and an index.
  */
-enum InstructionSet {
+public enum InstructionSet {
     SCALAR(TypeKind.DOUBLE, 1) {
         @Override
-        void emitLoad(CodeBuilder code, Runnable address) {
+        public void emitLoad(CodeBuilder code, Runnable address) {
             address.run();
             code.daload();
         }
 
         @Override
-        void emitBroadcast(CodeBuilder code, Runnable value) {
+        public void emitBroadcast(CodeBuilder code, Runnable value) {
             value.run();
         }
 
         @Override
-        void emitStore(CodeBuilder code, int valueSlot, Runnable address) {
+        public void emitStore(CodeBuilder code, int valueSlot, Runnable address) {
             address.run();
             code.dload(valueSlot).dastore();
         }
@@ -48,7 +50,7 @@ enum InstructionSet {
 
     VECTOR(TypeKind.REFERENCE, VectorKernel.SPECIES.length()) {
         @Override
-        void emitLoad(CodeBuilder code, Runnable address) {
+        public void emitLoad(CodeBuilder code, Runnable address) {
             emitSpecies(code);
             address.run();
             code.invokestatic(
@@ -58,7 +60,7 @@ enum InstructionSet {
         }
 
         @Override
-        void emitBroadcast(CodeBuilder code, Runnable value) {
+        public void emitBroadcast(CodeBuilder code, Runnable value) {
             emitSpecies(code);
             value.run();
             code.invokestatic(
@@ -66,7 +68,7 @@ enum InstructionSet {
         }
 
         @Override
-        void emitStore(CodeBuilder code, int valueSlot, Runnable address) {
+        public void emitStore(CodeBuilder code, int valueSlot, Runnable address) {
             code.aload(valueSlot);
             address.run();
             code.invokevirtual(
@@ -75,16 +77,16 @@ enum InstructionSet {
 
         @Override
         void emitAdd(CodeBuilder code) {
-            code.invokevirtual(CD_DOUBLE_VECTOR, "add", MethodTypeDesc.of(CD_DOUBLE_VECTOR, CD_VECTOR));
+            emitVectorCall(code, "add", 1);
         }
 
         @Override
         void emitFma(CodeBuilder code) {
-            code.invokevirtual(CD_DOUBLE_VECTOR, "fma", MethodTypeDesc.of(CD_DOUBLE_VECTOR, CD_VECTOR, CD_VECTOR));
+            emitVectorCall(code, "fma", 2);
         }
 
         private void emitSpecies(CodeBuilder code) {
-            code.getstatic(ClassDesc.of(VectorKernel.class.getName()), "SPECIES", CD_SPECIES);
+            code.getstatic(ClassDesc.of(ChunkValues.class.getName()), "SPECIES", CD_SPECIES);
         }
     };
 
@@ -105,6 +107,14 @@ enum InstructionSet {
         return laneCount == 1 ? SCALAR : VECTOR;
     }
 
+    /** Calls a method of {@link DoubleVector} that takes {@code argumentCount} vectors and returns one. */
+    public static void emitVectorCall(CodeBuilder code, String methodName, int argumentCount) {
+        code.invokevirtual(
+                CD_DOUBLE_VECTOR,
+                methodName,
+                MethodTypeDesc.of(CD_DOUBLE_VECTOR, Collections.nCopies(argumentCount, CD_VECTOR)));
+    }
+
     TypeKind getValueKind() {
         return valueKind;
     }
@@ -113,12 +123,12 @@ enum InstructionSet {
         return registerLaneCount;
     }
 
-    abstract void emitLoad(CodeBuilder code, Runnable address);
+    public abstract void emitLoad(CodeBuilder code, Runnable address);
 
     /** Fills a register with the double that {@code value} pushes. */
-    abstract void emitBroadcast(CodeBuilder code, Runnable value);
+    public abstract void emitBroadcast(CodeBuilder code, Runnable value);
 
-    abstract void emitStore(CodeBuilder code, int valueSlot, Runnable address);
+    public abstract void emitStore(CodeBuilder code, int valueSlot, Runnable address);
 
     abstract void emitAdd(CodeBuilder code);
 

@@ -1,17 +1,13 @@
 package io.arimadb.model.kernel;
 
-import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
-import static java.lang.constant.ConstantDescs.INIT_NAME;
-import static java.lang.constant.ConstantDescs.MTD_void;
 
 import io.arimadb.model.kernel.Program.Filter;
 import io.arimadb.model.kernel.Program.Operand;
 import io.arimadb.model.kernel.Program.Product;
 import io.arimadb.model.kernel.Program.Term;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
@@ -72,28 +68,9 @@ final class LoopGenerator {
                 .toArray(int[][]::new);
     }
 
-    /** Returns an instance of a new hidden class, which is unloaded once the instance is unreachable. */
     static Loop generateLoop(Loop.Shape shape) {
-        ClassDesc name = ClassDesc.of(Loop.class.getPackageName(), "GeneratedLoop");
-        byte[] classBytes = ClassFile.of().build(name, type -> {
-            // This version needs no stack map frames, whose computation is most of the cost of generating a class.
-            type.withVersion(ClassFile.JAVA_5_VERSION, 0);
-            type.withInterfaceSymbols(ClassDesc.of(Loop.class.getName()));
-            type.withMethodBody(INIT_NAME, MTD_void, ClassFile.ACC_PUBLIC, LoopGenerator::emitConstructor);
-            type.withMethodBody(
-                    "runSteps", RUN_STEPS, ClassFile.ACC_PUBLIC, code -> new LoopGenerator(shape, code).emitMethod());
-        });
-        try {
-            Class<?> loopClass =
-                    MethodHandles.lookup().defineHiddenClass(classBytes, true).lookupClass();
-            return loopClass.asSubclass(Loop.class).getConstructor().newInstance();
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("cannot instantiate the generated loop for " + shape, e);
-        }
-    }
-
-    private static void emitConstructor(CodeBuilder code) {
-        code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_();
+        return LoopCompiler.defineLoop(
+                MethodHandles.lookup(), Loop.class, RUN_STEPS, code -> new LoopGenerator(shape, code).emitMethod());
     }
 
     private void emitMethod() {

@@ -26,7 +26,7 @@ public enum Precision {
     }
 
     /** Returns the counterpart in this precision of a relative tolerance for {@link #DOUBLE}. */
-    public double scaleTolerance(double tolerance) {
+    double scaleTolerance(double tolerance) {
         return tolerance * toleranceScale;
     }
 

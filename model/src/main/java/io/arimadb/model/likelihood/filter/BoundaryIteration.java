@@ -17,8 +17,10 @@ final class BoundaryIteration {
     /** A relative mismatch moves a coefficient by about that many standard errors. */
     static final double TOLERANCE = 1e-8;
 
+    private static final double COMPENSATED_TOLERANCE = 1e-14;
+
     /** A mismatch up to this is the filter's own rounding error, if another round does not reduce it. */
-    private static final double MAX_STALLED_MISMATCH = 1e-6;
+    private static final double MAX_STALLED_MISMATCH = 1e-5;
 
     private static final double MIN_REDUCTION = 10;
     private static final int MAX_ROUND_COUNT = 6;
@@ -87,7 +89,7 @@ final class BoundaryIteration {
         double previous = relativeMismatch;
         relativeMismatch = mismatch.toRelativeError(sweep.sums());
         roundCount++;
-        isFinished = relativeMismatch <= precision.scaleTolerance(TOLERANCE)
+        isFinished = relativeMismatch <= (precision == Precision.DOUBLE ? TOLERANCE : COMPENSATED_TOLERANCE)
                 || !(relativeMismatch * MIN_REDUCTION < previous)
                 || roundCount == MAX_ROUND_COUNT;
         return mismatch;

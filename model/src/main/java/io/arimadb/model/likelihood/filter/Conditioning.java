@@ -10,7 +10,7 @@ import org.apache.commons.numbers.core.DD;
 /** How much a model's filter amplifies rounding errors, and how fast it forgets its state. Neither depends on the chunks. */
 final class Conditioning {
     /** The largest variance gain of the inverse AR or MA polynomial that runs in doubles; see journal/row-filter.md. */
-    private static final double MAX_VARIANCE_GAIN = 1e11;
+    private static final double MAX_VARIANCE_GAIN = 1e8;
 
     private static final double DECAYED_WEIGHT = 1e-16;
 

@@ -51,8 +51,17 @@ final class LaneFilter {
         boolean isDouble = model.precision == Precision.DOUBLE;
         negligibleMagnitude = NEGLIGIBLE_MAGNITUDE * (isDouble ? 1 : NEGLIGIBLE_MAGNITUDE);
         buffers = new FilterBuffers(model.shape, model.precision, model.encodeWeights(), lanes.count(), blockLength);
-        kernel = isDouble ? new ScalarFilterKernel(model.shape, buffers.weights) : new CompensatedFilterKernel();
+        kernel = createKernel(buffers);
         block = new RowBlock(model, rows, lanes, buffers, blockLength);
+    }
+
+    private static FilterKernel createKernel(FilterBuffers buffers) {
+        if (buffers.precision == Precision.COMPENSATED) {
+            return new CompensatedFilterKernel();
+        }
+        return buffers.laneCount == 1
+                ? new ScalarFilterKernel(buffers.shape, buffers.weights)
+                : new VectorFilterKernel(buffers.shape, buffers.weights);
     }
 
     /** Returns a bound on the numbers that one lane of {@code laneLength} rows takes. */
@@ -177,21 +186,20 @@ final class LaneFilter {
     }
 
     private Tile planTile(int step) {
-        if (block.requiresFullTier(step)) {
-            if (step % DECAY_CHECK_INTERVAL == 0) {
-                clearDecayedCovariances();
-            }
-            int endStep = Math.min(step - step % TILE_LENGTH + TILE_LENGTH, block.findNextSegmentStep(step));
-            return new Tile(step, endStep - step, Tier.FULL, block.getSegments(step));
-        }
-        Tier tier = clearDecayedCovariances() ? Tier.NO_COVARIANCE : Tier.MA_BLOCK;
-        int maxEndStep =
-                Math.min(block.getStepCount(), tier == Tier.MA_BLOCK ? step + DECAY_CHECK_INTERVAL : blockLength);
-        int endStep = step + TILE_LENGTH;
-        while (endStep < maxEndStep && !block.requiresFullTier(endStep)) {
+        boolean isFull = block.requiresFullTier(step);
+        boolean isZero = (!isFull || step % DECAY_CHECK_INTERVAL == 0) && clearDecayedCovariances();
+        Tier tier = isFull ? Tier.FULL : isZero ? Tier.NO_COVARIANCE : Tier.MA_BLOCK;
+        // The product of the variances must not overflow within a tile, and a long state may start with a large one for
+        // each row.
+        int maxLength = size > TILE_LENGTH ? TILE_LENGTH : DECAY_CHECK_INTERVAL;
+        int maxEndStep = Math.min(
+                block.findNextSegmentStep(step),
+                tier == Tier.NO_COVARIANCE ? blockLength : step - step % maxLength + maxLength);
+        int endStep = step - step % TILE_LENGTH + TILE_LENGTH;
+        while (endStep < maxEndStep && block.requiresFullTier(endStep) == isFull) {
             endStep += TILE_LENGTH;
         }
-        return new Tile(step, Math.min(endStep, maxEndStep) - step, tier, List.of());
+        return new Tile(step, Math.min(endStep, maxEndStep) - step, tier, block.getSegments(step));
     }
 
     private void smoothBlock(SumAccumulator sums) {

@@ -1,5 +1,7 @@
 package io.arimadb.model.likelihood.filter;
 
+import com.google.common.primitives.Ints;
+import io.arimadb.model.kernel.Differences;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.filter.FilterRows.Lanes;
 import io.arimadb.model.series.RowMask;
@@ -28,7 +30,9 @@ final class RowBlock {
     private final FilterRows rows;
     private final Lanes lanes;
     private final FilterBuffers buffers;
-    private final List<Integer> differencePeriods;
+    private final int[] differencePeriods;
+    private final int differencingLag;
+    private final int size;
 
     /** The number of steps that are read before a block: a long gap's last row, the lag rows, and the full tier after them. */
     private final int contextLength;
@@ -45,8 +49,10 @@ final class RowBlock {
         this.rows = rows;
         this.lanes = lanes;
         this.buffers = buffers;
-        differencePeriods = model.spec.order().listDifferencePeriods();
-        contextLength = model.shape.getHistoryLength() + model.shape.getSize();
+        differencePeriods = Ints.toArray(model.spec.order().listDifferencePeriods());
+        differencingLag = model.spec.order().getDifferencingLag();
+        size = model.shape.getSize();
+        contextLength = model.shape.getHistoryLength() + size;
         rawValues = new double[(contextLength + maxStepCount) * lanes.count()];
         codes = new byte[rawValues.length + Long.BYTES];
         isFullTile = new boolean[Math.ceilDiv(maxStepCount, TILE_LENGTH)];
@@ -140,7 +146,7 @@ final class RowBlock {
             readingCount -= 1 - (int) buffers.missing[offset];
             buffers.missing[offset] = 1;
         }
-        int lastStep = Math.min(step + model.shape.getSize(), stepCount - 1);
+        int lastStep = Math.min(step + size, stepCount - 1);
         for (int tile = Math.max(0, step) / TILE_LENGTH; tile * TILE_LENGTH <= lastStep; tile++) {
             isFullTile[tile] = true;
         }
@@ -148,27 +154,29 @@ final class RowBlock {
 
     private void differenceValues() {
         int laneCount = lanes.count();
-        int firstIndex = (contextLength - model.spec.order().getDifferencingLag()) * laneCount;
-        int endIndex = (contextLength + stepCount) * laneCount;
-        for (int period : differencePeriods) {
-            int distance = period * laneCount;
-            endIndex -= distance;
-            for (int i = firstIndex; i < endIndex; i++) {
-                rawValues[i] = rawValues[i + distance] - rawValues[i];
-            }
-        }
+        int count = (differencingLag + stepCount) * laneCount;
+        int firstIndex = (contextLength - differencingLag) * laneCount;
         double[] values = buffers.values;
-        System.arraycopy(rawValues, firstIndex, values, 0, stepCount * laneCount);
+        if (differencePeriods.length == 0) {
+            System.arraycopy(rawValues, firstIndex, values, 0, count);
+        }
+        for (int i = 0; i < differencePeriods.length; i++) {
+            int distance = differencePeriods[i] * laneCount;
+            count -= distance;
+            double[] target = i == differencePeriods.length - 1 ? values : rawValues;
+            Differences.subtractLag(rawValues, i == 0 ? firstIndex : 0, distance, target, count);
+        }
         if (model.expanded.hasMean()) {
-            DD mean = model.expanded.getMean();
-            for (int i = 0; i < stepCount * laneCount; i++) {
-                values[i] = values[i] - mean.hi() - mean.lo();
+            double high = model.expanded.getMean().hi();
+            double low = model.expanded.getMean().lo();
+            for (int i = 0; i < count; i++) {
+                values[i] = values[i] - high - low;
             }
         }
     }
 
     private void differenceWithCompensation() {
-        int firstIndex = contextLength - model.spec.order().getDifferencingLag();
+        int firstIndex = contextLength - differencingLag;
         DD[] values = model.differenceValues(Arrays.copyOfRange(rawValues, firstIndex, contextLength + stepCount));
         for (int step = 0; step < stepCount; step++) {
             buffers.writeNumber(buffers.values, step, 0, values[step]);

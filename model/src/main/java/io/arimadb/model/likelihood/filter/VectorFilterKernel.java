@@ -1,0 +1,105 @@
+package io.arimadb.model.likelihood.filter;
+
+import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
+import static io.arimadb.model.series.ChunkValues.SPECIES;
+
+import io.arimadb.model.kernel.LoopCompiler;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.filter.FilterShape.Tier;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs all lanes of a chunk in generated vector loops. Until the JIT compiler has optimized a loop, its tiles run on the {@link
+ * ScalarFilterKernel}, which gives the same bits. Not thread-safe, but all instances share the loops.
+ */
+final class VectorFilterKernel implements FilterKernel {
+    /** The scalar kernel runs this many steps in about a quarter of the time that a compilation takes. */
+    private static final long COMPILATION_STEP_COUNT = 100_000;
+
+    private static final int MAX_ROUND_COUNT = 4000;
+    private static final int MAX_ATTEMPT_COUNT = 3;
+    private static final Logger LOG = LoggerFactory.getLogger(VectorFilterKernel.class);
+
+    /** Bounded, because the state's size is. */
+    private static final Map<TileLoop.Key, TieredLoop> LOOPS = new ConcurrentHashMap<>();
+
+    private final FilterKernel scalarKernel;
+
+    /** Indexed by operation, then by tier. */
+    private final TieredLoop[][] loops;
+
+    private static final class TieredLoop {
+        final TileLoop.Key key;
+        final AtomicLong scalarStepCount = new AtomicLong();
+        volatile @Nullable TileLoop compiled;
+
+        TieredLoop(TileLoop.Key key) {
+            this.key = key;
+        }
+
+        /** C2 sometimes leaves vector operations out of line, and never compiles that class again, so it tries new ones. */
+        synchronized void compile() {
+            for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && compiled == null; attempt++) {
+                TileLoop loop = TileLoopGenerator.generateLoop(key);
+                FilterShape shape = key.shape();
+                FilterBuffers zeros = new FilterBuffers(
+                        shape,
+                        Precision.DOUBLE,
+                        new double[3 * shape.getSize()],
+                        LANE_COUNT,
+                        LoopCompiler.MAX_STEP_COUNT);
+                if (LoopCompiler.awaitCompilation(
+                        stepCount -> loop.runSteps(zeros, 0, 0, stepCount), MAX_ROUND_COUNT)) {
+                    compiled = loop;
+                }
+            }
+            if (compiled == null) {
+                LOG.warn("The JIT compiler did not optimize the loop {}; it stays on the scalar kernel", key);
+            }
+        }
+    }
+
+    VectorFilterKernel(FilterShape shape, double[] weights) {
+        scalarKernel = new ScalarFilterKernel(shape, weights);
+        loops = Arrays.stream(Operation.values())
+                .map(operation -> Arrays.stream(Tier.values())
+                        .map(tier -> getLoop(new TileLoop.Key(shape, operation, tier)))
+                        .toArray(TieredLoop[]::new))
+                .toArray(TieredLoop[][]::new);
+    }
+
+    /** Blocks until the loop is in use, and returns whether the JIT compiler has optimized it. */
+    static boolean compileLoop(TileLoop.Key key) {
+        TieredLoop loop = getLoop(key);
+        loop.compile();
+        return loop.compiled != null;
+    }
+
+    @Override
+    @SuppressWarnings("EnumOrdinal")
+    public void runTile(Operation operation, Tier tier, FilterBuffers buffers, int firstStep, int stepCount) {
+        TieredLoop loop = loops[operation.ordinal()][tier.ordinal()];
+        TileLoop compiled = loop.compiled;
+        if (compiled != null) {
+            for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
+                compiled.runSteps(buffers, lane, firstStep, stepCount);
+            }
+            return;
+        }
+        scalarKernel.runTile(operation, tier, buffers, firstStep, stepCount);
+        long previousCount = loop.scalarStepCount.getAndAdd(stepCount);
+        if (previousCount < COMPILATION_STEP_COUNT && previousCount + stepCount >= COMPILATION_STEP_COUNT) {
+            LoopCompiler.EXECUTOR.execute(loop::compile);
+        }
+    }
+
+    private static TieredLoop getLoop(TileLoop.Key key) {
+        return LOOPS.computeIfAbsent(key, TieredLoop::new);
+    }
+}
