@@ -77,9 +77,9 @@ class GapSolverTest {
 
     @Test
     void weeklyOrderMatchesTheRowFilter() {
-        FilterCase testCase = FilterCase.simulate("(2,0,1)(1,0,1)[48](0,1,1)[336]", "1.3 -0.35 0.2 0.6 -0.3 -0.9", 1200)
+        FilterCase testCase = FilterCase.simulate("(2,0,1)(1,0,1)[48](0,1,1)[336]", "1.3 -0.35 0.2 0.6 -0.3 -0.9", 1600)
                 .withGaps(0.1, 1)
-                .withGap(330, 320)
+                .withGap(300, 400)
                 .withStationaryStart(true);
         LikelihoodSums expected = runFilter(testCase);
         assertSumsMatch(solveSequentially(testCase, new StageSolver()), expected, TOLERANCE);
