@@ -160,6 +160,7 @@ final class ScheduledChunkJob implements Job {
         private @Nullable RelayGroup relayGroup;
         private final ContentionProbe probe;
         private boolean isStraggler;
+        private boolean hasNewEviction;
         private long startNanos;
         /** Only a pass takes a time that depends on the rows and on the worker's speed. */
         private volatile boolean isPass;
@@ -220,7 +221,7 @@ final class ScheduledChunkJob implements Job {
             for (int index : response.getMissingIndexesList()) {
                 if (Collections.binarySearch(assignment.indexes(), index) >= 0) {
                     placement.removeHolder(chunks.get(index), getWorkerId());
-                    evictingWorkerIds.put(chunks.get(index), getWorkerId());
+                    hasNewEviction |= evictingWorkerIds.put(chunks.get(index), getWorkerId());
                 }
             }
             if (response.getMissingIndexesCount() > 0) {
@@ -247,6 +248,11 @@ final class ScheduledChunkJob implements Job {
                     sharing.offerHelp(getWorkerId());
                 }
             }
+        }
+
+        @Override
+        public boolean wasAssignmentOutdated() {
+            return hasNewEviction;
         }
 
         @Override

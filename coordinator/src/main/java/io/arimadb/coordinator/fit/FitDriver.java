@@ -17,6 +17,8 @@ import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressRequest;
 import io.arimadb.rpc.proto.ProgressResponse;
+import io.arimadb.rpc.block.BlockMessages;
+import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,9 @@ import org.slf4j.LoggerFactory;
 final class FitDriver implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(FitDriver.class);
 
+    /** The workers' memory and a search's wait for workers change without a wakeup. */
+    private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(250);
+
     private final Catalog catalog;
     private final SeriesSource seriesSource;
     private final Duration waitTimeout;
@@ -56,6 +61,10 @@ final class FitDriver implements AutoCloseable {
     private record RunningSearch(SearchQueue.Entry entry, Search search, List<FitGroup> groups, List<Thread> threads) {
         int getThreadCount() {
             return groups.stream().mapToInt(FitGroup::getThreadCount).sum();
+        }
+
+        boolean isWaitingForWorkers() {
+            return groups.stream().anyMatch(FitGroup::isWaitingForWorkers);
         }
     }
 
@@ -89,8 +98,10 @@ final class FitDriver implements AutoCloseable {
 
     private void runRound() throws InterruptedException {
         // After a failure the next round does not wait, since the wakeup that it would need is consumed.
-        if (!isRoundUnfinished) {
+        if (!isRoundUnfinished && queue.isEmpty()) {
             wakeups.acquire();
+        } else if (!isRoundUnfinished) {
+            var _ = wakeups.tryAcquire(QUEUE_POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
         }
         wakeups.drainPermits();
         isRoundUnfinished = true;
@@ -103,27 +114,25 @@ final class FitDriver implements AutoCloseable {
         stopSearchesExcept(snapshots.keySet());
         crashHistory.retainScores(snapshots.keySet().stream().map(state::getSearch));
         snapshots.tailMap(lastQueuedSearchId, false).forEach((searchId, table) -> {
-            long rowCount =
-                    table.getBlocks().stream().mapToLong(BlockEntry::rowCount).sum();
             Search search = state.getSearch(searchId);
             queue.addSearch(new SearchQueue.Entry(
                     searchId,
                     UserIdentity.ofOwner(search.definition()),
-                    table.id(),
-                    rowCount,
+                    table.sumStoredRows(),
+                    ChunkDemand.create(table, search.definition().getValueColumn(), BlockMessages.fromMessage(search.definition().getKeyRange()), state.getChunkRows()),
                     search.getRunningFitIds().size(),
                     crashHistory.isSuspect(search)));
             lastQueuedSearchId = searchId;
         });
-        SearchQueue.Load load = new SearchQueue.Load();
-        runningSearches.values().forEach(search -> load.addFits(search.entry(), search.getThreadCount()));
+        SearchQueue.Load load = new SearchQueue.Load(queue.isEmpty() ? 0 : seriesSource.getChunkMemoryBytes());
+        runningSearches.values().forEach(search -> load.addFits(search.entry(), search.getThreadCount(), search.isWaitingForWorkers()));
         for (SearchQueue.Entry entry = queue.pollSearch(load); entry != null; entry = queue.pollSearch(load)) {
             Search search = state.getSearch(entry.searchId());
             try {
                 crashHistory.recordStart(search);
                 RunningSearch running = startSearch(entry, search, requireNonNull(snapshots.get(search.id())));
                 runningSearches.put(search.id(), running);
-                load.addFits(entry, running.getThreadCount());
+                load.addFits(entry, running.getThreadCount(), false);
             } catch (RuntimeException | Error e) {
                 crashHistory.recordStop(search);
                 failSearch(search, e);

@@ -66,6 +66,10 @@ final class FitGroup {
         return Math.min(unfinishedCount.get(), MAX_THREAD_COUNT);
     }
 
+    boolean isWaitingForWorkers() {
+        return seriesPhase instanceof SeriesPhase.WaitingForWorkers;
+    }
+
     void addProgress(ProgressResponse.Builder response, boolean includePasses) {
         SeriesPhase phase = seriesPhase;
         for (RunningFit fit : fits) {

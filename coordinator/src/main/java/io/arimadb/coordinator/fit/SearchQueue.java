@@ -3,6 +3,12 @@ package io.arimadb.coordinator.fit;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -14,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses which queued search starts next. Short, medium and long tables have separate capacities, so they never wait
  * for one another. Capacity counts running fits, so a search that has only a slow order left takes little of it.
+ *
+ * <p>Searches whose chunks exceed the workers' memory together would evict each other's on every pass, so a search also
+ * waits until its chunks fit beside those of its size class. No search that needs memory overtakes it.
  */
 final class SearchQueue {
     static final int MAX_FITS_PER_SIZE_CLASS = 192;
@@ -38,7 +47,11 @@ final class SearchQueue {
     }
 
     /** Searches that were running at a crash run one at a time, so that the next crash identifies its cause. */
-    record Entry(long searchId, UserIdentity owner, long tableId, long rowCount, int fitCount, boolean isCrashSuspect) {
+    record Entry(long searchId, UserIdentity owner, long rowCount, ChunkDemand demand, int fitCount, boolean isCrashSuspect) {
+        private long tableId() {
+            return demand.snapshot().id();
+        }
+
         private SizeClass getSizeClass() {
             if (rowCount <= MAX_SHORT_ROW_COUNT) {
                 return SizeClass.SHORT;
@@ -47,14 +60,25 @@ final class SearchQueue {
         }
     }
 
-    /** The numbers of running fits. */
+    /** The running fits, and the memory of their chunks. */
     static final class Load {
+        private final long chunkMemoryBytes;
+        private final ListMultimap<SizeClass, RunningEntry> searchesBySizeClass = ArrayListMultimap.create();
         private final Map<SizeClass, Multiset<UserIdentity>> ownersBySizeClass = new EnumMap<>(SizeClass.class);
         private final Map<Long, Multiset<UserIdentity>> ownersByTableId = new HashMap<>();
 
         private boolean hasCrashSuspect;
 
-        void addFits(Entry search, int fitCount) {
+        private record RunningEntry(Entry entry, boolean isWaitingForWorkers) {}
+
+        Load(long chunkMemoryBytes) {
+            this.chunkMemoryBytes = chunkMemoryBytes;
+        }
+
+        void addFits(Entry search, int fitCount, boolean isWaitingForWorkers) {
+            if (fitCount > 0) {
+                searchesBySizeClass.put(search.getSizeClass(), new RunningEntry(search, isWaitingForWorkers));
+            }
             hasCrashSuspect |= search.isCrashSuspect();
             getClassFits(search).add(search.owner(), fitCount);
             getTableFits(search).add(search.owner(), fitCount);
@@ -74,6 +98,36 @@ final class SearchQueue {
                     || (ownerFitCount < MAX_FITS_PER_OWNER_OR_TABLE
                             && countFits(getClassFits(search), isFirstSearch) < MAX_FITS_PER_SIZE_CLASS
                             && countFits(getTableFits(search), isFirstSearch) < MAX_FITS_PER_OWNER_OR_TABLE);
+        }
+
+        /** Counts finished fits too, since a search keeps all its chunks until its last fit ends. */
+        private boolean isGuaranteedMemory(Entry search) {
+            int ownerFitCount = searchesBySizeClass.get(search.getSizeClass()).stream()
+                    .map(RunningEntry::entry)
+                    .filter(other -> other.owner().equals(search.owner()))
+                    .mapToInt(Entry::fitCount)
+                    .sum();
+            return ownerFitCount + search.fitCount() <= GUARANTEED_FITS_PER_OWNER;
+        }
+
+        /**
+         * Two kinds of running search do not count, since they could delay {@code search} without limit: those of other
+         * tables that wait for workers, and later ones that the guarantee may have admitted.
+         */
+        private boolean hasMemoryFor(Entry search) {
+            List<ChunkDemand> demands = searchesBySizeClass.get(search.getSizeClass()).stream()
+                    .filter(other -> !other.isWaitingForWorkers || other.entry.tableId() == search.tableId())
+                    .map(RunningEntry::entry)
+                    .filter(other -> other.searchId() < search.searchId() || other.fitCount() > GUARANTEED_FITS_PER_OWNER)
+                    .map(Entry::demand)
+                    .collect(Collectors.toCollection(ArrayList::new));
+            demands.add(search.demand());
+            return demands.size() == 1 || ChunkDemand.fitInMemory(demands, chunkMemoryBytes);
+        }
+
+        private boolean isTableWaitingForWorkers(Entry search) {
+            return searchesBySizeClass.get(search.getSizeClass()).stream()
+                    .anyMatch(other -> other.isWaitingForWorkers && other.entry.tableId() == search.tableId());
         }
 
         private static int countFits(Multiset<UserIdentity> fits, boolean isFirstSearch) {
@@ -102,13 +156,26 @@ final class SearchQueue {
         entriesBySearchId.keySet().retainAll(searchIds);
     }
 
+    boolean isEmpty() {
+        return entriesBySearchId.isEmpty();
+    }
+
     /** Among the searches for which there is capacity, removes the oldest one of the owner with the fewest running fits. */
     @Nullable
     Entry pollSearch(Load load) {
-        return entriesBySearchId.values().stream()
+        List<Entry> candidates = entriesBySearchId.values().stream()
                 .filter(load::hasCapacityFor)
-                .min(Comparator.comparingInt(load::getOwnerFitCount).thenComparingLong(Entry::searchId))
-                .map(entry -> entriesBySearchId.remove(entry.searchId()))
-                .orElse(null);
+                .sorted(Comparator.comparingInt(load::getOwnerFitCount).thenComparingLong(Entry::searchId))
+                .toList();
+        Set<SizeClass> blockedClasses = EnumSet.noneOf(SizeClass.class);
+        for (Entry entry : candidates) {
+            if ((!blockedClasses.contains(entry.getSizeClass()) && load.hasMemoryFor(entry)) || load.isGuaranteedMemory(entry)) {
+                return entriesBySearchId.remove(entry.searchId());
+            }
+            if (!load.isTableWaitingForWorkers(entry)) {
+                blockedClasses.add(entry.getSizeClass());
+            }
+        }
+        return null;
     }
 }

@@ -82,7 +82,7 @@ final class SeriesPreloader implements AutoCloseable {
         Map<ColumnId, Search> searches = findLatestSearches(state);
         preloadedVersions.keySet().retainAll(searches.keySet());
         // The rest is left to the series that are in memory, and to second copies.
-        long remainingBytes = seriesSource.getChunkMemoryBytes() / 2;
+        long remainingBytes = seriesSource.areWorkersJoining() ? 0 : seriesSource.getChunkMemoryBytes() / 2;
         for (Search search : searches.values()) {
             TableSnapshot table = findTable(state, search).orElseThrow();
             long byteCount = Double.BYTES * table.sumStoredRows();

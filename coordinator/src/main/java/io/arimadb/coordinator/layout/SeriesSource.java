@@ -4,8 +4,11 @@ package io.arimadb.coordinator.layout;
 public interface SeriesSource extends AutoCloseable {
     TableSeries open(SeriesRequest request);
 
-    /** Returns the live workers' memory for chunks, or 0 while workers are still joining a new leader. */
+    /** Returns the live workers' memory for chunks. */
     long getChunkMemoryBytes();
+
+    /** Returns whether this leader is new, and has not heard from some workers yet. */
+    boolean areWorkersJoining();
 
     @Override
     void close();

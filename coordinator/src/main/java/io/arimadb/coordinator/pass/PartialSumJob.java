@@ -22,7 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Has the workers compute and store the sums of a few chunks each, and selects disjoint ones. A chunk whose history no peer
- * supplied counts as done, and is in none of them.
+ * supplied, or whose sum did not fit in memory, counts as done and <em>failed</em>, and is in none of them.
  */
 final class PartialSumJob implements ChunkJob {
     /** A write recomputes whole partial sums, and each takes as much of a worker's memory as half a chunk. */
@@ -35,14 +35,20 @@ final class PartialSumJob implements ChunkJob {
     private final ChunkSequence sequence;
     private final List<HashCode> chunkKeys;
     private final BitSet doneIndexes;
+    private final BitSet earlierFailures;
+    private final BitSet failedIndexes = new BitSet();
     private final Map<ByteString, List<Integer>> indexesById = new ConcurrentHashMap<>();
     private final List<PartialSum> sums = new ArrayList<>();
 
     /** The sums of the chunks at the ascending {@code indexes}, which a worker has stored. */
     record PartialSum(ByteString id, int workerId, List<Integer> indexes) {}
 
-    /** @param chunkKeys for each chunk, a hash of everything that its sums depend on */
-    PartialSumJob(PassRunner runner, PassTask task, List<HashCode> chunkKeys, BitSet skippedIndexes) {
+    /**
+     * @param chunkKeys for each chunk, a hash of everything that its sums depend on
+     * @param earlierFailures chunks whose histories the coordinator sends. Unlike a peer, it has evicted chunks rebuilt
+     */
+    PartialSumJob(PassRunner runner, PassTask task, List<HashCode> chunkKeys, BitSet skippedIndexes, BitSet earlierFailures) {
+        this.earlierFailures = earlierFailures;
         this.runner = runner;
         this.task = task;
         this.sequence = runner.sequence();
@@ -57,13 +63,13 @@ final class PartialSumJob implements ChunkJob {
 
     @Override
     public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
-        return Futures.transform(runner.createPeerRequest(task, indexes), this::addPartialSums, directExecutor());
+        return Futures.transform(runner.createSummaryRequest(task, indexes, index -> !earlierFailures.get(index)), this::addPartialSums, directExecutor());
     }
 
     /** Histories that no peer holds pass through the coordinator's memory, so those chunks run a window at a time. */
     @Override
     public List<Integer> selectRunnable(List<Integer> indexes) {
-        if (runner.arePeerHistoriesHeld(indexes, task.task().historyLength())) {
+        if (indexes.stream().noneMatch(earlierFailures::get) && runner.arePeerHistoriesHeld(indexes, task.task().historyLength())) {
             return indexes;
         }
         int endIndex = 0;
@@ -84,7 +90,12 @@ final class PartialSumJob implements ChunkJob {
             }
         }
         response.getFailedSumIdsList()
-                .forEach(id -> indexesById.getOrDefault(id, List.of()).forEach(doneIndexes::set));
+                .forEach(id -> indexesById.getOrDefault(id, List.of()).forEach(failedIndexes::set));
+        doneIndexes.or(failedIndexes);
+    }
+
+    BitSet getFailedIndexes() {
+        return failedIndexes;
     }
 
     @Override

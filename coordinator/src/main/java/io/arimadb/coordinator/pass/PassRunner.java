@@ -101,9 +101,9 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 directExecutor());
     }
 
-    /** Returns a request for a summary task, whose long histories the worker reads from its peers. */
-    ListenableFuture<ProcessChunksRequest.Builder> createPeerRequest(PassTask task, List<Integer> indexes) {
-        return createRequest(List.of(task), new Handoffs(List.of(task)), indexes, _ -> true, _ -> false);
+    /** Returns a request for a summary task, whose long histories the worker reads from its peers where {@code readsFromPeers} holds. */
+    ListenableFuture<ProcessChunksRequest.Builder> createSummaryRequest(PassTask task, List<Integer> indexes, IntPredicate readsFromPeers) {
+        return createRequest(List.of(task), new Handoffs(List.of(task)), indexes, readsFromPeers, _ -> false);
     }
 
     /** Returns whether peers can supply all histories of a request for the ascending {@code indexes}. */

@@ -58,6 +58,7 @@ public final class ReducedPass {
     private final int chunkCount;
     private final SumGroups groups;
     private final PartialSumLocations locations;
+    private BitSet failedIndexes = new BitSet();
     private int retryCount;
 
     private ReducedPass(PassRunner runner, PassTask task, BudgetedCache cache) {
@@ -98,12 +99,13 @@ public final class ReducedPass {
         if (remainingRoundCount == 0 || groups.countUncoveredChunks() == 0) {
             return startDirectPass();
         }
-        PartialSumJob job = new PartialSumJob(runner, task, groups.getChunkKeys(), groups.getCoveredIndexes());
+        PartialSumJob job = new PartialSumJob(runner, task, groups.getChunkKeys(), groups.getCoveredIndexes(), failedIndexes);
         knownSums.forEach(job::addSum);
         ListenableFuture<List<ReduceSumsResponse>> reductions = Futures.transformAsync(
                 runner.dispatcher().startJob(runner.context(), job),
                 jobRetryCount -> {
                     retryCount += jobRetryCount;
+                    failedIndexes = job.getFailedIndexes();
                     job.getSums().forEach(locations::addSum);
                     return Futures.allAsList(formGroups(job.getSums()).stream()
                             .map(this::startReduction)

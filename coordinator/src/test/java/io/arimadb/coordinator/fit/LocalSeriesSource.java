@@ -96,7 +96,13 @@ final class LocalSeriesSource implements SeriesSource {
 
     @Override
     public long getChunkMemoryBytes() {
-        return 0;
+        return Long.MAX_VALUE;
+    }
+
+    /** Keeps the preloader from opening series. */
+    @Override
+    public boolean areWorkersJoining() {
+        return true;
     }
 
     @Override

@@ -5,12 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+import org.pcollections.TreePVector;
+import io.arimadb.coordinator.catalog.ChangeLog;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.Tombstones;
+
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SearchQueueTest {
     private final SearchQueue queue = new SearchQueue();
-    private final SearchQueue.Load load = new SearchQueue.Load();
+    private SearchQueue.Load load = new SearchQueue.Load(Long.MAX_VALUE);
 
     @Test
     void ownersTakeTurnsUpToTheirShare() {
@@ -50,7 +62,7 @@ class SearchQueueTest {
         IntStream.rangeClosed(1, 4).forEach(id -> addSearch(id, "ann", 1, 20_000_000, 32));
         assertThat(startSearches()).containsExactly(1L, 2L, 3L);
 
-        queue.addSearch(new SearchQueue.Entry(5, new UserIdentity("ann", 3), 1, 20_000_000, 12, false));
+        queue.addSearch(new SearchQueue.Entry(5, new UserIdentity("ann", 3), 20_000_000, createDemand(1, 1, 20_000_000), 12, false));
         assertThat(startSearches()).containsExactly(5L);
     }
 
@@ -58,20 +70,75 @@ class SearchQueueTest {
     void crashSuspectsRunOneAtATime() {
         IntStream.rangeClosed(1, 3)
                 .forEach(id ->
-                        queue.addSearch(new SearchQueue.Entry(id, new UserIdentity("owner", id), 1, 1000, 1, id < 3)));
+                        queue.addSearch(new SearchQueue.Entry(id, new UserIdentity("owner", id), 1000, createDemand(1, 1, 1000), 1, id < 3)));
 
         assertThat(startSearches()).containsExactly(1L, 3L);
     }
 
+    @Test
+    void searchesStartInOrderWhileTheirChunksFit() {
+        load = new SearchQueue.Load(2500 * Double.BYTES);
+        IntStream.rangeClosed(1, 3).forEach(id -> addSearch(id, "owner" + id, id, 1000, 12));
+        addSearch(4, "owner4", 4, 10, 12);
+        addSearch(5, "owner5", 5, 20_000_000, 12);
+
+        assertThat(startSearches()).containsExactly(1L, 2L, 5L);
+    }
+
+    @Test
+    void sharedChunksCountOnce() {
+        load = new SearchQueue.Load(1500 * Double.BYTES);
+        queue.addSearch(createEntry(1, "first", createDemand(1, 1, 1000), 12));
+        queue.addSearch(createEntry(2, "second", createDemand(1, 1, 1000), 12));
+        queue.addSearch(createEntry(3, "third", createDemand(1, 2, 1000, new KeyRange(0, 289)), 12));
+        queue.addSearch(createEntry(4, "fourth", createDemand(1, 3, 1000, new KeyRange(0, 289)), 12));
+
+        assertThat(startSearches()).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void guaranteedFitsNeedNoMemoryAndDoNotDelayAnEarlierSearch() {
+        load = new SearchQueue.Load(0);
+        addSearch(1, "busy", 1, 1000, 12);
+        addSearch(2, "second", 2, 1000, 12);
+        IntStream.rangeClosed(3, 5).forEach(id -> addSearch(id, "third", id, 1000, 2));
+        assertThat(startSearches()).containsExactly(1L, 3L, 4L);
+
+        load = new SearchQueue.Load(0);
+        IntStream.rangeClosed(3, 4).forEach(id -> load.addFits(createEntry(id, "third", createDemand(id, 1, 1000), 2), 2, false));
+        assertThat(startSearches()).containsExactly(2L);
+    }
+
+    @Test
+    void searchThatWaitsForWorkersLeavesItsMemoryToOtherTables() {
+        load = new SearchQueue.Load(0);
+        load.addFits(createEntry(1, "first", createDemand(1, 1, 1000), 12), 12, true);
+        addSearch(2, "second", 1, 1000, 12);
+        addSearch(3, "third", 2, 1000, 12);
+
+        assertThat(startSearches()).containsExactly(3L);
+    }
+
     private void addSearch(long searchId, String owner, long tableId, long rowCount, int fitCount) {
-        queue.addSearch(
-                new SearchQueue.Entry(searchId, new UserIdentity(owner, 1), tableId, rowCount, fitCount, false));
+        queue.addSearch(createEntry(searchId, owner, createDemand(tableId, 1, rowCount), fitCount));
+    }
+
+    private static SearchQueue.Entry createEntry(long searchId, String owner, ChunkDemand demand, int fitCount) {
+        return new SearchQueue.Entry(searchId, new UserIdentity(owner, 1), demand.rowCount(), demand, fitCount, false);
+    }
+
+    /** The keys are the row indexes, and a chunk has 10 rows. {@code version} has changed {@code changedRanges}. */
+    private static ChunkDemand createDemand(long tableId, long version, long rowCount, KeyRange... changedRanges) {
+        var changeLog = new ChangeLog(0, TreePVector.from(Stream.of(changedRanges).map(range -> new ChangeLog.Entry(version, range, false)).toList()));
+        var schema = new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0);
+        var snapshot = new TableSnapshot(tableId, "t", "owner", schema, version, TreePMap.empty(), Tombstones.EMPTY, changeLog, TreePSet.empty());
+        return new ChunkDemand(snapshot, "value", rowCount, new KeyRange(0, rowCount - 1), 10);
     }
 
     private List<Long> startSearches() {
         List<Long> searchIds = new ArrayList<>();
         for (SearchQueue.Entry entry = queue.pollSearch(load); entry != null; entry = queue.pollSearch(load)) {
-            load.addFits(entry, entry.fitCount());
+            load.addFits(entry, entry.fitCount(), false);
             searchIds.add(entry.searchId());
         }
         return searchIds;

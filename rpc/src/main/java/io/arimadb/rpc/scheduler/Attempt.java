@@ -23,6 +23,14 @@ public interface Attempt<R> {
     /** Takes the result, of which some or all may be for tasks that are done already. */
     void acceptResult(R result, long elapsedNanos);
 
+    /**
+     * Returns whether the accepted result showed that the assignment rested on outdated information. Such an attempt may
+     * complete no task without counting as a failure. A job must allow that only a bounded number of times.
+     */
+    default boolean wasAssignmentOutdated() {
+        return false;
+    }
+
     /** Is told of a failure that the job's {@link RetryPolicy} tolerates. */
     default void acceptFailure(ArimadbException failure) {}
 

@@ -195,7 +195,7 @@ final class JobRun implements JobState {
             if (!call.isStraggler) {
                 health.recordSuccess(call.attempt.getWorkerId());
             }
-        } else if (!call.isStraggler) {
+        } else if (!call.isStraggler && !call.attempt.wasAssignmentOutdated()) {
             postponeAssignment(new ArimadbException(
                     ErrorCode.INSUFFICIENT_RESOURCES,
                     "worker " + call.attempt.getWorkerId() + " completed none of its tasks"));

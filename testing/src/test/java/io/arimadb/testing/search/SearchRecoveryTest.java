@@ -1,5 +1,6 @@
 package io.arimadb.testing.search;
 
+import org.junit.jupiter.api.Tag;
 import static io.arimadb.testing.ProcessCluster.CHUNK_ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every search here must give the bits that a healthy cluster of another size gave for another load order. */
+@Tag("process")
 class SearchRecoveryTest {
     private static final Readings READINGS = SearchSession.generateReadings(200_000);
     private static List<List<Double>> expectedEstimates;
@@ -94,7 +96,6 @@ class SearchRecoveryTest {
 
     /** Like snapshots that differ in every chunk, the tables share none. The worker's memory holds one of them. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/searches/slow-under-faults.md", withExceptions = AssertionError.class)
     void concurrentSearchesBuildEachChunkOnce() throws Exception {
         int rowCount = 100_000;
         List<String> tables = List.of("t1", "t2", "t3", "t4", "t5", "t6");
