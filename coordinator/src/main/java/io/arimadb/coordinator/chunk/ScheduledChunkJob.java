@@ -42,7 +42,7 @@ final class ScheduledChunkJob implements Job {
     private final HedgePolicy hedgePolicy = new HedgePolicy();
     private final WorkSharing sharing;
     private final List<WorkerSpeeds.Sample> speedSamples = new ArrayList<>();
-    /** The workers that have reported a chunk as missing. Another job may list them as holders again before they evict it again. */
+    /** The workers that have reported a chunk, or another of its request, as missing. Another job may list them as holders again before they evict it again. */
     private final SetMultimap<Chunk, Integer> evictingWorkerIds = HashMultimap.create();
 
     private boolean hasNewFailure;
@@ -223,6 +223,10 @@ final class ScheduledChunkJob implements Job {
                     placement.removeHolder(chunks.get(index), getWorkerId());
                     hasNewEviction |= evictingWorkerIds.put(chunks.get(index), getWorkerId());
                 }
+            }
+            if (hasNewEviction) {
+                // Rebuilding the missing chunks may evict the others, which would each cost another request.
+                assignment.indexes().forEach(index -> evictingWorkerIds.put(chunks.get(index), getWorkerId()));
             }
             if (response.getMissingIndexesCount() > 0) {
                 countRetries();

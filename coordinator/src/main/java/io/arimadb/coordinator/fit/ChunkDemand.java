@@ -11,14 +11,34 @@ import java.util.List;
 
 /**
  * Estimates the workers' memory that a search's chunks take. It reads only the catalog, and so assumes that a table's
- * rows are evenly spread over its keys.
- *
- * @param rowCount the rows of the blocks that overlap the search's time range
- * @param extent covers the keys of those blocks
- * @param chunkRows the most rows in a chunk
+ * rows are evenly spread over its keys. Not thread-safe.
  */
-record ChunkDemand(TableSnapshot snapshot, String valueColumn, long rowCount, KeyRange extent, int chunkRows) {
+final class ChunkDemand {
+    private final TableSnapshot snapshot;
+    private final String valueColumn;
+    private final long rowCount;
+    private final KeyRange extent;
+    private final int chunkRows;
+
+    /** The queue asks after every change of the catalog, and a comparison reads the change log. */
+    private long comparedVersion = -1;
+
+    private double changedRowCount;
+
     private record ColumnId(long tableId, String name) {}
+
+    /**
+     * @param rowCount the rows of the blocks that overlap the search's time range
+     * @param extent covers the keys of those blocks
+     * @param chunkRows the most rows in a chunk
+     */
+    ChunkDemand(TableSnapshot snapshot, String valueColumn, long rowCount, KeyRange extent, int chunkRows) {
+        this.snapshot = snapshot;
+        this.valueColumn = valueColumn;
+        this.rowCount = rowCount;
+        this.extent = extent;
+        this.chunkRows = chunkRows;
+    }
 
     static ChunkDemand create(TableSnapshot snapshot, String valueColumn, KeyRange keyRange, int chunkRows) {
         List<BlockEntry> blocks = snapshot.getBlocks().stream()
@@ -32,10 +52,18 @@ record ChunkDemand(TableSnapshot snapshot, String valueColumn, long rowCount, Ke
                 chunkRows);
     }
 
+    long getTableId() {
+        return snapshot.id();
+    }
+
+    long getRowCount() {
+        return rowCount;
+    }
+
     /** Returns whether all of {@code demands} fit in {@code memoryBytes}. A chunk that they share counts once. */
     static boolean fitInMemory(Collection<ChunkDemand> demands, long memoryBytes) {
         long maxRowCount = memoryBytes / Double.BYTES;
-        return demands.stream().mapToLong(ChunkDemand::rowCount).sum() <= maxRowCount
+        return demands.stream().mapToLong(ChunkDemand::getRowCount).sum() <= maxRowCount
                 || demands.stream()
                                 .collect(groupingBy(demand -> new ColumnId(demand.snapshot.id(), demand.valueColumn)))
                                 .values()
@@ -62,9 +90,12 @@ record ChunkDemand(TableSnapshot snapshot, String valueColumn, long rowCount, Ke
         double rowsPerKey = rowCount / extent.countKeys();
         double sharedKeyCount =
                 extent.intersect(older.extent).map(KeyRange::countKeys).orElse(0.0);
-        double changedRowCount = snapshot.getRowRangesChangedSince(older.snapshot.version()).intersect(extent).stream()
-                .mapToDouble(range -> range.countKeys() * rowsPerKey + chunkRows)
-                .sum();
+        if (comparedVersion != older.snapshot.version()) {
+            comparedVersion = older.snapshot.version();
+            changedRowCount = snapshot.getRowRangesChangedSince(older.snapshot.version()).intersect(extent).stream()
+                    .mapToDouble(range -> range.countKeys() * rowsPerKey + chunkRows)
+                    .sum();
+        }
         return (long) Math.min(rowCount, changedRowCount + (extent.countKeys() - sharedKeyCount) * rowsPerKey);
     }
 }

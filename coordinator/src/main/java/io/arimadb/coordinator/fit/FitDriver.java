@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
-import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
@@ -14,11 +13,10 @@ import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressRequest;
 import io.arimadb.rpc.proto.ProgressResponse;
-import io.arimadb.rpc.block.BlockMessages;
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -119,13 +118,19 @@ final class FitDriver implements AutoCloseable {
                     searchId,
                     UserIdentity.ofOwner(search.definition()),
                     table.sumStoredRows(),
-                    ChunkDemand.create(table, search.definition().getValueColumn(), BlockMessages.fromMessage(search.definition().getKeyRange()), state.getChunkRows()),
+                    ChunkDemand.create(
+                            table,
+                            search.definition().getValueColumn(),
+                            BlockMessages.fromMessage(search.definition().getKeyRange()),
+                            state.getChunkRows()),
                     search.getRunningFitIds().size(),
                     crashHistory.isSuspect(search)));
             lastQueuedSearchId = searchId;
         });
         SearchQueue.Load load = new SearchQueue.Load(queue.isEmpty() ? 0 : seriesSource.getChunkMemoryBytes());
-        runningSearches.values().forEach(search -> load.addFits(search.entry(), search.getThreadCount(), search.isWaitingForWorkers()));
+        runningSearches
+                .values()
+                .forEach(search -> load.addFits(search.entry(), search.getThreadCount(), search.isWaitingForWorkers()));
         for (SearchQueue.Entry entry = queue.pollSearch(load); entry != null; entry = queue.pollSearch(load)) {
             Search search = state.getSearch(entry.searchId());
             try {

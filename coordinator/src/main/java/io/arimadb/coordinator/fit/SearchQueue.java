@@ -1,20 +1,20 @@
 package io.arimadb.coordinator.fit;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import io.arimadb.coordinator.catalog.UserIdentity;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.stream.Collectors;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +47,15 @@ final class SearchQueue {
     }
 
     /** Searches that were running at a crash run one at a time, so that the next crash identifies its cause. */
-    record Entry(long searchId, UserIdentity owner, long rowCount, ChunkDemand demand, int fitCount, boolean isCrashSuspect) {
+    record Entry(
+            long searchId,
+            UserIdentity owner,
+            long rowCount,
+            ChunkDemand demand,
+            int fitCount,
+            boolean isCrashSuspect) {
         private long tableId() {
-            return demand.snapshot().id();
+            return demand.getTableId();
         }
 
         private SizeClass getSizeClass() {
@@ -118,7 +124,8 @@ final class SearchQueue {
             List<ChunkDemand> demands = searchesBySizeClass.get(search.getSizeClass()).stream()
                     .filter(other -> !other.isWaitingForWorkers || other.entry.tableId() == search.tableId())
                     .map(RunningEntry::entry)
-                    .filter(other -> other.searchId() < search.searchId() || other.fitCount() > GUARANTEED_FITS_PER_OWNER)
+                    .filter(other ->
+                            other.searchId() < search.searchId() || other.fitCount() > GUARANTEED_FITS_PER_OWNER)
                     .map(Entry::demand)
                     .collect(Collectors.toCollection(ArrayList::new));
             demands.add(search.demand());
@@ -169,7 +176,8 @@ final class SearchQueue {
                 .toList();
         Set<SizeClass> blockedClasses = EnumSet.noneOf(SizeClass.class);
         for (Entry entry : candidates) {
-            if ((!blockedClasses.contains(entry.getSizeClass()) && load.hasMemoryFor(entry)) || load.isGuaranteedMemory(entry)) {
+            if ((!blockedClasses.contains(entry.getSizeClass()) && load.hasMemoryFor(entry))
+                    || load.isGuaranteedMemory(entry)) {
                 return entriesBySearchId.remove(entry.searchId());
             }
             if (!load.isTableWaitingForWorkers(entry)) {

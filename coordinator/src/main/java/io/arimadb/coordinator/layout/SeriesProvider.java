@@ -74,12 +74,15 @@ public final class SeriesProvider implements SeriesSource {
 
     @Override
     public long getChunkMemoryBytes() {
-        return cluster.getWorkers().getLiveWorkers().stream().mapToLong(WorkerStatus::getMemoryBudgetBytes).sum();
+        return cluster.getWorkers().getLiveWorkers().stream()
+                .mapToLong(WorkerStatus::getMemoryBudgetBytes)
+                .sum();
     }
 
     @Override
     public boolean areWorkersJoining() {
-        return cluster.getWorkers().getLiveWorkers().size() < cluster.membership().getWorkers().size()
+        return cluster.getWorkers().getLiveWorkers().size()
+                        < cluster.membership().getWorkers().size()
                 && cluster.getScheduler().getClock().getNanos() - startNanos < WORKER_JOIN_TIMEOUT.toNanos();
     }
 

@@ -40,6 +40,9 @@ final class ClusteringPlanner {
 
     private final KeyRangeSet largeBlockKeys;
 
+    /** For each range, the rows of the other blocks that it encloses and that have no deleted rows. */
+    private final Map<KeyRange, Long> enclosedRowCounts = new HashMap<>();
+
     /** {@code intervals} partition the keys into ranges of at most {@code blockRows} rows. */
     ClusteringPlanner(TableSnapshot table, List<CountedInterval> intervals, int blockRows) {
         this.table = table;
@@ -58,6 +61,18 @@ final class ClusteringPlanner {
                 .filter(block -> block.rowCount() >= minRowCount)
                 .toList();
         largeBlockKeys = new KeyRangeSet(Lists.transform(largeBlocks, BlockEntry::keyRange));
+        List<KeyRange> keys = Lists.transform(intervals, CountedInterval::range);
+        for (BlockEntry block : otherBlocks) {
+            int index = KeyRange.findStartIndex(keys, block.keyRange());
+            if (index < keys.size()
+                    && keys.get(index).encloses(block.keyRange())
+                    && table.tombstones()
+                                    .select(KeyRangeSet.of(block.keyRange()), block.commitOrder())
+                                    .size()
+                            == 0) {
+                enclosedRowCounts.merge(keys.get(index), block.rowCount(), Long::sum);
+            }
+        }
     }
 
     /** Returns the most rows of a clustered block: those of a chunk, or fewer if the rows are wide. */
@@ -133,7 +148,10 @@ final class ClusteringPlanner {
     /** Few rows count too if they keep a large block alive. */
     private boolean hasManyAddedRows(TableRange range) {
         BlockEntry base = range.baseBlock();
-        long addedRowCount = range.rowCount() - (base == null ? 0 : base.rowCount());
+        // The difference alone misses added rows that make up for rows deleted from the base.
+        long addedRowCount = Math.max(
+                range.rowCount() - (base == null ? 0 : base.rowCount()),
+                enclosedRowCounts.getOrDefault(range.keys(), 0L));
         return ADDED_ROW_DIVISOR * addedRowCount >= range.rowCount()
                 && (addedRowCount >= minRowCount || largeBlockKeys.overlaps(range.keys()));
     }

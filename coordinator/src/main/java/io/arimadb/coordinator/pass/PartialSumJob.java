@@ -47,7 +47,8 @@ final class PartialSumJob implements ChunkJob {
      * @param chunkKeys for each chunk, a hash of everything that its sums depend on
      * @param earlierFailures chunks whose histories the coordinator sends. Unlike a peer, it has evicted chunks rebuilt
      */
-    PartialSumJob(PassRunner runner, PassTask task, List<HashCode> chunkKeys, BitSet skippedIndexes, BitSet earlierFailures) {
+    PartialSumJob(
+            PassRunner runner, PassTask task, List<HashCode> chunkKeys, BitSet skippedIndexes, BitSet earlierFailures) {
         this.earlierFailures = earlierFailures;
         this.runner = runner;
         this.task = task;
@@ -63,13 +64,17 @@ final class PartialSumJob implements ChunkJob {
 
     @Override
     public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
-        return Futures.transform(runner.createSummaryRequest(task, indexes, index -> !earlierFailures.get(index)), this::addPartialSums, directExecutor());
+        return Futures.transform(
+                runner.createSummaryRequest(task, indexes, index -> !earlierFailures.get(index)),
+                this::addPartialSums,
+                directExecutor());
     }
 
     /** Histories that no peer holds pass through the coordinator's memory, so those chunks run a window at a time. */
     @Override
     public List<Integer> selectRunnable(List<Integer> indexes) {
-        if (indexes.stream().noneMatch(earlierFailures::get) && runner.arePeerHistoriesHeld(indexes, task.task().historyLength())) {
+        if (indexes.stream().noneMatch(earlierFailures::get)
+                && runner.arePeerHistoriesHeld(indexes, task.task().historyLength())) {
             return indexes;
         }
         int endIndex = 0;

@@ -102,7 +102,8 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     }
 
     /** Returns a request for a summary task, whose long histories the worker reads from its peers where {@code readsFromPeers} holds. */
-    ListenableFuture<ProcessChunksRequest.Builder> createSummaryRequest(PassTask task, List<Integer> indexes, IntPredicate readsFromPeers) {
+    ListenableFuture<ProcessChunksRequest.Builder> createSummaryRequest(
+            PassTask task, List<Integer> indexes, IntPredicate readsFromPeers) {
         return createRequest(List.of(task), new Handoffs(List.of(task)), indexes, readsFromPeers, _ -> false);
     }
 

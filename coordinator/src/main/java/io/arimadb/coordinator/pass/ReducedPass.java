@@ -99,7 +99,8 @@ public final class ReducedPass {
         if (remainingRoundCount == 0 || groups.countUncoveredChunks() == 0) {
             return startDirectPass();
         }
-        PartialSumJob job = new PartialSumJob(runner, task, groups.getChunkKeys(), groups.getCoveredIndexes(), failedIndexes);
+        PartialSumJob job =
+                new PartialSumJob(runner, task, groups.getChunkKeys(), groups.getCoveredIndexes(), failedIndexes);
         knownSums.forEach(job::addSum);
         ListenableFuture<List<ReduceSumsResponse>> reductions = Futures.transformAsync(
                 runner.dispatcher().startJob(runner.context(), job),

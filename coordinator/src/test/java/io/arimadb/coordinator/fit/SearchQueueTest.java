@@ -2,23 +2,22 @@ package io.arimadb.coordinator.fit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.coordinator.catalog.UserIdentity;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.Stream;
-import org.pcollections.TreePMap;
-import org.pcollections.TreePSet;
-import org.pcollections.TreePVector;
 import io.arimadb.coordinator.catalog.ChangeLog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.Tombstones;
-
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
+import org.pcollections.TreePVector;
 
 class SearchQueueTest {
     private final SearchQueue queue = new SearchQueue();
@@ -62,15 +61,16 @@ class SearchQueueTest {
         IntStream.rangeClosed(1, 4).forEach(id -> addSearch(id, "ann", 1, 20_000_000, 32));
         assertThat(startSearches()).containsExactly(1L, 2L, 3L);
 
-        queue.addSearch(new SearchQueue.Entry(5, new UserIdentity("ann", 3), 20_000_000, createDemand(1, 1, 20_000_000), 12, false));
+        queue.addSearch(new SearchQueue.Entry(
+                5, new UserIdentity("ann", 3), 20_000_000, createDemand(1, 1, 20_000_000), 12, false));
         assertThat(startSearches()).containsExactly(5L);
     }
 
     @Test
     void crashSuspectsRunOneAtATime() {
         IntStream.rangeClosed(1, 3)
-                .forEach(id ->
-                        queue.addSearch(new SearchQueue.Entry(id, new UserIdentity("owner", id), 1000, createDemand(1, 1, 1000), 1, id < 3)));
+                .forEach(id -> queue.addSearch(new SearchQueue.Entry(
+                        id, new UserIdentity("owner", id), 1000, createDemand(1, 1, 1000), 1, id < 3)));
 
         assertThat(startSearches()).containsExactly(1L, 3L);
     }
@@ -105,7 +105,8 @@ class SearchQueueTest {
         assertThat(startSearches()).containsExactly(1L, 3L, 4L);
 
         load = new SearchQueue.Load(0);
-        IntStream.rangeClosed(3, 4).forEach(id -> load.addFits(createEntry(id, "third", createDemand(id, 1, 1000), 2), 2, false));
+        IntStream.rangeClosed(3, 4)
+                .forEach(id -> load.addFits(createEntry(id, "third", createDemand(id, 1, 1000), 2), 2, false));
         assertThat(startSearches()).containsExactly(2L);
     }
 
@@ -124,14 +125,28 @@ class SearchQueueTest {
     }
 
     private static SearchQueue.Entry createEntry(long searchId, String owner, ChunkDemand demand, int fitCount) {
-        return new SearchQueue.Entry(searchId, new UserIdentity(owner, 1), demand.rowCount(), demand, fitCount, false);
+        return new SearchQueue.Entry(
+                searchId, new UserIdentity(owner, 1), demand.getRowCount(), demand, fitCount, false);
     }
 
     /** The keys are the row indexes, and a chunk has 10 rows. {@code version} has changed {@code changedRanges}. */
     private static ChunkDemand createDemand(long tableId, long version, long rowCount, KeyRange... changedRanges) {
-        var changeLog = new ChangeLog(0, TreePVector.from(Stream.of(changedRanges).map(range -> new ChangeLog.Entry(version, range, false)).toList()));
+        var changeLog = new ChangeLog(
+                0,
+                TreePVector.from(Stream.of(changedRanges)
+                        .map(range -> new ChangeLog.Entry(version, range, false))
+                        .toList()));
         var schema = new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0);
-        var snapshot = new TableSnapshot(tableId, "t", "owner", schema, version, TreePMap.empty(), Tombstones.EMPTY, changeLog, TreePSet.empty());
+        var snapshot = new TableSnapshot(
+                tableId,
+                "t",
+                "owner",
+                schema,
+                version,
+                TreePMap.empty(),
+                Tombstones.EMPTY,
+                changeLog,
+                TreePSet.empty());
         return new ChunkDemand(snapshot, "value", rowCount, new KeyRange(0, rowCount - 1), 10);
     }
 

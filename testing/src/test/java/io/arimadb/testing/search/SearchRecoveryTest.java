@@ -1,6 +1,5 @@
 package io.arimadb.testing.search;
 
-import org.junit.jupiter.api.Tag;
 import static io.arimadb.testing.ProcessCluster.CHUNK_ROWS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -20,8 +19,8 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every search here must give the bits that a healthy cluster of another size gave for another load order. */
 @Tag("process")
