@@ -4,7 +4,9 @@ import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.FilterTask;
+import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.rpc.proto.FilterTaskMessage;
+import io.arimadb.rpc.proto.GapSolverTaskMessage;
 import io.arimadb.rpc.proto.LikelihoodSpecMessage;
 import io.arimadb.rpc.proto.RecurrenceMessage;
 
@@ -34,6 +36,25 @@ final class LikelihoodMessages {
                 FilterTask.Mode.valueOf(message.getMode().name()),
                 message.getHistoryLength(),
                 message.getSeriesRowCount());
+    }
+
+    static GapSolverTaskMessage toMessage(GapSolverTask task) {
+        return GapSolverTaskMessage.newBuilder()
+                .setSpec(toMessage(task.spec()))
+                .addAllCoefficients(task.coefficients().asList())
+                .setPhase(GapSolverTaskMessage.Phase.valueOf(task.phase().name()))
+                .setHistoryLength(task.historyLength())
+                .setFilledRowCount(task.filledRowCount())
+                .build();
+    }
+
+    static GapSolverTask toTask(GapSolverTaskMessage message) {
+        return new GapSolverTask(
+                toSpec(message.getSpec()),
+                ImmutableDoubleArray.copyOf(message.getCoefficientsList()),
+                GapSolverTask.Phase.valueOf(message.getPhase().name()),
+                message.getHistoryLength(),
+                message.getFilledRowCount());
     }
 
     private static LikelihoodSpecMessage toMessage(LikelihoodSpec spec) {

@@ -11,6 +11,7 @@ import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.likelihood.filter.FilterTask;
+import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.FixedPoint;
@@ -68,6 +69,7 @@ public final class TaskMessages {
                         .setLagCount(task.lagCount())
                         .setCenter(task.center());
             case FilterTask task -> message.setFilter(LikelihoodMessages.toMessage(task));
+            case GapSolverTask task -> message.setGapSolver(LikelihoodMessages.toMessage(task));
             case GapResiduals task -> message.setGapResiduals(encodeGapResiduals(task));
             case GapProducts task -> {
                 message.getGapProductsBuilder()
@@ -113,6 +115,7 @@ public final class TaskMessages {
                         task.getCenter());
             }
             case FILTER -> LikelihoodMessages.toTask(message.getFilter());
+            case GAP_SOLVER -> LikelihoodMessages.toTask(message.getGapSolver());
             case GAP_RESIDUALS -> decodeGapResiduals(message.getGapResiduals());
             case GAP_PRODUCTS -> {
                 GapProductsMessage task = message.getGapProducts();

@@ -16,6 +16,7 @@ import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.FilterTask;
+import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.FixedPoint;
@@ -74,6 +75,11 @@ class TaskMessagesTest {
     @Test
     void likelihoodTasksEqualTheirDecodedMessages() throws InvalidProtocolBufferException {
         ImmutableDoubleArray coefficients = ImmutableDoubleArray.of(0.3, -0.6);
+        for (GapSolverTask.Phase phase : GapSolverTask.Phase.values()) {
+            GapSolverTask task =
+                    new GapSolverTask(new LikelihoodSpec(ORDER, false), coefficients, phase, 900, 1L << 32);
+            assertThat(copyThroughBytes(task)).isEqualTo(task);
+        }
         for (FilterTask.Mode mode : FilterTask.Mode.values()) {
             FilterTask task = new FilterTask(
                     new LikelihoodSpec(Order.of(1, 1, 1), true),
