@@ -180,7 +180,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 .toList();
     }
 
-    /** A coordinator is healthy if its catalog and query processes have no fault and it can complete a linearizable read. */
+    /** A coordinator is healthy if its catalog and query processes have no fault, it can complete a linearizable read, and a worker reaches it. */
     private static Health checkHealth(Coordinator coordinator, SqlServer sqlServer) {
         try (TaskGroup<CatalogState> group = new TaskGroup<>()) {
             group.start(coordinator.getCatalog()::readUnconfirmed);
@@ -189,11 +189,15 @@ public final class CoordinatorCommand implements Callable<Integer> {
             if (fault.isPresent()) {
                 return Health.of(fault.get());
             }
-            return read != null && read.state() == Future.State.SUCCESS
-                    ? new Health(
-                            Health.OK,
-                            coordinator.getMembership().getLiveWorkers().size())
-                    : Health.of("no quorum of coordinators");
+            if (read == null || read.state() != Future.State.SUCCESS) {
+                return Health.of("no quorum of coordinators");
+            }
+            int liveWorkerCount = coordinator.getMembership().getLiveWorkers().size();
+            return liveWorkerCount == 0
+                            && !coordinator.getMembership().getWorkers().isEmpty()
+                    ? Health.of(
+                            "no worker sends heartbeats to this coordinator; start the workers, with its address in --coordinators")
+                    : new Health(Health.OK, liveWorkerCount);
         }
     }
 }

@@ -30,6 +30,8 @@ import picocli.CommandLine.Option;
 public final class RecoverCommand implements Callable<Integer> {
     private static final String WORKER_SHORTAGE =
             "too few workers answered to tell whether the last writes in this catalog were committed; start the workers, or add --accept-worker-loss if their disks are lost";
+    private static final String UNDECIDABLE_ENTRIES =
+            "neither this catalog nor the workers show whether the listed entries were committed; pass --last-index %d to discard all, %d to keep all, or an index between them";
 
     @Option(
             names = "--data-dir",
@@ -60,6 +62,14 @@ public final class RecoverCommand implements Callable<Integer> {
             description = "Does without the workers that give no answer. Use it only if their disks are lost.")
     boolean acceptsWorkerLoss;
 
+    @Option(
+            names = "--last-index",
+            paramLabel = "N",
+            description =
+                    "The last log entry to keep. Required if the report lists entries that may not have been committed.")
+    @Nullable
+    Long lastIndex;
+
     @Override
     public Integer call() throws IOException {
         if (tlsDirectory == null) {
@@ -72,26 +82,29 @@ public final class RecoverCommand implements Callable<Integer> {
             List<CatalogState> states = recovery.getSurvivingStates();
             WorkerSurvey survey = surveyor.surveyWorkers(
                     workerAddresses.stream().map(NodeAddress::parse).toList());
-            CatalogState survivor = UncommittedTail.chooseState(
+            List<CatalogState> candidates = UncommittedTail.listCandidates(
                     states,
-                    recovery.findAcknowledgedIndex(),
                     acceptsWorkerLoss ? survey.acceptWorkerLoss(states.getLast().getReplicationFactor()) : survey);
+            CatalogState survivor =
+                    lastIndex == null ? candidates.getFirst() : UncommittedTail.selectCandidate(candidates, lastIndex);
             CatalogState recovered = recovery.createRecoveredState(survivor, surveyor.getLatestPosition(survey));
             LossReport.describeLoss(survivor, recovered, recovery.countUnreadableEntries(), survey)
                     .forEach(System.out::println);
             if (!acceptsWorkerLoss && UncommittedTail.needsMoreWorkers(states, survey)) {
-                if (acceptsLoss) {
-                    throw new ArimadbException(
-                            ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "nothing was changed, since " + WORKER_SHORTAGE);
-                }
-                System.out.printf("Unknown: %s.%n", WORKER_SHORTAGE);
+                reportObstacle(WORKER_SHORTAGE);
+            } else if (lastIndex == null && candidates.size() > 1) {
+                LossReport.describeUndecidableEntries(candidates).forEach(System.out::println);
+                reportObstacle(UNDECIDABLE_ENTRIES.formatted(
+                        survivor.getLogIndex(), candidates.getLast().getLogIndex()));
             }
             if (acceptsLoss) {
                 Path backup = recovery.installState(recovered);
-                String instruction = surveyor.saveRecovery(recovered)
-                        ? "Start all coordinators as usual"
-                        : "No worker has saved the recovery, so start this coordinator before the others";
+                String instruction =
+                        "Too few workers have saved the recovery, so empty the data directories of any other coordinators, and then start all";
+                if (surveyor.saveRecovery(recovered, survey)) {
+                    recovery.markAsWitnessed(recovered);
+                    instruction = "Start all coordinators as usual";
+                }
                 System.out.printf("Recovered. %s. The original files are in %s.%n", instruction, backup);
             } else {
                 System.out.println(
@@ -99,5 +112,14 @@ public final class RecoverCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    /** Refuses {@code --accept-loss}, or adds {@code reason} to the report. */
+    private void reportObstacle(String reason) {
+        if (acceptsLoss) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "nothing was changed, since " + reason);
+        }
+        System.out.printf("Unknown: %s.%n", reason);
     }
 }

@@ -28,6 +28,14 @@ public interface Catalog {
         return state;
     }
 
+    /**
+     * As {@link #read(Function)} for the user {@code userName}. It waits for an election, but fails at once while this coordinator is known
+     * to lack a quorum, so that the client tries its next host.
+     */
+    default CatalogState readForLogin(String userName) {
+        return read(state -> state.findUser(userName));
+    }
+
     /** As {@link #read}, but the state may include commits that one old disk could still undo. It needs no worker. */
     default CatalogState readUnconfirmed() {
         return read();
@@ -35,7 +43,8 @@ public interface Catalog {
 
     /**
      * Waits until one old disk can undo no commit or fit outcome of {@code state} that has changed the result of {@code selector}.
-     * Results are compared with {@code equals}.
+     * Results are compared with {@code equals}. A single coordinator also waits until its workers have ruled out an old disk, unless the
+     * result is an administrator from {@link CatalogState#findUser}.
      */
     default void confirmRead(CatalogState state, Function<CatalogState, ?> selector) {}
 

@@ -10,6 +10,7 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Describes what a recovery keeps and loses, for the operator who has to accept it. */
 public final class LossReport {
@@ -19,15 +20,12 @@ public final class LossReport {
     public static List<String> describeLoss(
             CatalogState survivor, CatalogState recovered, long unreadableEntryCount, WorkerSurvey survey) {
         List<String> lines = new ArrayList<>();
-        CatalogPosition position = survivor.getLineage().position();
         lines.add("Kept: %d tables and %d searches of cluster %s, as of %s."
                 .formatted(
                         survivor.getTables().size(),
                         survivor.getSearches().size(),
                         survivor.getClusterId(),
-                        position.getIncarnation() == 0
-                                ? "log index " + survivor.getLogIndex()
-                                : CatalogPositions.describePosition(position)));
+                        describeLastEntry(survivor)));
         if (unreadableEntryCount > 0) {
             lines.add("Lost: the next %d entries of this log, which cannot be read.".formatted(unreadableEntryCount));
         }
@@ -46,6 +44,29 @@ public final class LossReport {
         }
         survey.failures().forEach(failure -> lines.add("Unknown: no answer from " + failure));
         return lines;
+    }
+
+    /** Returns a line for each entry that leads from one of {@link UncommittedTail#listCandidates} to the next. */
+    public static List<String> describeUndecidableEntries(List<CatalogState> candidates) {
+        List<String> lines = new ArrayList<>();
+        for (int index = 1; index < candidates.size(); index++) {
+            CatalogState state = candidates.get(index);
+            List<String> tableNames = UncommittedTail.listReducedTables(candidates.get(index - 1), state);
+            lines.add("Unknown: whether the entry at %s was committed. It removes %s."
+                    .formatted(
+                            describeLastEntry(state),
+                            tableNames.isEmpty()
+                                    ? "no rows"
+                                    : tableNames.stream().collect(Collectors.joining("\", \"", "rows of \"", "\""))));
+        }
+        return lines;
+    }
+
+    private static String describeLastEntry(CatalogState state) {
+        CatalogPosition position = state.getLineage().position();
+        return position.getIncarnation() == 0 || position.getLogIndex() != state.getLogIndex()
+                ? "log index " + state.getLogIndex()
+                : CatalogPositions.describePosition(position);
     }
 
     private static List<String> describeMissingRows(TableSnapshot table, WorkerSurvey survey) {

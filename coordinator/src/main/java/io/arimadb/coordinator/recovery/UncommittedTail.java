@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.recovery;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -17,7 +19,7 @@ public final class UncommittedTail {
     private UncommittedTail() {}
 
     /**
-     * Returns whether {@link #chooseState} would have to guess. Leaving out an entry may then lose acknowledged rows, and keeping it
+     * Returns whether {@link #listCandidates} would have to guess. Leaving out an entry may then lose acknowledged rows, and keeping it
      * may list deleted blocks.
      */
     public static boolean needsMoreWorkers(List<CatalogState> states, WorkerSurvey survey) {
@@ -31,26 +33,55 @@ public final class UncommittedTail {
     }
 
     /**
-     * Returns the state from which the recovery continues.
+     * Returns the consecutive states from which the recovery may continue. There are several if the workers saw a later leader, and nothing
+     * shows whether it kept an entry that removes rows. The operator must then choose.
      *
      * @param states the last one that is known to be committed, and then the state after each later entry
-     * @param acknowledgedIndex the log index up to which a deletion is kept if the workers that saw a later term cannot decide it
      */
-    public static CatalogState chooseState(List<CatalogState> states, long acknowledgedIndex, WorkerSurvey survey) {
+    public static List<CatalogState> listCandidates(List<CatalogState> states, WorkerSurvey survey) {
         CatalogState last = states.getLast();
         boolean hasLaterTerm = hasLaterTerm(last, survey);
         if (!hasLaterTerm && survey.hasQuorum(last.getReplicationFactor())) {
-            return last;
+            return List.of(last);
         }
         int committedIndex = findCommittedIndex(states, survey);
         if (hasLaterTerm) {
-            return chooseByBlocks(states.subList(committedIndex, states.size()), acknowledgedIndex, survey);
+            return selectByBlocks(states.subList(committedIndex, states.size()), survey);
         }
         // The blocks that a removal retires are retained for this coordinator, but those that it adds may be gone.
-        return states.get(IntStream.range(committedIndex, states.size() - 1)
+        return List.of(states.get(IntStream.range(committedIndex, states.size() - 1)
                 .filter(index -> removesRows(states.get(index), states.get(index + 1)))
                 .findFirst()
-                .orElse(states.size() - 1));
+                .orElse(states.size() - 1)));
+    }
+
+    /** Returns the one of {@code candidates} that ends at {@code lastIndex}, or throws. */
+    public static CatalogState selectCandidate(List<CatalogState> candidates, long lastIndex) {
+        return candidates.stream()
+                .filter(state -> state.getLogIndex() == lastIndex)
+                .findFirst()
+                .orElseThrow(() -> new ArimadbException(
+                        ErrorCode.INVALID_PARAMETER_VALUE,
+                        "--last-index is %d, but this catalog can be continued only from log index %d to %d"
+                                .formatted(
+                                        lastIndex,
+                                        candidates.getFirst().getLogIndex(),
+                                        candidates.getLast().getLogIndex())));
+    }
+
+    /** Returns the tables of {@code previous} of which {@code next} lacks a block or has other tombstones. */
+    static List<String> listReducedTables(CatalogState previous, CatalogState next) {
+        return previous.getTables().stream()
+                .filter(table -> findSameTable(next, table)
+                        .map(later -> !later.blocksById()
+                                        .keySet()
+                                        .containsAll(table.blocksById().keySet())
+                                || !later.tombstones()
+                                        .asList()
+                                        .equals(table.tombstones().asList()))
+                        .orElse(true))
+                .map(TableSnapshot::name)
+                .toList();
     }
 
     private static int findCommittedIndex(List<CatalogState> states, WorkerSurvey survey) {
@@ -73,19 +104,20 @@ public final class UncommittedTail {
     }
 
     /** Of the entries that a later leader lacked, only insertions of stored blocks are kept, since that leader may have been rolled back. */
-    private static CatalogState chooseByBlocks(List<CatalogState> states, long acknowledgedIndex, WorkerSurvey survey) {
+    private static List<CatalogState> selectByBlocks(List<CatalogState> states, WorkerSurvey survey) {
         boolean isDiscarded = hasLaterLineage(states.getLast(), survey);
         long[] missingCounts = states.stream()
                 .mapToLong(state -> countMissingRows(state, survey, isDiscarded))
                 .toArray();
         // A missing block may also have been committed and later compacted. It ends the log only if it would replace
         // stored rows.
-        int chosenIndex = IntStream.range(0, states.size() - 1)
+        int lastIndex = IntStream.range(0, states.size() - 1)
                 .filter(index -> removesRows(states.get(index), states.get(index + 1))
                         && (isDiscarded || missingCounts[index + 1] > missingCounts[index]))
                 .findFirst()
                 .orElse(states.size() - 1);
-        for (int index = chosenIndex - 1; index >= 0; index--) {
+        int firstIndex = lastIndex;
+        for (int index = lastIndex - 1; index >= 0; index--) {
             // Otherwise the blocks may have moved to a worker that gave no answer.
             long increase = survey.isComplete() || isDiscarded ? missingCounts[index + 1] - missingCounts[index] : 0;
             // New blocks that are stored, or old ones that were released, show that this entry and the earlier ones
@@ -93,12 +125,14 @@ public final class UncommittedTail {
             if (increase < 0 || (increase == 0 && addsBlocks(states.get(index), states.get(index + 1)))) {
                 break;
             }
-            boolean isAcknowledged = !isDiscarded && states.get(index + 1).getLogIndex() <= acknowledgedIndex;
-            if (increase > 0 || (!isAcknowledged && removesRows(states.get(index), states.get(index + 1)))) {
-                chosenIndex = index;
+            if (increase > 0) {
+                lastIndex = index;
+            }
+            if (increase > 0 || removesRows(states.get(index), states.get(index + 1))) {
+                firstIndex = index;
             }
         }
-        return states.get(chosenIndex);
+        return states.subList(firstIndex, lastIndex + 1);
     }
 
     /** Unless {@code countsUnreachable}, a block counts only if one of its replicas has answered. */
@@ -122,15 +156,7 @@ public final class UncommittedTail {
     }
 
     private static boolean removesRows(CatalogState previous, CatalogState next) {
-        return previous.getTables().stream()
-                .anyMatch(table -> findSameTable(next, table)
-                        .map(later -> !later.blocksById()
-                                        .keySet()
-                                        .containsAll(table.blocksById().keySet())
-                                || !later.tombstones()
-                                        .asList()
-                                        .equals(table.tombstones().asList()))
-                        .orElse(true));
+        return !listReducedTables(previous, next).isEmpty();
     }
 
     private static Optional<TableSnapshot> findSameTable(CatalogState state, TableSnapshot table) {

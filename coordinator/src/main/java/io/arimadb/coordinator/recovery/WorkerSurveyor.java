@@ -77,12 +77,13 @@ public final class WorkerSurveyor implements AutoCloseable {
 
     /**
      * Makes the workers that answered the survey witnesses of {@code recovered}, so that the other coordinators elect no earlier log if they
-     * start first. Returns whether at least one has saved its position.
+     * start first. Returns whether so many have saved its position that a restarted coordinator's survey will find it.
      */
-    public boolean saveRecovery(CatalogState recovered) {
+    public boolean saveRecovery(CatalogState recovered, WorkerSurvey survey) {
         CatalogPosition position = recovered.getLineage().position();
-        return TaskGroup.mapConcurrently(List.copyOf(answers.keySet()), address -> savePosition(address, position))
-                .contains(true);
+        List<Boolean> results =
+                TaskGroup.mapConcurrently(List.copyOf(answers.keySet()), address -> savePosition(address, position));
+        return !results.isEmpty() && !results.contains(false) && survey.hasQuorum(state.getReplicationFactor());
     }
 
     @Override

@@ -17,7 +17,6 @@ import io.arimadb.storage.KeyRangeSet;
 import java.lang.reflect.InvocationTargetException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatalogRestoreTest {
     private static final Grant GRANT = new Grant("loader", Privilege.INSERT);
@@ -183,21 +182,6 @@ class CatalogRestoreTest {
         user.setVerifier("verifier");
         restore.run();
         assertThat(target.read().findTable("load")).isPresent();
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/cluster/reused-user-name.md", withExceptions = AssertionError.class)
-    void userWhoseNameWasReusedBeforeIdsExistedOwnsNoEarlierSearch() {
-        User user = new User(new UserIdentity("reused", 0), "verifier", false);
-        fixture.createTable(ADMINISTRATOR, "load");
-        target.execute(CatalogCommands.createUser(ADMINISTRATOR, user));
-        long searchId = fixture.submitSearch(user.identity(), "load");
-        target.execute(CatalogCommands.dropUser(ADMINISTRATOR, user.name()));
-        target.execute(CatalogCommands.createUser(ADMINISTRATOR, user));
-
-        CatalogState state = target.read();
-        assertThat(state.findUser(UserIdentity.ofOwner(state.getSearch(searchId).definition())))
-                .isEmpty();
     }
 
     @Test

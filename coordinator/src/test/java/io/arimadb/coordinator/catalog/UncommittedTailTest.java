@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog;
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.arimadb.coordinator.recovery.UncommittedTail;
 import io.arimadb.coordinator.recovery.WorkerSurvey;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -68,11 +69,12 @@ class UncommittedTailTest {
     }
 
     @Test
-    void keepsADropOnlyIfNoLaterLeaderCanHaveDiscardedIt() {
+    void dropIsUndecidableIfALaterLeaderCanHaveDiscardedIt() {
         fixture.dropTable(TABLE);
         states.add(catalog.read());
 
-        assertThat(chooseIndex(LATER_TERM, 1, committedId)).isZero();
+        assertThat(UncommittedTail.listCandidates(states, createSurvey(LATER_TERM, 1, committedId)))
+                .isEqualTo(states);
         assertThat(chooseIndex(LATER_TERM, 1)).as("its block was released").isEqualTo(1);
         assertThat(chooseIndex(SAME_TERM, 1, committedId)).isEqualTo(1);
     }
@@ -84,11 +86,12 @@ class UncommittedTailTest {
         BlockId insertedId = recordState(() -> fixture.appendRows(TABLE, 100, 199));
 
         assertThat(chooseIndex(LATER_TERM, 1, committedId, insertedId)).isEqualTo(2);
-        assertThat(chooseIndex(LATER_TERM, 1, committedId)).isZero();
+        assertThat(UncommittedTail.listCandidates(states, createSurvey(LATER_TERM, 1, committedId)))
+                .isEqualTo(states.subList(0, 2));
     }
 
     @Test
-    void acknowledgementKeepsADeletionButNoReplacementWhoseBlockIsMissing() {
+    void operatorMayKeepADeletionButNoReplacementWhoseBlockIsMissing() {
         var _ = recordState(() ->
                 fixture.commitStatements(ADMINISTRATOR, TableStatements.deleteRange(getTable(), new KeyRange(0, 9))));
         var _ = recordState(() -> fixture.commitStatements(
@@ -102,7 +105,7 @@ class UncommittedTailTest {
                 Set.of(committedId),
                 List.of());
 
-        assertThat(UncommittedTail.chooseState(states, Long.MAX_VALUE, survey)).isSameAs(states.get(1));
+        assertThat(UncommittedTail.listCandidates(states, survey)).isEqualTo(states.subList(0, 2));
     }
 
     @Test
@@ -117,8 +120,7 @@ class UncommittedTailTest {
                 Set.of(),
                 List.of("worker 3"));
 
-        assertThat(states.indexOf(UncommittedTail.chooseState(states, 0, survey)))
-                .isEqualTo(1);
+        assertThat(UncommittedTail.listCandidates(states, survey)).isEqualTo(states.subList(1, 3));
     }
 
     @Test
@@ -156,8 +158,8 @@ class UncommittedTailTest {
                 List.of("worker 2"));
 
         assertThat(UncommittedTail.needsMoreWorkers(states, survey)).isTrue();
-        assertThat(UncommittedTail.chooseState(states, 0, survey.acceptWorkerLoss(2)))
-                .isSameAs(states.getFirst());
+        assertThat(UncommittedTail.listCandidates(states, survey.acceptWorkerLoss(2)))
+                .containsExactly(states.getFirst());
     }
 
     @Test
@@ -218,10 +220,8 @@ class UncommittedTailTest {
                 .setLogIndex(100)
                 .build();
         Lineage lineage = positionedStates.get(lastCommittedIndex).getLineage().withPosition(latest);
-        return positionedStates.indexOf(UncommittedTail.chooseState(
-                positionedStates,
-                Long.MAX_VALUE,
-                new WorkerSurvey(latest, lineage, Set.of(1, 2), Set.of(storedIds), List.of())));
+        return positionedStates.indexOf(chooseOnlyCandidate(
+                positionedStates, new WorkerSurvey(latest, lineage, Set.of(1, 2), Set.of(storedIds), List.of())));
     }
 
     private boolean needsMoreWorkers(Set<Integer> answeringWorkerIds, List<String> failures) {
@@ -234,8 +234,7 @@ class UncommittedTailTest {
     }
 
     private int chooseIndexInSameTerm(Set<Integer> answeringWorkerIds, List<String> failures) {
-        return states.indexOf(
-                UncommittedTail.chooseState(states, 0, createSameTermSurvey(answeringWorkerIds, failures)));
+        return states.indexOf(chooseOnlyCandidate(states, createSameTermSurvey(answeringWorkerIds, failures)));
     }
 
     /** Returns the table's newest block after {@code commit}. */
@@ -251,14 +250,19 @@ class UncommittedTailTest {
 
     /** All blocks have replicas on workers 1 and 2. */
     private int chooseIndex(long witnessedTerm, int answeringWorkerId, BlockId... storedIds) {
-        return states.indexOf(UncommittedTail.chooseState(
-                states,
-                0,
-                new WorkerSurvey(
-                        CatalogPosition.newBuilder().setTerm(witnessedTerm).build(),
-                        Lineage.EMPTY,
-                        Set.of(answeringWorkerId),
-                        Set.of(storedIds),
-                        List.of())));
+        return states.indexOf(chooseOnlyCandidate(states, createSurvey(witnessedTerm, answeringWorkerId, storedIds)));
+    }
+
+    private static WorkerSurvey createSurvey(long witnessedTerm, int answeringWorkerId, BlockId... storedIds) {
+        return new WorkerSurvey(
+                CatalogPosition.newBuilder().setTerm(witnessedTerm).build(),
+                Lineage.EMPTY,
+                Set.of(answeringWorkerId),
+                Set.of(storedIds),
+                List.of());
+    }
+
+    private static CatalogState chooseOnlyCandidate(List<CatalogState> states, WorkerSurvey survey) {
+        return Iterables.getOnlyElement(UncommittedTail.listCandidates(states, survey));
     }
 }

@@ -134,7 +134,7 @@ final class ClientConnection {
                     "this server requires TLS; connect with sslmode=verify-full");
         }
         User user = new ScramAuthenticator(channel, tls)
-                .authenticateUser(startup.user(), backend.catalog().read(state -> state.findUser(startup.user())));
+                .authenticateUser(startup.user(), backend.catalog().readForLogin(startup.user()));
         if (!startup.database().equals(StartupMessage.DATABASE_NAME)) {
             throw new ArimadbException(
                     ErrorCode.UNDEFINED_DATABASE,

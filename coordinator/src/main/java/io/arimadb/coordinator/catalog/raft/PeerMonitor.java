@@ -28,13 +28,15 @@ final class PeerMonitor implements AutoCloseable {
 
     private final RaftNode node;
     private final PeerClient peers;
+    private final QuorumTracker quorumTracker;
     private final Set<Integer> unreachableIds = new HashSet<>();
     private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
     private final CountDownLatch closed = new CountDownLatch(1);
     private final Thread thread =
             Thread.ofPlatform().daemon().name("catalog-monitor").unstarted(this::runRounds);
 
-    PeerMonitor(RaftNode node, PeerClient peers) {
+    PeerMonitor(RaftNode node, PeerClient peers, QuorumTracker quorumTracker) {
+        this.quorumTracker = quorumTracker;
         this.node = node;
         this.peers = peers;
     }
@@ -64,6 +66,7 @@ final class PeerMonitor implements AutoCloseable {
         List<CoordinatorStatus> statuses = collectStatuses();
         CoordinatorStatus local = node.getStatus();
         node.getAdmission().updateStage(local, statuses);
+        quorumTracker.recordRound(node.getAdmission().getStage() == Admission.Stage.VOTING, statuses);
         node.raiseTerm();
         node.compareLiveWorkers(local, statuses);
         node.getLogBounds().recordRound(statuses, unreachableIds, local.getLastEntryIndex(), node.getLocalState());

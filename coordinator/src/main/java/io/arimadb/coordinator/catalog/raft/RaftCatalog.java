@@ -13,6 +13,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
 import io.arimadb.coordinator.catalog.CoordinatorProgress;
+import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.raft.admission.Admission;
 import io.arimadb.coordinator.catalog.raft.witness.CommitConfirmation;
@@ -25,7 +26,6 @@ import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,19 +63,20 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private final PeerClient peers;
     private final LeaderServices leaderServices = new LeaderServices();
     private final RaftNode node;
+    private final QuorumTracker quorumTracker;
     private final PeerMonitor monitor;
     private final CompletableFuture<Boolean> joined = new CompletableFuture<>();
-    /** Done once enough witnesses have answered that a commit cannot continue a rolled-back catalog. */
+    /** Done once enough witnesses have answered that no read or commit can use a rolled-back catalog. */
     private final CompletableFuture<Boolean> surveyed = new CompletableFuture<>();
 
     private final AtomicBoolean arePeersLate = new AtomicBoolean();
     private volatile boolean closed;
     /** Why {@link #surveyed} is not done. */
-    private volatile String witnessShortage = "";
+    private volatile Optional<String> witnessShortage = Optional.empty();
 
     private long joinedRecoveryTerm;
 
-    private RaftCatalog(CoordinatorConfig config, Duration timeout, InstantSource clock) throws IOException {
+    private RaftCatalog(CoordinatorConfig config, Duration timeout) throws IOException {
         super(config.coordinatorId());
         this.config = config;
         this.timeout = timeout;
@@ -83,22 +84,22 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         node = new RaftNode(
                 config,
                 peers,
-                clock,
                 this,
                 this::publishState,
                 leaderServices::requestCheck,
                 position -> watchState(
                         state -> state.getLineage().includesRecord(position.getIncarnation(), position.getLogIndex())));
-        monitor = new PeerMonitor(node, peers);
+        quorumTracker = new QuorumTracker(config.peers().size(), System::nanoTime);
+        monitor = new PeerMonitor(node, peers, quorumTracker);
     }
 
     /** Opens the local log and returns. Joining the cluster continues in the background, and calls wait for it. */
     public static RaftCatalog start(CoordinatorConfig config) {
-        return start(config, DEFAULT_TIMEOUT, InstantSource.system());
+        return start(config, DEFAULT_TIMEOUT);
     }
 
-    static RaftCatalog start(CoordinatorConfig config, Duration timeout, InstantSource clock) {
-        RaftCatalog catalog = RpcCalls.call(() -> new RaftCatalog(config, timeout, clock));
+    static RaftCatalog start(CoordinatorConfig config, Duration timeout) {
+        RaftCatalog catalog = RpcCalls.call(() -> new RaftCatalog(config, timeout));
         try {
             catalog.node.openLog();
         } catch (IOException | RuntimeException e) {
@@ -131,19 +132,12 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         node.setLiveWorkerCount(supplier);
     }
 
-    /** Describes a stalled or unwritable disk on this coordinator, or a catalog that lacks commits. It does not block. */
+    /** Describes a stalled or unwritable disk on this coordinator, or a catalog that may lack commits. It does not block. */
     public Optional<String> findFault() {
         return node.findFailure()
                 .or(node::findDiskFault)
-                .or(node::findOutdatedRecovery)
-                .or(this::findUnverifiedCopy);
-    }
-
-    private Optional<String> findUnverifiedCopy() {
-        return node.getHistory().isUnverifiedCopy() && !witnessShortage.isEmpty() && !surveyed.isDone()
-                ? Optional.of(
-                        "the data directory was copied or restored, and too few workers answer to rule out that it is old; start the missing workers, or run 'arimadb recover'")
-                : Optional.empty();
+                .or(node::findUnwitnessedRecovery)
+                .or(() -> witnessShortage.filter(_ -> !surveyed.isDone()));
     }
 
     /** Asks every coordinator for its status. This needs no majority. */
@@ -175,7 +169,20 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     @Override
+    public CatalogState readForLogin(String userName) {
+        if (!retryUntilDone(joined, this::checkQuorum, timeout)) {
+            throw createWaitFailure();
+        }
+        CatalogState state = readLatestState(this::checkQuorum);
+        confirmRead(state, current -> current.findUser(userName));
+        return state;
+    }
+
+    @Override
     public void confirmRead(CatalogState state, Function<CatalogState, ?> selector) {
+        if (!surveyed.isDone() && !isAdministrator(selector.apply(state))) {
+            waitUntilSurveyed();
+        }
         // A prompt confirmation costs less than a selector over a large catalog.
         if (!arePeersLate.get() && tryConfirmState(state, RETRY_CHECK_INTERVAL)) {
             return;
@@ -249,10 +256,8 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                     "the catalog record has %d bytes and the limit is %d; use smaller transactions"
                             .formatted(record.getSerializedSize(), RaftSettings.MAX_RECORD_BYTES));
         }
-        if (CommitConfirmation.isRequired(record)
-                && !record.getCommand().hasDecommissionWorker()
-                && !retryUntilDone(surveyed, () -> {}, timeout)) {
-            throw isWaitAborted() ? createWaitFailure() : new ArimadbException(ErrorCode.UNAVAILABLE, witnessShortage);
+        if (CommitConfirmation.isRequired(record) && !record.getCommand().hasDecommissionWorker()) {
+            waitUntilSurveyed();
         }
         RecordSender sender = new RecordSender(node, record);
         CompletableFuture<CatalogState> applied = watchState(
@@ -270,6 +275,19 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
             var _ = tryConfirmLocalState(WorkerWitnesses.TIMEOUT);
         } else if (CommitConfirmation.isRequired(record)) {
             confirmCommit();
+        }
+    }
+
+    /** An administrator must be able to log in, list the workers and decommission those that keep the survey incomplete. */
+    private static boolean isAdministrator(Object selection) {
+        return selection instanceof Optional<?> found
+                && found.orElse(null) instanceof User user
+                && user.isAdministrator();
+    }
+
+    private void waitUntilSurveyed() {
+        if (!retryUntilDone(surveyed, () -> {}, timeout)) {
+            throw createWaitFailure();
         }
     }
 
@@ -315,10 +333,26 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         return isDone;
     }
 
+    private void checkQuorum() {
+        if (quorumTracker.isQuorumLost()) {
+            throw createWaitFailure(Admission.SURVEY_TIMEOUT);
+        }
+    }
+
     private CatalogState readLatestState() {
+        return readLatestState(() -> {});
+    }
+
+    /** {@code precondition} runs before each attempt to find the leader, and ends the read by throwing. */
+    private CatalogState readLatestState(Runnable precondition) {
         Map<String, CatalogPosition> earlierReports = node.getRollbackGuard().getOpenReports();
         ReadIndexRequest request = new ReadIndexRequest(node, peers);
-        if (retryUntilDone(request.getResult(), request::sendIfNeeded, timeout)) {
+        Runnable attempt = () -> {
+            precondition.run();
+            request.sendIfNeeded();
+        };
+        if (retryUntilDone(request.getResult(), attempt, timeout)) {
+            quorumTracker.recordQuorum();
             CoordinatorStatus leader = request.getResult().resultNow();
             long readIndex = leader.getCommitIndex();
             CompletableFuture<CatalogState> applied = watchState(state -> state.getLogIndex() >= readIndex);
@@ -379,13 +413,6 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         } else {
             surveyed.complete(true);
         }
-        if (node.getHistory().isUnverifiedCopy()) {
-            if (!surveyed.isDone()) {
-                Blocking.sleep(WITNESS_CHECK_INTERVAL);
-                return;
-            }
-            node.getHistory().recordVerification();
-        }
         boolean isNewCluster = readLatestState().getClusterId().isEmpty();
         startSession();
         joinedRecoveryTerm = getLocalState().getLineage().recoveryTerm();
@@ -407,20 +434,12 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         leaderServices.start(() -> node.findFailure().isPresent() ? 0 : node.getLeaderEpoch());
     }
 
-    /**
-     * Ratis elects a single member without a vote, which a witness could have prevented. Directly after a recovery, the operator has
-     * accepted the loss of whatever unreachable workers have seen, unless this is a copy of the recovered directory.
-     */
+    /** Ratis elects a single member without a vote, which a witness could have prevented. */
     private void surveyWitnesses() {
-        CatalogState state = readLatestState();
-        Optional<String> shortage = node.getWitnesses()
-                .findShortage(state, Map.of())
-                .filter(_ -> node.getHistory().isUnverifiedCopy()
-                        || state.getLineage().position().getTerm()
-                                != state.getLineage().recoveryTerm());
+        Optional<String> shortage = node.getWitnesses().findShortage(readLatestState(), Map.of());
         // The read throws if an answer has revealed a rollback.
         readLatestState();
-        shortage.ifPresentOrElse(reason -> witnessShortage = reason, () -> surveyed.complete(true));
+        shortage.ifPresentOrElse(_ -> witnessShortage = shortage, () -> surveyed.complete(true));
     }
 
     @Override
@@ -451,14 +470,18 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     private ArimadbException createWaitFailure() {
+        return createWaitFailure(timeout);
+    }
+
+    private ArimadbException createWaitFailure(Duration waitTime) {
         if (Thread.currentThread().isInterrupted()) {
             return Blocking.toCanceled(new InterruptedException());
         }
-        String reason = closed ? "is shutting down" : describeUnavailability();
+        String reason = closed ? "is shutting down" : describeUnavailability(waitTime);
         return new ArimadbException(ErrorCode.UNAVAILABLE, "coordinator %d %s".formatted(getCoordinatorId(), reason));
     }
 
-    private String describeUnavailability() {
+    private String describeUnavailability(Duration waitTime) {
         Optional<String> fault = findFault();
         if (fault.isPresent()) {
             return fault.equals(node.getServer().findWriteFailure()) ? fault.get() : "is unavailable: " + fault.get();
@@ -471,7 +494,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         return "could not reach a leader and a majority of the %d coordinators within %d s%s"
                 .formatted(
                         config.peers().size(),
-                        timeout.toSeconds(),
+                        waitTime.toSeconds(),
                         node.findMissingCommit()
                                 .or(node::findWitnessShortage)
                                 .map("; "::concat)

@@ -12,6 +12,7 @@ import io.arimadb.coordinator.catalog.CoordinatorProgress;
 import io.arimadb.coordinator.catalog.WitnessReports;
 import io.arimadb.coordinator.catalog.raft.admission.Admission;
 import io.arimadb.coordinator.catalog.raft.admission.DivergenceGuard;
+import io.arimadb.coordinator.catalog.raft.admission.RecoveryGuard;
 import io.arimadb.coordinator.catalog.raft.admission.RollbackGuard;
 import io.arimadb.coordinator.catalog.raft.admission.StallGuard;
 import io.arimadb.coordinator.catalog.raft.admission.VersionGuard;
@@ -37,9 +38,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -91,7 +89,6 @@ final class RaftNode implements AutoCloseable {
     private final Supplier<CatalogState> localState;
     private final DiskHistoryStore history;
     private final PeerLogBounds logBounds;
-    private final InstantSource clock;
     private final Admission admission;
     private final RaftTransport transport;
     private final MessageSerializer serializer = new MessageSerializer();
@@ -102,7 +99,7 @@ final class RaftNode implements AutoCloseable {
     private final RpcServer rpcServer;
     private @Nullable Closeable directoryLock;
     private volatile Optional<CatalogPosition> recovery = Optional.empty();
-    private volatile boolean isRecoveryOutdated;
+    private volatile boolean isRecoveryWitnessed;
     private volatile Supplier<Integer> liveWorkerCount = () -> 0;
     private volatile Optional<String> witnessShortage = Optional.empty();
 
@@ -110,7 +107,6 @@ final class RaftNode implements AutoCloseable {
     RaftNode(
             CoordinatorConfig config,
             PeerClient peers,
-            InstantSource clock,
             Catalog catalog,
             Consumer<CatalogState> stateListener,
             Runnable roleListener,
@@ -118,7 +114,6 @@ final class RaftNode implements AutoCloseable {
             throws IOException {
         this.config = config;
         this.peers = peers;
-        this.clock = clock;
         localState = catalog::getLocalState;
         this.stateListener = stateListener;
         int coordinatorCount = config.peers().size();
@@ -165,6 +160,8 @@ final class RaftNode implements AutoCloseable {
         directoryLock = files.lockDirectory();
         versionGuard.checkSavedVersion();
         recovery = CatalogPositions.FILE_FORMAT.findMessage(files.getRecoveryFile());
+        isRecoveryWitnessed =
+                recovery.equals(CatalogPositions.FILE_FORMAT.findMessage(files.getWitnessedRecoveryFile()));
         server.start();
     }
 
@@ -228,10 +225,12 @@ final class RaftNode implements AutoCloseable {
         }
     }
 
-    /** Describes why the peers refuse this coordinator's recovered catalog. */
-    Optional<String> findOutdatedRecovery() {
-        return isRecoveryOutdated && admission.getStage() == Admission.Stage.SURVEYING
-                ? Optional.of(RecoveryGuard.REFUSAL)
+    /** Describes what this coordinator's recovered catalog waits for, if too few workers have saved it. */
+    Optional<String> findUnwitnessedRecovery() {
+        return admission.getStage() == Admission.Stage.SURVEYING && !isRecoveryWitnessed
+                ? server.findDivision()
+                        .flatMap(current -> findRecovery(server.getLastEntry(current)))
+                        .map(_ -> RecoveryGuard.REFUSAL)
                 : Optional.empty();
     }
 
@@ -348,9 +347,8 @@ final class RaftNode implements AutoCloseable {
     CoordinatorStatus getStatus() {
         CoordinatorStatus.Builder status = getStatusForRead().toBuilder();
         TermIndex lastEntry = server.getLastEntry(getDivision());
-        recovery.filter(position -> RollbackGuard.toEntry(position).equals(lastEntry))
-                .ifPresent(position ->
-                        status.setRecovery(position).setRecoveryAgeMicros(getTimeMicros() - position.getTimeMicros()));
+        findRecovery(lastEntry)
+                .ifPresent(position -> status.setRecovery(position).setRecoveryWitnessed(isRecoveryWitnessed));
         return status.setLiveWorkerCount(liveWorkerCount.get())
                 .putAllLogBounds(history.getLogBounds())
                 .setLostEntries(history.hasLostEntries())
@@ -383,7 +381,6 @@ final class RaftNode implements AutoCloseable {
                 .setCommitIndex(commitIndex)
                 .setHistory(history.getHistory())
                 .putAllWitnessedPositions(rollbackGuard.getWitnessedPositions())
-                .setCommitAgeMicros(getTimeMicros() - history.getPositionTimeMicros())
                 .setDiskDelayMillis(getDiskDelay().toMillis())
                 .build();
     }
@@ -406,19 +403,12 @@ final class RaftNode implements AutoCloseable {
     /** A peer's new boot is saved at once, since the disk of its previous boot is outdated from now on. */
     void mergeStatus(CoordinatorStatus peer) throws IOException {
         history.checkClusterId(peer.getHistory().getClusterId());
-        if (peer.hasRecovery()) {
-            RecoveryGuard.checkRecovery(
-                    withTime(peer.getRecovery(), getTimeMicros() - peer.getRecoveryAgeMicros()),
-                    withTime(history.getPosition(), history.getPositionTimeMicros()),
-                    getDivision().getRaftLog());
+        if (RecoveryGuard.hasUnwitnessedRecovery(peer)) {
+            // Its position is not passed on as a witness's, which would stop the coordinators that have continued.
+            RecoveryGuard.checkLog(server.getLastEntry(getDivision()), peer.getRecovery());
+        } else {
+            rollbackGuard.mergeReports(peer);
         }
-        CatalogPosition peerCommit =
-                withTime(RollbackGuard.getOwnPosition(peer), getTimeMicros() - peer.getCommitAgeMicros());
-        if (recovery.filter(own -> RecoveryGuard.outdatesRecovery(peerCommit, own))
-                .isPresent()) {
-            isRecoveryOutdated = true;
-        }
-        rollbackGuard.mergeReports(peer);
         stallGuard.recordPeerStatus(peer);
         divergenceGuard.recordPeerStatus(peer);
         if (history.mergeHistory(peer.getHistory())) {
@@ -526,12 +516,7 @@ final class RaftNode implements AutoCloseable {
 
     private void publishState(CatalogState state) {
         transport.propagateCommitIndex();
-        // Before its admission, a coordinator only loads its own snapshot, which is no sign of a running cluster.
-        history.recordProgress(
-                state,
-                admission.getStage() == Admission.Stage.SURVEYING
-                        ? state.getLineage().position().getTimeMicros()
-                        : getTimeMicros());
+        history.recordProgress(state);
         stateListener.accept(state);
     }
 
@@ -545,12 +530,9 @@ final class RaftNode implements AutoCloseable {
         return server.findWriteFailure().orElse(stall);
     }
 
-    private long getTimeMicros() {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant());
-    }
-
-    private static CatalogPosition withTime(CatalogPosition position, long timeMicros) {
-        return position.toBuilder().setTimeMicros(timeMicros).build();
+    /** Returns the position at which {@code arimadb recover} continued the log, while it ends there. */
+    private Optional<CatalogPosition> findRecovery(TermIndex lastEntry) {
+        return recovery.filter(position -> RollbackGuard.toEntry(position).equals(lastEntry));
     }
 
     private static Acknowledgement checkReply(@Nullable RaftClientReply reply, @Nullable Throwable failure) {

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +38,6 @@ final class CatalogCluster implements AutoCloseable {
     private final Path directory;
     private final RaftCatalog[] catalogs;
     private final PausableLink[][] links;
-    private final Map<Integer, Duration> clockOffsets = new HashMap<>();
 
     CatalogCluster(Path directory, int coordinatorCount) throws IOException {
         this.directory = directory;
@@ -66,11 +64,6 @@ final class CatalogCluster implements AutoCloseable {
         return directory.resolve("coordinator-" + id);
     }
 
-    /** Takes effect at the next start, and not on the times in the coordinator's records. */
-    void setClockOffset(int id, Duration offset) {
-        clockOffsets.put(id, offset);
-    }
-
     void startNodes(int... ids) {
         for (int id : ids) {
             List<CoordinatorConfig.Peer> peers = Arrays.stream(links[id])
@@ -90,8 +83,7 @@ final class CatalogCluster implements AutoCloseable {
                             "verifier",
                             TIMEOUT,
                             null),
-                    TIMEOUT,
-                    InstantSource.offset(InstantSource.system(), clockOffsets.getOrDefault(id, Duration.ZERO)));
+                    TIMEOUT);
             setTargetPort(id, catalogs[id].getNode().getPort());
         }
     }

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
@@ -15,6 +16,7 @@ import io.arimadb.coordinator.catalog.raft.recovery.OfflineRecovery;
 import io.arimadb.coordinator.catalog.raft.recovery.StoredLog;
 import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
 import io.arimadb.coordinator.catalog.raft.witness.PeerLogBounds;
+import io.arimadb.coordinator.recovery.LossReport;
 import io.arimadb.coordinator.recovery.UncommittedTail;
 import io.arimadb.coordinator.recovery.WorkerSurvey;
 import io.arimadb.rpc.MessageFile;
@@ -27,10 +29,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CoordinatorProgressTest extends RaftCatalogTestBase {
     @Test
@@ -183,42 +185,32 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
         assertThat(states).extracting(state -> state.getSearches().size()).containsExactly(1, 2, 2);
     }
 
-    @Test
-    void recoveryWithoutCommitIndexOrLineageKeepsACommittedDeletionAndALaterUser() throws IOException {
-        var _ = startClusterAndDeleteRow();
-        createUser(0, "later");
+    /** A leader that failed before it replicated these entries would leave the same log, and workers with the same term and blocks. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void recoveryWithoutCommitIndexOrLineageLetsTheOperatorKeepAFinalDeletion(int laterUserCount) throws IOException {
+        startClusterAndDeleteRow();
+        long deletionIndex = cluster.getCatalog(0).read().getLogIndex();
+        IntStream.range(0, laterUserCount).forEach(index -> createUser(0, "later" + index));
 
-        CatalogState state = recoverWithoutCommitIndexOrLineage();
+        List<CatalogState> candidates = recoverWithoutCommitIndexOrLineage();
 
-        assertThat(state.findUser("later")).isPresent();
-        assertThat(state.getTable("readings").tombstones().asList()).hasSize(1);
-    }
-
-    @Test
-    void recoveryWithoutCommitIndexOrLineageOmitsADeletionThatItsSenderAborted() throws IOException {
-        long transactionId = startClusterAndDeleteRow();
-        createUser(0, "later");
-        cluster.getCatalog(0).execute(CatalogCommands.abortTransaction(transactionId));
-
-        assertThat(recoverWithoutCommitIndexOrLineage()
-                        .getTable("readings")
-                        .tombstones()
-                        .asList())
+        assertThat(candidates.getFirst().getTable("readings").tombstones().asList())
                 .isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/recovery/recover-drops-committed-fits.md",
-            withExceptions = AssertionError.class)
-    void recoveryWithoutCommitIndexOrLineageKeepsACommittedDeletionThatEndsTheLog() throws IOException {
-        var _ = startClusterAndDeleteRow();
-
-        assertThat(recoverWithoutCommitIndexOrLineage()
+        assertThat(candidates.getLast().getUsers()).hasSize(1 + laterUserCount);
+        assertThat(UncommittedTail.selectCandidate(candidates, deletionIndex)
                         .getTable("readings")
                         .tombstones()
                         .asList())
                 .hasSize(1);
+        assertThat(LossReport.describeUndecidableEntries(candidates))
+                .hasSize(1 + laterUserCount)
+                .first()
+                .asString()
+                .contains("log index " + deletionIndex, "removes rows of \"readings\"");
+        assertThatThrownBy(() -> UncommittedTail.selectCandidate(candidates, deletionIndex - 2))
+                .hasMessageContaining(
+                        "only from log index %d to %d", deletionIndex - 1, deletionIndex + laterUserCount);
     }
 
     @Test
@@ -238,8 +230,7 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
         assertThat(new DiskHistoryStore(historyFile, 0, 3).getLogBounds()).isEmpty();
     }
 
-    /** Returns the id of the deletion's transaction. */
-    private long startClusterAndDeleteRow() throws IOException {
+    private void startClusterAndDeleteRow() throws IOException {
         startCluster(1);
         CatalogFixture fixture = new CatalogFixture(cluster.getCatalog(0));
         fixture.createTable(UserIdentity.FIRST_ADMINISTRATOR, "readings");
@@ -251,10 +242,9 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
                         transactionId,
                         UserIdentity.FIRST_ADMINISTRATOR,
                         List.of(TableStatements.deleteRange(table, new KeyRange(5, 5)))));
-        return transactionId;
     }
 
-    private CatalogState recoverWithoutCommitIndexOrLineage() throws IOException {
+    private List<CatalogState> recoverWithoutCommitIndexOrLineage() throws IOException {
         WorkerSurvey survey = new WorkerSurvey(
                 CatalogPosition.newBuilder().setTerm(1_000_000).build(),
                 Lineage.EMPTY,
@@ -263,8 +253,7 @@ class CoordinatorProgressTest extends RaftCatalogTestBase {
                 List.of());
         cluster.stopNodes(0);
         StoredLog log = new StoredLog(CatalogFiles.inDataDirectory(cluster.getDataDirectory(0)));
-        return UncommittedTail.chooseState(
-                log.replayEntries(0), log.findAcknowledgedIndex(CatalogPosition.getDefaultInstance()), survey);
+        return UncommittedTail.listCandidates(log.replayEntries(0), survey);
     }
 
     private long beginTransaction() {

@@ -3,8 +3,11 @@ package io.arimadb.coordinator.catalog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.catalog.raft.recovery.OfflineRecovery;
+import io.arimadb.rpc.proto.CatalogPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +54,16 @@ abstract class RaftCatalogTestBase {
             assertThat(cluster.getCatalog(id).read().findUser(name))
                     .as("user %s on coordinator %d", name, id)
                     .isPresent();
+        }
+    }
+
+    /** Recovers the stopped coordinator's whole log, as if a quorum of workers had saved the recovery. */
+    void recoverCatalog(int coordinatorId) throws IOException {
+        try (OfflineRecovery recovery = OfflineRecovery.open(cluster.getDataDirectory(coordinatorId))) {
+            CatalogState recovered = recovery.createRecoveredState(
+                    recovery.getSurvivingStates().getLast(), CatalogPosition.getDefaultInstance());
+            assertThat(recovery.installState(recovered)).isNotEmptyDirectory();
+            recovery.markAsWitnessed(recovered);
         }
     }
 

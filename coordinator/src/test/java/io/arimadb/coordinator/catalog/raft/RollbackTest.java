@@ -155,12 +155,4 @@ class RollbackTest extends RaftCatalogTestBase {
         cluster.restoreDisk(OLD_DISK_ID, oldDisk);
         return lost;
     }
-
-    private void recoverCatalog(int id) throws IOException {
-        try (OfflineRecovery recovery = OfflineRecovery.open(cluster.getDataDirectory(id))) {
-            assertThat(recovery.installState(recovery.createRecoveredState(
-                            recovery.getSurvivingStates().getLast(), CatalogPosition.getDefaultInstance())))
-                    .isNotEmptyDirectory();
-        }
-    }
 }

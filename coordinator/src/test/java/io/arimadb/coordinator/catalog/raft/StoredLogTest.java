@@ -11,7 +11,6 @@ import io.arimadb.coordinator.catalog.raft.log.LogSyncer;
 import io.arimadb.coordinator.catalog.raft.log.SnapshotFiles;
 import io.arimadb.coordinator.catalog.raft.recovery.StoredLog;
 import io.arimadb.coordinator.catalog.raft.witness.UnconfirmedChanges;
-import io.arimadb.rpc.proto.CatalogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -36,12 +35,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The reading and repair of files that Ratis's own writer has produced. */
 @Tag("process")
 class StoredLogTest {
-    private static final CatalogPosition LATER_POSITION = CatalogPosition.newBuilder()
-            .setTerm(2)
-            .setLogIndex(8)
-            .setTimeMicros(1_000_000)
-            .build();
-
     @TempDir
     Path directory;
 
@@ -74,37 +67,6 @@ class StoredLogTest {
         Files.writeString(writeSnapshot(TermIndex.valueOf(3, 5)), "damaged");
 
         assertThat(new StoredLog(files).getLastEntry()).isEqualTo(TermIndex.valueOf(1, 2));
-    }
-
-    @Test
-    void appliedPositionCoversTheEntriesBeforeADamagedSegmentAlsoAfterTheRepair() throws IOException {
-        writeSegment("log_0-5", 1, 0, 5);
-        Files.writeString(writeSegment("log_inprogress_6", 2, 6, 8), "damaged");
-
-        assertThat(new StoredLog(files).findAcknowledgedIndex(LATER_POSITION)).isEqualTo(5);
-        new StoredLog(files).repairFiles(8);
-        assertThat(new StoredLog(files).findAcknowledgedIndex(LATER_POSITION)).isEqualTo(5);
-    }
-
-    @Test
-    void positionOfARecoveryCoversNoEntry() throws IOException {
-        writeSegment("log_0-5", 1, 0, 5);
-
-        assertThat(new StoredLog(files)
-                        .findAcknowledgedIndex(LATER_POSITION.toBuilder()
-                                .setLogIndex(LATER_POSITION.getTimeMicros() + 1)
-                                .build()))
-                .isZero();
-    }
-
-    @Test
-    void positionThatMayFollowAReceivedSnapshotCoversNoEarlierTerm() throws IOException {
-        Path openSegment = writeSegment("log_inprogress_0", 1, 0, 5);
-        assertThat(new StoredLog(files).findAcknowledgedIndex(LATER_POSITION)).isZero();
-
-        Files.move(openSegment, openSegment.resolveSibling("log_0-5"));
-        Files.writeString(writeSnapshot(TermIndex.valueOf(2, 7)), "damaged");
-        assertThat(new StoredLog(files).findAcknowledgedIndex(LATER_POSITION)).isZero();
     }
 
     @Test

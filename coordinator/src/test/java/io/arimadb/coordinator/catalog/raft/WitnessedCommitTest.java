@@ -3,18 +3,16 @@ package io.arimadb.coordinator.catalog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.catalog.WitnessReports;
 import io.arimadb.coordinator.catalog.raft.admission.Admission;
-import io.arimadb.coordinator.catalog.raft.recovery.OfflineRecovery;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -23,8 +21,6 @@ import io.arimadb.rpc.proto.FitOutcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -35,8 +31,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits that only a bare majority holds, in a cluster with one worker that sends no heartbeats. */
 class WitnessedCommitTest extends RaftCatalogTestBase {
@@ -396,7 +392,7 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void singleCoordinatorCommitsNothingBeforeItsWorkerHasAnswered(boolean keepsOriginalFiles) throws IOException {
-        rollBackSingleCoordinatorAndStopWorker(keepsOriginalFiles);
+        rollBackSingleCoordinatorAndStopWorker(keepsOriginalFiles, false);
 
         var commit = startCommit("diverged");
 
@@ -407,59 +403,50 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         assertThat(cluster.getCatalog(0).getLocalState().findUser("diverged")).isEmpty();
     }
 
-    @Test
-    void singleCoordinatorAnswersNoReadFromARestoredDirectory() throws IOException {
-        Files.setLastModifiedTime(directory, FileTime.fromMillis(0));
-        assumeTrue(
-                Files.readAttributes(directory, BasicFileAttributes.class)
-                                .creationTime()
-                                .toMillis()
-                        > 0,
-                "the file system keeps creation times");
-        rollBackSingleCoordinatorAndStopWorker(false);
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "false, true"})
+    void singleCoordinatorAnswersNoReadFromAnOldDisk(boolean keepsOriginalFiles, boolean isRecovered)
+            throws IOException {
+        rollBackSingleCoordinatorAndStopWorker(keepsOriginalFiles, isRecovered);
         worker.waitForRefusals();
         cluster.stopNodes(0);
         cluster.startNodes(0);
+        RaftCatalog catalog = cluster.getCatalog(0);
 
-        var read = startCall(cluster.getCatalog(0)::read);
+        List<CompletableFuture<CatalogState>> reads = List.of(
+                startCall(catalog::read),
+                startCall(() -> catalog.read(state -> state.findTable("absent"))),
+                startCall(() -> catalog.readForLogin("dropped")),
+                startCall(() -> catalog.readForLogin("acknowledged")));
 
+        assertThat(catalog.readForLogin(User.FIRST_ADMINISTRATOR).getWorkers()).hasSize(1);
         worker.waitForRefusals();
-        assertThat(read).isNotDone();
-        assertThat(cluster.getCatalog(0).findFault()).get().asString().contains("copied or restored");
+        assertThat(reads).noneMatch(CompletableFuture::isDone);
+        assertThat(catalog.findFault()).get().asString().contains("to rule out an old disk");
         worker.isDown = false;
-        assertThatThrownBy(read::join).hasMessageContaining("rolled back");
+        assertThat(reads).allSatisfy(read -> assertThatThrownBy(read::join).hasMessageContaining("rolled back"));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void copiedDirectoryNeedsItsWorkerOrARecoveryOnlyOnce(boolean isRecovered) throws IOException {
+    void singleCoordinatorServesAnIntactDiskOnceItsWorkerHasAnswered(boolean isRecovered) throws IOException {
         startClusterWithWorker(1);
         createUser(0, "kept");
         cluster.stopNodes(0);
         cluster.restoreDisk(0, cluster.copyDisk(0));
         if (isRecovered) {
-            worker.isDown = true;
-            try (OfflineRecovery recovery = OfflineRecovery.open(cluster.getDataDirectory(0))) {
-                var _ = recovery.installState(recovery.createRecoveredState(
-                        recovery.getSurvivingStates().getLast(), CatalogPosition.getDefaultInstance()));
-            }
+            recoverCatalog(0);
         }
-        cluster.startNodes(0);
-        assertUserExists("kept", 0);
-
-        cluster.stopNodes(0);
         worker.isDown = true;
         cluster.startNodes(0);
+        var login = startCall(() -> cluster.getCatalog(0).readForLogin("kept"));
+        worker.waitForRefusals();
+        assertThat(login).isNotDone();
 
-        assertUserExists("kept", 0);
-    }
+        worker.isDown = false;
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/catalog/rollback-without-witness.md", withExceptions = AssertionError.class)
-    void singleCoordinatorAnswersNoReadFromAnOldDisk() throws IOException {
-        rollBackSingleCoordinatorAndStopWorker(true);
-
-        assertThatThrownBy(cluster.getCatalog(0)::read).isInstanceOf(ArimadbException.class);
+        assertThat(login.join().findUser("kept")).isPresent();
+        assertThat(cluster.getCatalog(0).findFault()).isEmpty();
     }
 
     @Test
@@ -540,14 +527,20 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
     }
 
     /** With {@code keepsOriginalFiles} they return as from a volume's snapshot, and otherwise as from a backup. */
-    private void rollBackSingleCoordinatorAndStopWorker(boolean keepsOriginalFiles) throws IOException {
+    private void rollBackSingleCoordinatorAndStopWorker(boolean keepsOriginalFiles, boolean isRecovered)
+            throws IOException {
         startClusterWithWorker(1);
+        createUser(0, "dropped");
         cluster.stopNodes(0);
+        if (isRecovered) {
+            recoverCatalog(0);
+        }
         Map<Path, byte[]> oldDisk = cluster.copyDisk(0);
         Path original = Files.move(cluster.getDataDirectory(0), directory.resolve("original"));
         CatalogCluster.restoreFiles(oldDisk);
         cluster.startNodes(0);
         createUser(0, "acknowledged");
+        cluster.getCatalog(0).execute(CatalogCommands.dropUser(UserIdentity.FIRST_ADMINISTRATOR, "dropped"));
         cluster.stopNodes(0);
         if (keepsOriginalFiles) {
             cluster.eraseDisk(0);

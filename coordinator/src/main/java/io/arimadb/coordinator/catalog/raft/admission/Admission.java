@@ -10,6 +10,7 @@ import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,14 +30,14 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * SURVEYING -> VOTING       nothing contradicts the disk, and enough peers or workers could have
  * SURVEYING -> VOTING       a majority of intact peers has no later log, or all logs are empty
- * SURVEYING -> VOTING       a coordinator offers a majority a recovered catalog, which supersedes every disk
+ * SURVEYING -> VOTING       a coordinator offers a recovered catalog, and {@link RecoveryGuard} lets it supersede the other disks
  * SURVEYING -> CATCHING_UP  the disk is empty or outdated, and the other voters have a leader and a majority
  * CATCHING_UP -> VOTING     everything that was in the leader's log is committed here
  * </pre>
  */
 public final class Admission {
     /** How long a restart waits to hear from every peer before it accepts a majority. */
-    static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(5);
+    public static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Admission.class);
 
@@ -147,20 +148,23 @@ public final class Admission {
         }
         surveyedEntry =
                 surveyedEntries.values().stream().max(TermIndex::compareTo).orElse(TermIndex.INITIAL_VALUE);
+        boolean hasAllPeers = peers.size() + 1 == coordinatorCount;
         // Every majority that has committed an entry includes one of these peers. An empty disk proves nothing.
+        // Nor do peers that are starting too, unless all answer: a missing one may have been recovered.
         boolean hasIntactMajority = coordinatorCount == 1
                 || Quorum.isMajority(
                         peers.stream()
                                 .filter(peer -> peer.getLastEntryIndex() >= 0 && !peer.getLostEntries())
+                                .filter(peer -> hasAllPeers || peer.getVoter())
                                 .count(),
                         coordinatorCount);
-        boolean hasAllPeers = peers.size() + 1 == coordinatorCount;
-        Optional<CatalogPosition> recovery = Stream.concat(Stream.of(local), peers.stream())
+        List<CoordinatorStatus> statuses =
+                Stream.concat(Stream.of(local), peers.stream()).toList();
+        Optional<CatalogPosition> recovery = statuses.stream()
                 .filter(CoordinatorStatus::hasRecovery)
+                .max(Comparator.comparing(CoordinatorStatus::getRecovery, CatalogPositions.ORDER))
+                .filter(recovered -> RecoveryGuard.canStart(recovered, statuses, coordinatorCount))
                 .map(CoordinatorStatus::getRecovery)
-                .max(CatalogPositions.ORDER)
-                // A peer that has continued without the recovery does not answer the recovered coordinator.
-                .filter(_ -> Quorum.isMajority(peers.size() + 1, coordinatorCount))
                 .filter(position -> RollbackGuard.toEntry(position).compareTo(witnessedEntry.get()) >= 0);
         if (recovery.isPresent()) {
             history.recordRecovery(recovery.get());
@@ -169,6 +173,8 @@ public final class Admission {
                     .filter(other -> other.getClusterId().equals(history.getClusterId()))
                     .forEach(history::mergeHistory);
             admitVoter();
+        } else if (RecoveryGuard.hasUnwitnessedRecovery(local)) {
+            LOGGER.debug("Waiting, since {}", RecoveryGuard.REFUSAL);
         } else if (!history.detectOutdatedDisk(local.getLastEntryIndex())) {
             boolean hasWaited =
                     hasAllPeers || (Quorum.isMajority(peers.size() + 1, coordinatorCount) && hasStageTimedOut());

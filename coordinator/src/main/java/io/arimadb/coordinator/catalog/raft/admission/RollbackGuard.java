@@ -54,11 +54,6 @@ public final class RollbackGuard {
         return positions;
     }
 
-    public static CatalogPosition getOwnPosition(CoordinatorStatus status) {
-        return status.getWitnessedPositionsOrDefault(
-                getWitnessName(status.getCoordinatorId()), CatalogPosition.getDefaultInstance());
-    }
-
     public void mergeReports(CoordinatorStatus peer) {
         peer.getWitnessedPositionsMap().forEach(reports::reportPosition);
     }

@@ -40,6 +40,11 @@ public record CatalogFiles(Path directory) {
         return directory.resolve("recovery");
     }
 
+    /** Returns the file with the position of the last recovery that a quorum of workers has saved. */
+    public Path getWitnessedRecoveryFile() {
+        return directory.resolve("recovery-witnessed");
+    }
+
     /** Returns a new name, since the writer of a stopped Raft server may still be running. */
     Path createTemporarySnapshotPath() {
         return directory.resolve("snapshot-%s.tmp".formatted(UUID.randomUUID()));

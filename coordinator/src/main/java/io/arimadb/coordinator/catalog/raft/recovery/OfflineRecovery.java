@@ -33,7 +33,6 @@ public final class OfflineRecovery implements AutoCloseable {
     private final Closeable lock;
     private final InstantSource clock;
     private final StoredLog log;
-    private final Optional<CatalogPosition> savedPosition;
     private final List<CatalogState> survivingStates;
 
     private OfflineRecovery(CatalogFiles files, Closeable lock, InstantSource clock) throws IOException {
@@ -41,7 +40,7 @@ public final class OfflineRecovery implements AutoCloseable {
         this.lock = lock;
         this.clock = clock;
         log = new StoredLog(files);
-        savedPosition = DiskHistoryStore.readPosition(files.getHistoryFile());
+        Optional<CatalogPosition> savedPosition = DiskHistoryStore.readPosition(files.getHistoryFile());
         survivingStates =
                 log.replayEntries(savedPosition.map(log::findCommitIndex).orElse(Long.MAX_VALUE));
         if (survivingStates.getLast().getClusterId().isEmpty()) {
@@ -73,11 +72,6 @@ public final class OfflineRecovery implements AutoCloseable {
         return survivingStates;
     }
 
-    /** See {@link StoredLog#findAcknowledgedIndex}. */
-    public long findAcknowledgedIndex() {
-        return log.findAcknowledgedIndex(savedPosition.orElse(CatalogPosition.getDefaultInstance()));
-    }
-
     /** Returns the number of entries that this disk once held durably and that cannot be read. */
     public long countUnreadableEntries() throws IOException {
         return Math.max(
@@ -102,11 +96,6 @@ public final class OfflineRecovery implements AutoCloseable {
                 timeMicros);
     }
 
-    /** Holds for every position of {@link #createRecoveredState}, and for a later one only if its clock was behind. */
-    static boolean isRecoveryPosition(CatalogPosition position) {
-        return position.getLogIndex() > position.getTimeMicros();
-    }
-
     /** Takes effect atomically, and returns the directory with a copy of the original files. */
     public Path installState(CatalogState recoveredState) throws IOException {
         Path backup = files.copyRaftDirectory("before-recovery");
@@ -115,8 +104,13 @@ public final class OfflineRecovery implements AutoCloseable {
         MessageFile.createDirectories(files.getSnapshotDirectory());
         SnapshotFiles.publishSnapshot(
                 files, RollbackGuard.toEntry(position), SnapshotFiles.writeSnapshot(files, recoveredState));
-        DiskHistoryStore.markAsOriginal(files.getHistoryFile());
         return backup;
+    }
+
+    /** Lets the installed state overwrite other coordinators' logs. Call it once every survey of the workers would find its position. */
+    public void markAsWitnessed(CatalogState recoveredState) throws IOException {
+        CatalogPositions.FILE_FORMAT.replaceFile(
+                files.getWitnessedRecoveryFile(), recoveredState.getLineage().position());
     }
 
     @Override

@@ -17,11 +17,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -99,30 +96,6 @@ public final class StoredLog {
         return commitIndex;
     }
 
-    /**
-     * Returns the index up to which the entries appear to be committed, or 0: they precede {@code committed}, or a commit record whose sender
-     * stopped waiting and did not abort. Neither is a proof. See journal/bugs/recovery/recover-drops-committed-fits.md.
-     */
-    public long findAcknowledgedIndex(CatalogPosition committed) {
-        if (precedesAppliedPosition(committed)) {
-            return getLastEntry().getIndex();
-        }
-        Set<Long> abortedIds = new HashSet<>();
-        Map<Long, Long> firstPendingSequencesByBoot = new HashMap<>();
-        for (LogEntryProto entry : entries.reversed()) {
-            CatalogRecord record = LogEntries.parseRecord(entry);
-            CatalogCommand command = record.getCommand();
-            if (command.hasCommitTransaction()
-                    && record.getSequence() < firstPendingSequencesByBoot.getOrDefault(record.getBootId(), 0L)
-                    && !abortedIds.contains(command.getCommitTransaction().getTransactionId())) {
-                return entry.getIndex();
-            }
-            abortedIds.add(command.getAbortTransaction());
-            firstPendingSequencesByBoot.merge(record.getBootId(), record.getFirstPendingSequence(), Math::max);
-        }
-        return 0;
-    }
-
     /** Returns the state at {@code commitIndex}, or the latest that a command proves, and then the state after each later entry. */
     public List<CatalogState> replayEntries(long commitIndex) throws IOException {
         CatalogState state = snapshotFile == null
@@ -156,19 +129,6 @@ public final class StoredLog {
         for (SegmentFile segment : usableSegments) {
             segment.repairFile(syncedIndex, segment.equals(usableSegments.getLast()));
         }
-    }
-
-    /**
-     * Returns whether this coordinator applied {@code position} from a lost continuation of the readable entries. A segment is closed
-     * when it gets a successor. A damaged snapshot may instead have replaced those entries, as a recovery does.
-     */
-    private boolean precedesAppliedPosition(CatalogPosition position) {
-        return !entries.isEmpty()
-                && usableSegments.getLast().isClosed()
-                && !hasDamagedSnapshot
-                && !OfflineRecovery.isRecoveryPosition(position)
-                && position.getTerm() > getLastEntry().getTerm()
-                && position.getLogIndex() > getLastEntry().getIndex();
     }
 
     /** The id of a transaction or fit is known only once its start is committed. Up to release 0.5.0, a log has no other proof. */

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
-import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.MessageFile;
@@ -14,17 +13,13 @@ import io.arimadb.rpc.proto.ConfirmedCommit;
 import io.arimadb.rpc.proto.DiskHistory;
 import io.arimadb.rpc.proto.StoredDiskHistory;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /**
  * What this coordinator knows that each coordinator's disk once held. Coordinators exchange and persist it, so that one
@@ -34,8 +29,6 @@ public final class DiskHistoryStore {
     public static final MessageFile<StoredDiskHistory> FORMAT =
             new MessageFile<>(0x41524448, 6, StoredDiskHistory.parser());
 
-    private static final long UNVERIFIED_COPY = -1;
-
     private final Path file;
     private final int coordinatorId;
     private final DiskHistory.Builder history = DiskHistory.newBuilder();
@@ -44,10 +37,8 @@ public final class DiskHistoryStore {
     private final boolean isNew;
     private final Map<Integer, Long> logBounds = new HashMap<>();
     private long ownBootCount;
-    private long positionTimeMicros;
     private CatalogPosition position;
     private boolean hasLostEntries;
-    private volatile boolean isUnverifiedCopy;
     private volatile Optional<IOException> saveFailure = Optional.empty();
     private StoredDiskHistory saved;
     /** The bounds that the file has or is about to have. */
@@ -60,13 +51,11 @@ public final class DiskHistoryStore {
                 .addAllCommitIndexes(Collections.nCopies(coordinatorCount, -1L))
                 .addAllSavedCommitIndexes(Collections.nCopies(coordinatorCount, -1L));
         saved = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
-        isUnverifiedCopy = detectCopy(file, saved);
         expectsSyncedIndex = saved.getHasSyncedIndex();
         isNew = !saved.hasHistory();
         position = saved.getPosition();
         hasLostEntries = saved.getHasLostEntries();
         ownBootCount = saved.getOwnBootCount();
-        positionTimeMicros = getSavedTimeMicros(saved);
         logBounds.putAll(saved.getLogBoundsMap());
         savedBoundIds.addAll(logBounds.keySet());
         if (saved.hasHistory()) {
@@ -84,32 +73,9 @@ public final class DiskHistoryStore {
         return stored.getHistory().getBootCountsCount() == 1 ? Optional.empty() : Optional.of(stored.getPosition());
     }
 
-    /** Makes a stopped single coordinator's directory count as an original, which no copy of it does. */
-    public static void markAsOriginal(Path file) throws IOException {
-        StoredDiskHistory stored = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
-        if (stored.getHistory().getBootCountsCount() == 1) {
-            writeFile(
-                    file,
-                    stored.toBuilder()
-                            .clearFileCreationMicros()
-                            .setPositionTimeMicros(getSavedTimeMicros(stored))
-                            .build());
-        }
-    }
-
     /** Returns whether the file was missing or corrupt, and the cluster is still unknown. */
     public synchronized boolean isNew() {
         return isNew && getClusterId().isEmpty();
-    }
-
-    /** Returns whether a single coordinator's directory was copied or restored, and may therefore be old. */
-    public boolean isUnverifiedCopy() {
-        return isUnverifiedCopy;
-    }
-
-    public void recordVerification() throws IOException {
-        isUnverifiedCopy = false;
-        saveChanges();
     }
 
     /** Merges the history of a coordinator that this one is about to follow, whose cluster it thereby joins. */
@@ -185,11 +151,6 @@ public final class DiskHistoryStore {
         return position;
     }
 
-    /** Returns when this coordinator reached {@link #getPosition}, by its own clock. */
-    public synchronized long getPositionTimeMicros() {
-        return positionTimeMicros;
-    }
-
     /** See {@link PeerLogBounds}. */
     public synchronized Map<Integer, Long> getLogBounds() {
         return Map.copyOf(logBounds);
@@ -213,13 +174,11 @@ public final class DiskHistoryStore {
     }
 
     /** {@code state} must be durable in the local log. One that lacks the recorded position does not replace it. */
-    public synchronized void recordProgress(CatalogState state, long timeMicros) {
+    public synchronized void recordProgress(CatalogState state) {
         recordProgress(state.getClusterId(), state.getLogIndex());
         recordClusterVersion(state.getClusterVersion().number());
-        if (state.getLineage().accountsFor(position)
-                && !state.getLineage().position().equals(position)) {
+        if (state.getLineage().accountsFor(position)) {
             position = state.getLineage().position();
-            positionTimeMicros = timeMicros;
         }
     }
 
@@ -298,7 +257,7 @@ public final class DiskHistoryStore {
             StoredDiskHistory current = createMessage();
             if (!current.equals(saved)) {
                 try {
-                    writeFile(file, current);
+                    FORMAT.replaceFile(file, current);
                 } catch (IOException e) {
                     saveFailure = Optional.of(e);
                     throw e;
@@ -357,48 +316,7 @@ public final class DiskHistoryStore {
                 .setPosition(position)
                 .setHasLostEntries(hasLostEntries)
                 .setHasSyncedIndex(true)
-                .setFileCreationMicros(isUnverifiedCopy ? UNVERIFIED_COPY : 0)
                 .putAllLogBounds(logBounds)
-                .setPositionTimeMicros(positionTimeMicros)
                 .build();
-    }
-
-    private static long getSavedTimeMicros(StoredDiskHistory stored) {
-        return stored.getPositionTimeMicros() == 0
-                ? stored.getPosition().getTimeMicros()
-                : stored.getPositionTimeMicros();
-    }
-
-    private static boolean detectCopy(Path file, StoredDiskHistory stored) throws IOException {
-        if (stored.getFileCreationMicros() != 0) {
-            return stored.getFileCreationMicros() != readCreationMicros(file);
-        }
-        // Format 3 has no creation time. An original's lock file was created before its last commit, by the same clock.
-        // An incremental restore keeps that file, but backdates the files that it replaces.
-        Path lockFile = file.resolveSibling(CatalogFiles.LOCK_FILE_NAME);
-        return stored.getHistory().getBootCountsCount() == 1
-                && stored.getPositionTimeMicros() == 0
-                && stored.getPosition().getTimeMicros() != 0
-                && (readCreationMicros(file) > Files.getLastModifiedTime(file).to(TimeUnit.MICROSECONDS)
-                        || (!Files.notExists(lockFile)
-                                && readCreationMicros(lockFile)
-                                        > stored.getPosition().getTimeMicros()));
-    }
-
-    private static void writeFile(Path file, StoredDiskHistory message) throws IOException {
-        StoredDiskHistory.Builder stamped = message.toBuilder();
-        if (message.getHistory().getBootCountsCount() == 1 && message.getFileCreationMicros() != UNVERIFIED_COPY) {
-            Path temporaryFile = Files.write(MessageFile.getTemporaryFile(file), new byte[0]);
-            // Java reports this time instead of a creation time that the file system lacks.
-            Files.setLastModifiedTime(temporaryFile, FileTime.fromMillis(0));
-            stamped.setFileCreationMicros(readCreationMicros(temporaryFile));
-        }
-        FORMAT.replaceFile(file, stamped.build());
-    }
-
-    private static long readCreationMicros(Path file) throws IOException {
-        return Files.readAttributes(file, BasicFileAttributes.class)
-                .creationTime()
-                .to(TimeUnit.MICROSECONDS);
     }
 }

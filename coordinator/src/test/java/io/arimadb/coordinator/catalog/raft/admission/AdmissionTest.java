@@ -147,6 +147,20 @@ class AdmissionTest {
         assertStage(Admission.Stage.VOTING, 5, createStatus(5));
     }
 
+    /** The missing coordinator may have been recovered, which only the workers know. */
+    @Test
+    void startOfFourOfFiveNeedsTheWitnessesUnlessThePeersAlreadyVote() throws IOException {
+        history = new DiskHistoryStore(directory.resolve("history-of-five"), 0, 5);
+        history.recordAdmission();
+        admission = new Admission(history, 5, clock::get, () -> witnessedEntry, _ -> false);
+        admission.startSurvey();
+        expireSurvey();
+        CoordinatorStatus starting = createStatus(5).toBuilder().setVoter(false).build();
+
+        assertStage(Admission.Stage.SURVEYING, 5, starting, starting, starting);
+        assertStage(Admission.Stage.VOTING, 5, createStatus(5), createStatus(5), createStatus(5));
+    }
+
     @Test
     void laterLogOfAPeerThatHasDiedBindsUntilTheWitnessesAnswer() throws IOException {
         admitAndRestart();
