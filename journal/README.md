@@ -56,7 +56,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 
 - [Block format, codecs and the chunk sort](storage.md)
 - [The sorted form as the stored form](clustering.md)
-- [Replica placement](placement.md)
+- [Replica placement](placement.md), partly superseded by [replica groups and zones](replica-groups.md)
 - [Repair, garbage collection and compaction](maintenance.md)
 - [Scans of shuffled tables](scans.md)
 - [Value filters and the list of gaps](value-filters.md)

@@ -15,8 +15,8 @@ import io.arimadb.coordinator.maintenance.Maintenance;
 import io.arimadb.coordinator.membership.HeartbeatMembership;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.MembershipService;
+import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.coordinator.table.BlockClient;
-import io.arimadb.coordinator.table.BlockPlacement;
 import io.arimadb.coordinator.table.ReplicatedTables;
 import io.arimadb.coordinator.table.TableService;
 import io.arimadb.rpc.NodeIdCheck;
@@ -59,11 +59,11 @@ public final class Coordinator implements AutoCloseable {
             MembershipService membershipService = new MembershipService(catalog, membership, workerDirectory);
             services.add(membershipService);
             BlockClient blockClient = new BlockClient(workerDirectory, membership);
-            BlockPlacement placement = new BlockPlacement(catalog, membership, workerDirectory.getScheduler());
-            tables = new ReplicatedTables(catalog, blockClient, placement, memoryBudget);
+            ReplicaPolicy policy = new ReplicaPolicy(catalog, membership, workerDirectory.getScheduler());
+            tables = new ReplicatedTables(catalog, blockClient, policy, memoryBudget);
             closeActions.push(tables::close);
             maintenance = new Maintenance(
-                    catalog, membership, workerDirectory, placement, catalog::getCoordinators, memoryBudget);
+                    catalog, membership, workerDirectory, policy, catalog::getCoordinators, memoryBudget);
             catalog.addLeaderService(maintenance);
             ChunkCluster chunkCluster = new ChunkCluster(catalog, membership, new ChunkClient(workerDirectory));
             fits = new CatalogFitService(

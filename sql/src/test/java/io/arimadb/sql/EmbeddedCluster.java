@@ -128,6 +128,7 @@ public final class EmbeddedCluster {
                 directory.resolve("worker-" + address.port()),
                 address,
                 address,
+                "",
                 List.of(coordinatorAddress),
                 2,
                 512L << 20,

@@ -105,16 +105,28 @@ public final class CheckCommand implements Callable<Integer> {
             WorkloadOptions options =
                     new WorkloadOptions(seed, Duration.ofSeconds(durationSeconds), rowCount, clientCount);
             System.out.println("Seed " + seed);
-            Verdict verdict = connect
-                    ? checkRunningCluster(options)
-                    : FaultRun.checkLocalCluster(
-                            options, new FaultOptions(faultKinds, workerCount, installation, chunkRows));
-            System.out.println(verdict);
-            if (!verdict.violations().isEmpty()) {
+            if (!(connect ? printVerdict(checkRunningCluster(options)) : checkLocalClusters(options))) {
                 return 1;
             }
         }
         return 0;
+    }
+
+    /** Returns whether all runs have passed. */
+    private boolean checkLocalClusters(WorkloadOptions options) throws SQLException, IOException {
+        for (FaultOptions faults :
+                new FaultOptions(faultKinds, workerCount, installation, chunkRows).splitByCluster()) {
+            if (!printVerdict(FaultRun.checkLocalCluster(options, faults))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether the run has passed. */
+    private static boolean printVerdict(Verdict verdict) {
+        System.out.println(verdict);
+        return verdict.violations().isEmpty();
     }
 
     private Verdict checkRunningCluster(WorkloadOptions options) throws SQLException {

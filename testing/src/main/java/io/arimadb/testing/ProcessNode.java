@@ -39,6 +39,10 @@ public final class ProcessNode {
         return node.getSpec();
     }
 
+    public Optional<String> findZone() {
+        return node.findZone();
+    }
+
     /** Returns the directory with all of the node's state. A test may delete or replace it while the node is down. */
     public Path getDataDirectory() {
         return node.getDataDirectory();

@@ -69,6 +69,7 @@ public final class Worker implements AutoCloseable {
         membership = new WorkerMembership(
                 config.dataDirectory(),
                 config.advertisedAddress(),
+                config.zone(),
                 channels,
                 peers,
                 this::getSegmentUsage,

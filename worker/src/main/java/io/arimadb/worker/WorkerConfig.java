@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The settings of one worker process. Its segments share the budgets equally.
  *
  * @param advertisedAddress where other nodes reach this worker
+ * @param zone the failure domain, or empty for none
  * @param memoryBudgetBytes off-heap memory for chunks
  * @param diskBudgetBytes disk space for blocks and evicted chunks, or 0 for what the file system offers
  * @param tls null to use neither encryption nor authentication, on loopback only
@@ -19,6 +20,7 @@ public record WorkerConfig(
         Path dataDirectory,
         NodeAddress bindAddress,
         NodeAddress advertisedAddress,
+        String zone,
         List<NodeAddress> coordinators,
         int segmentCount,
         long memoryBudgetBytes,

@@ -82,7 +82,7 @@ class DataDirectoryTest {
     /** Returns a worker that has no coordinator to join. */
     private Worker startWorker(String name, int segmentCount) {
         return Worker.start(new WorkerConfig(
-                directory.resolve(name), ANY_PORT, ANY_PORT, List.of(), segmentCount, 1 << 20, 0, null, 0));
+                directory.resolve(name), ANY_PORT, ANY_PORT, "", List.of(), segmentCount, 1 << 20, 0, null, 0));
     }
 
     private void createBlockFile(String segment) throws IOException {

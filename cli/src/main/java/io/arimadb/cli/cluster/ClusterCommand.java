@@ -61,9 +61,16 @@ public final class ClusterCommand {
         @Nullable
         Integer chunkRows;
 
+        @Option(
+                names = "--zones",
+                paramLabel = "N",
+                description = "Divides the processes between the zones zone-0 to zone-(N-1) (default: no zones).")
+        @Nullable
+        Integer zoneCount;
+
         ClusterOptions toOptions() {
             return new ClusterOptions(
-                    port, coordinatorCount, workerCount, segmentsPerWorker, replicationFactor, chunkRows);
+                    port, coordinatorCount, workerCount, segmentsPerWorker, replicationFactor, chunkRows, zoneCount);
         }
     }
 
@@ -118,6 +125,7 @@ public final class ClusterCommand {
                 spec.role() == Role.WORKER
                         ? IdentityFile.readWorkerId(node.getDataDirectory()).orElse(null)
                         : null);
+        row.put("zone", node.findZone().orElse(null));
         row.put("pid", pid);
         row.put("running", pid != null);
         row.put("sql_port", spec.role() == Role.COORDINATOR ? spec.sqlPort() : null);

@@ -24,7 +24,8 @@ public record ClusterOptions(
         @Nullable Integer workerCount,
         @Nullable Integer segmentsPerWorker,
         @Nullable Integer replicationFactor,
-        @Nullable Integer chunkRows) {
+        @Nullable Integer chunkRows,
+        @Nullable Integer zoneCount) {
     private static final int MAX_WORKER_COUNT = 1000;
     private static final int MAX_SEGMENTS_PER_WORKER = 256;
 
@@ -47,14 +48,30 @@ public record ClusterOptions(
         this(sqlPort, coordinatorCount, workerCount, segmentsPerWorker, replicationFactor, null);
     }
 
+    public ClusterOptions(
+            @Nullable Integer sqlPort,
+            @Nullable Integer coordinatorCount,
+            @Nullable Integer workerCount,
+            @Nullable Integer segmentsPerWorker,
+            @Nullable Integer replicationFactor,
+            @Nullable Integer chunkRows) {
+        this(sqlPort, coordinatorCount, workerCount, segmentsPerWorker, replicationFactor, chunkRows, null);
+    }
+
+    public ClusterOptions withZoneCount(@Nullable Integer count) {
+        return new ClusterOptions(
+                sqlPort, coordinatorCount, workerCount, segmentsPerWorker, replicationFactor, chunkRows, count);
+    }
+
     public ClusterOptions withChunkRows(@Nullable Integer rowCount) {
         return new ClusterOptions(
-                sqlPort, coordinatorCount, workerCount, segmentsPerWorker, replicationFactor, rowCount);
+                sqlPort, coordinatorCount, workerCount, segmentsPerWorker, replicationFactor, rowCount, zoneCount);
     }
 
     ClusterSpec createSpec(PortRegistry ports) throws IOException {
         int workers = requireNonNullElse(workerCount, 3);
         checkRange("--replication-factor", replicationFactor, 1, workers);
+        checkRange("--zones", zoneCount, 1, workers);
         List<NodeSpec> nodes = new ArrayList<>();
         for (int index = 0; index < requireNonNullElse(coordinatorCount, 1); index++) {
             int port = index == 0 ? reserveFirstSqlPort(ports) : ports.reserveFreePort();
@@ -71,11 +88,12 @@ public record ClusterOptions(
                 requireNonNullElse(replicationFactor, Math.min(3, workers)),
                 requireNonNullElse(segmentsPerWorker, 4),
                 chunkRows,
+                zoneCount,
                 nodes);
         return addWorkers(spec, workers, ports);
     }
 
-    /** Applies these options to an existing cluster, which can gain workers and move to another SQL port. */
+    /** Applies these options to an existing cluster, which can gain workers, and change its SQL port and its zones. */
     ClusterSpec updateSpec(ClusterSpec spec, PortRegistry ports) throws IOException {
         checkUnchanged(
                 "--coordinators",
@@ -92,13 +110,29 @@ public record ClusterOptions(
                     "--workers is %d, but the cluster has %d workers, and this command only adds workers",
                     requestedCount, existingCount);
         }
+        checkRange("--zones", zoneCount, 1, requestedCount);
+        ClusterSpec zoned = changeZoneCount(spec);
         // The registry is in the temporary directory, which a reboot may have cleared.
         for (NodeSpec node : spec.nodes()) {
             for (int port : node.getPorts()) {
                 ports.tryReserve(port);
             }
         }
-        return addWorkers(sqlPort == null || sqlPort == 0 ? spec : changeSqlPort(spec, sqlPort), requestedCount, ports);
+        return addWorkers(
+                sqlPort == null || sqlPort == 0 ? zoned : changeSqlPort(zoned, sqlPort), requestedCount, ports);
+    }
+
+    /** A worker reads its zone when it starts. */
+    private ClusterSpec changeZoneCount(ClusterSpec spec) {
+        if (zoneCount == null || zoneCount.equals(spec.zoneCount())) {
+            return spec;
+        }
+        if (!spec.getNodes(Role.WORKER).stream().map(NodeSpec::httpPort).allMatch(PortRegistry::isFree)) {
+            throw new InvalidInputException(
+                    "--zones is %d, but workers are running with other zones; stop the cluster before changing them",
+                    zoneCount);
+        }
+        return spec.withZoneCount(zoneCount);
     }
 
     private int reserveFirstSqlPort(PortRegistry ports) throws IOException {

@@ -11,18 +11,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of a local cluster, which its directory holds as JSON.
  *
  * @param chunkRows null for the default
+ * @param zoneCount null if the workers have no zones
  */
 record ClusterSpec(
         int formatVersion,
         int replicationFactor,
         int segmentsPerWorker,
         @Nullable Integer chunkRows,
+        @Nullable Integer zoneCount,
         List<NodeSpec> nodes) {
     static final int FORMAT_VERSION = 1;
 
@@ -58,7 +61,17 @@ record ClusterSpec(
     }
 
     ClusterSpec withNodes(List<NodeSpec> newNodes) {
-        return new ClusterSpec(formatVersion, replicationFactor, segmentsPerWorker, chunkRows, List.copyOf(newNodes));
+        return new ClusterSpec(
+                formatVersion, replicationFactor, segmentsPerWorker, chunkRows, zoneCount, List.copyOf(newNodes));
+    }
+
+    ClusterSpec withZoneCount(@Nullable Integer count) {
+        return new ClusterSpec(formatVersion, replicationFactor, segmentsPerWorker, chunkRows, count, nodes);
+    }
+
+    /** The nodes of each role take the zones in turn. */
+    Optional<String> findZone(NodeSpec node) {
+        return Optional.ofNullable(zoneCount).map(count -> "zone-" + node.index() % count);
     }
 
     List<NodeSpec> getNodes(Role role) {

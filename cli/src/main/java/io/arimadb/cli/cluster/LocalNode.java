@@ -41,6 +41,10 @@ public final class LocalNode {
         return spec;
     }
 
+    public Optional<String> findZone() {
+        return commands.cluster().findZone(spec);
+    }
+
     public Path getDataDirectory() {
         return clusterDirectory.resolve(spec.getName());
     }

@@ -73,10 +73,12 @@ record NodeCommands(
     }
 
     private List<String> getWorkerOptions(NodeSpec node) {
-        return List.of(
+        List<String> options = Lists.newArrayList(
                 "--advertise=" + getAdvertisedAddress(null, node, node.rpcPort()),
                 "--segments=" + cluster.segmentsPerWorker(),
                 "--memory-budget=" + Machine.getChunkBudgetBytes(getProcessMemoryBytes()));
+        cluster.findZone(node).ifPresent(zone -> options.add("--zone=" + zone));
+        return options;
     }
 
     private long getProcessMemoryBytes() {

@@ -36,6 +36,13 @@ public final class WorkerCommand implements Callable<Integer> {
     @Nullable
     String advertisedAddress;
 
+    @Option(
+            names = "--zone",
+            converter = ZoneConverter.class,
+            paramLabel = "NAME",
+            description = "The site or rack whose workers can fail together. A block's replicas are in distinct zones.")
+    String zone = "";
+
     @Option(names = "--rpc-port", paramLabel = "PORT", description = "For other nodes (default: ${DEFAULT-VALUE}).")
     int rpcPort = DEFAULT_RPC_PORT;
 
@@ -76,6 +83,7 @@ public final class WorkerCommand implements Callable<Integer> {
                 node.dataDirectory,
                 new NodeAddress(node.getBindHost(), rpcPort),
                 getAdvertisedAddress(),
+                zone,
                 node.getCoordinatorAddresses(),
                 segmentCount,
                 memoryBudgetBytes,
@@ -112,6 +120,20 @@ public final class WorkerCommand implements Callable<Integer> {
         String host = node.getBindHost();
         boolean wildcard = InetAddress.getAllByName(host)[0].isAnyLocalAddress();
         return new NodeAddress(wildcard ? InetAddress.getLocalHost().getHostName() : host, rpcPort);
+    }
+
+    /** Refuses an empty name, as from an unset variable, and characters that could make two names look alike. */
+    static final class ZoneConverter implements CommandLine.ITypeConverter<String> {
+        private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._:/-]{1,63}");
+
+        @Override
+        public String convert(String text) {
+            if (!NAME.matcher(text).matches()) {
+                throw new CommandLine.TypeConversionException(
+                        "'" + text + "' is not a zone name: use 1 to 63 ASCII letters, digits and . _ : / -");
+            }
+            return text;
+        }
     }
 
     /** Parses a number of bytes with an optional binary suffix. */

@@ -22,6 +22,7 @@ public final class CatalogCodec {
                 .setVersions(state.versions.toMessage())
                 .setReplicationFactor(state.getReplicationFactor())
                 .setChunkRows(state.getChunkRows())
+                .setReplicaGroups(state.groups.toMessage())
                 .setLastTransactionId(state.transactions.lastId());
         state.sessions.forEach((coordinatorId, session) -> message.putSessions(coordinatorId, encodeSession(session)));
         state.getWorkers().forEach(worker -> message.addWorkers(CatalogMessages.toMessage(worker)));
@@ -53,6 +54,7 @@ public final class CatalogCodec {
         state.settings =
                 new ClusterSettings(message.getClusterId(), message.getReplicationFactor(), message.getChunkRows());
         state.transactions = new TransactionRegistry(TreePMap.empty(), message.getLastTransactionId());
+        state.groups = GroupAssignment.fromMessage(message.getReplicaGroups());
         state.lastTableId = message.getLastTableId();
         state.searches = SearchRegistry.createEmpty(message.getLastSearchId(), message.getLastFitId());
         state.sessions = TreePMap.from(Maps.transformValues(message.getSessionsMap(), CatalogCodec::decodeSession));

@@ -83,17 +83,33 @@ public final class CatalogCommands {
      * one takes over the id of the worker at its address, if that is not removed, or gets a new id, and is active.
      */
     public static CatalogCommand registerWorker(NodeAddress address, String diskId) {
+        return registerWorker(address, "", diskId);
+    }
+
+    /** As {@link #registerWorker(NodeAddress, String)}, and sets the worker's zone. */
+    public static CatalogCommand registerWorker(NodeAddress address, String zone, String diskId) {
         return CatalogCommand.newBuilder()
                 .setRegisterWorker(
-                        CatalogMessages.toMessage(new WorkerEntry(0, address, diskId, WorkerState.ACTIVE, 0)))
+                        CatalogMessages.toMessage(new WorkerEntry(0, address, zone, diskId, WorkerState.ACTIVE, 0)))
                 .build();
     }
 
     /** As {@link #registerWorker}, but the worker of {@code previousDiskId}, if any, keeps its id and state. */
     public static CatalogCommand replaceDiskId(NodeAddress address, String previousDiskId, String diskId) {
-        CatalogCommand.Builder command = registerWorker(address, diskId).toBuilder();
+        return replaceDiskId(address, "", previousDiskId, diskId);
+    }
+
+    /** As {@link #replaceDiskId(NodeAddress, String, String)}, and sets the worker's zone. */
+    public static CatalogCommand replaceDiskId(NodeAddress address, String zone, String previousDiskId, String diskId) {
+        CatalogCommand.Builder command = registerWorker(address, zone, diskId).toBuilder();
         command.getRegisterWorkerBuilder().setPreviousDiskId(previousDiskId);
         return command.build();
+    }
+
+    public static CatalogCommand assignGroups(GroupAssignment assignment) {
+        return CatalogCommand.newBuilder()
+                .setAssignGroups(assignment.toMessage())
+                .build();
     }
 
     /**

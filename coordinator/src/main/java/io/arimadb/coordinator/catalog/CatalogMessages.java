@@ -36,6 +36,7 @@ public final class CatalogMessages {
                 .setId(worker.id())
                 .setHost(worker.address().host())
                 .setPort(worker.address().port())
+                .setZone(worker.zone())
                 .setDiskId(worker.diskId())
                 .setState(worker.state().name())
                 .setVersion(worker.version())
@@ -80,6 +81,7 @@ public final class CatalogMessages {
         return new WorkerEntry(
                 message.getId(),
                 new NodeAddress(message.getHost(), message.getPort()),
+                message.getZone(),
                 message.getDiskId(),
                 WorkerState.valueOf(message.getState()),
                 message.getVersion());

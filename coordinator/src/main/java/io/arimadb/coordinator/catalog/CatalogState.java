@@ -24,6 +24,7 @@ public final class CatalogState {
     final PSortedMap<Integer, Session> sessions;
     final UserRegistry users;
     final WorkerRegistry workers;
+    final GroupAssignment groups;
     final TransactionRegistry transactions;
     final PSortedMap<String, TableSnapshot> tables;
     final long lastTableId;
@@ -38,6 +39,7 @@ public final class CatalogState {
         sessions = builder.sessions;
         users = builder.users;
         workers = builder.workers;
+        groups = builder.groups;
         transactions = builder.transactions;
         tables = builder.tables;
         lastTableId = builder.lastTableId;
@@ -136,6 +138,10 @@ public final class CatalogState {
 
     public Optional<WorkerEntry> findWorkerByDiskId(String diskId) {
         return workers.findByDiskId(diskId);
+    }
+
+    public GroupAssignment getGroupAssignment() {
+        return groups;
     }
 
     public Collection<OpenTransaction> getOpenTransactions() {

@@ -50,6 +50,7 @@ final class CommandExecutor {
             case DECOMMISSION_WORKER -> decommissionWorker(command.getDecommissionWorker());
             case REMOVE_WORKER ->
                 next.workers = next.workers.removeWorker(command.getRemoveWorker(), previous.logIndex + 1, next.blocks);
+            case ASSIGN_GROUPS -> next.groups = GroupAssignment.fromMessage(command.getAssignGroups());
             case ADD_UNCOMMITTED_BLOCKS ->
                 command.getAddUncommittedBlocks().getBlocksList().forEach(this::addUncommittedBlock);
             case BEGIN_TRANSACTION -> beginTransaction(command.getBeginTransaction());
@@ -114,6 +115,7 @@ final class CommandExecutor {
     private void registerWorker(StoredWorker worker) {
         WorkerEntry entry = next.workers.createRegistration(
                 CatalogMessages.toWorker(worker).address(),
+                worker.getZone(),
                 worker.getDiskId(),
                 worker.getPreviousDiskId(),
                 previous.logIndex + 1);

@@ -14,6 +14,7 @@ final class StateBuilder {
     PSortedMap<Integer, Session> sessions = TreePMap.empty();
     UserRegistry users = UserRegistry.EMPTY;
     WorkerRegistry workers = WorkerRegistry.EMPTY;
+    GroupAssignment groups = GroupAssignment.EMPTY;
     TransactionRegistry transactions = TransactionRegistry.EMPTY;
     PSortedMap<String, TableSnapshot> tables = TreePMap.empty();
     long lastTableId;
@@ -30,6 +31,7 @@ final class StateBuilder {
         sessions = state.sessions;
         users = state.users;
         workers = state.workers;
+        groups = state.groups;
         transactions = state.transactions;
         tables = state.tables;
         lastTableId = state.lastTableId;

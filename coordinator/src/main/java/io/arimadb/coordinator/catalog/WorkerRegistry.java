@@ -26,11 +26,13 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
                 .filter(worker -> worker.diskId().equals(diskId));
     }
 
-    WorkerEntry createRegistration(NodeAddress address, String diskId, String previousDiskId, long version) {
+    WorkerEntry createRegistration(
+            NodeAddress address, String zone, String diskId, String previousDiskId, long version) {
         return findByDiskId(diskId)
                 .or(() -> findByDiskId(previousDiskId))
-                .map(known -> new WorkerEntry(known.id(), address, diskId, known.state(), version))
-                .orElseGet(() -> new WorkerEntry(chooseId(address), address, diskId, WorkerState.ACTIVE, version));
+                .map(known -> new WorkerEntry(known.id(), address, zone, diskId, known.state(), version))
+                .orElseGet(
+                        () -> new WorkerEntry(chooseId(address), address, zone, diskId, WorkerState.ACTIVE, version));
     }
 
     private int chooseId(NodeAddress address) {
@@ -83,7 +85,7 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "cannot remove worker %d, which still holds block replicas".formatted(workerId));
         }
-        return putWorker(new WorkerEntry(workerId, worker.address(), worker.diskId(), state, version));
+        return putWorker(new WorkerEntry(workerId, worker.address(), worker.zone(), worker.diskId(), state, version));
     }
 
     boolean isAnyRemoved(List<Integer> workerIds) {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.chunk;
 
+import io.arimadb.coordinator.membership.WorkerStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -7,8 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
 
 /**
  * Chooses the primary and standby workers of one series' chunks. The caller holds the registry's lock.
@@ -63,15 +64,16 @@ record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities, int replic
         List<Chunk> covered = new ArrayList<>();
         List<List<Integer>> candidates = new ArrayList<>();
         List<Integer> peerIds = listPeers(workerId);
+        Set<Integer> otherWorkerIds = Set.copyOf(selectOtherWorkers(
+                workerId,
+                workers.getLiveWorkers().stream().map(WorkerStatus::id).toList()));
         for (Chunk chunk : chunks) {
             boolean usesPeers = chunk.replicaIds.isEmpty() || replicationFactor == 1;
-            List<Integer> otherIds = usesPeers
-                    ? peerIds
-                    : listReplicas(chunk).stream().filter(id -> id != workerId).toList();
+            List<Integer> otherIds = usesPeers ? peerIds : selectOtherWorkers(workerId, listReplicas(chunk));
             Integer currentId = chunk.standbyWorkerId;
             if (currentId != null
                     && currentId != workerId
-                    && (usesPeers ? workers.isAvailable(currentId) : otherIds.contains(currentId))) {
+                    && (usesPeers ? otherWorkerIds.contains(currentId) : otherIds.contains(currentId))) {
                 otherIds = List.of(currentId);
             }
             if (otherIds.isEmpty()) {
@@ -98,12 +100,22 @@ record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities, int replic
     }
 
     private List<Integer> listPeers(int workerId) {
-        List<Integer> targetIds = workers.getPlacementTargets();
-        int offset = targetIds.indexOf(workerId) + 1;
-        return IntStream.range(0, Math.min(PEER_COUNT + 1, targetIds.size()))
-                .mapToObj(index -> targetIds.get((offset + index) % targetIds.size()))
-                .filter(id -> id != workerId && workers.isAvailable(id))
+        List<Integer> targetIds = new ArrayList<>(workers.getPlacementTargets());
+        Collections.rotate(targetIds, -targetIds.indexOf(workerId) - 1);
+        return selectOtherWorkers(workerId, targetIds).stream()
                 .limit(PEER_COUNT)
                 .toList();
+    }
+
+    /** Returns the available candidates in other zones than {@code workerId}, or if there are none, those in its own. */
+    private List<Integer> selectOtherWorkers(int workerId, List<Integer> candidateIds) {
+        String zone = workers.getStatus(workerId).zone();
+        List<Integer> otherIds = candidateIds.stream()
+                .filter(id -> id != workerId && workers.isAvailable(id))
+                .toList();
+        List<Integer> otherZoneIds = otherIds.stream()
+                .filter(id -> !workers.getStatus(id).zone().equals(zone))
+                .toList();
+        return otherZoneIds.isEmpty() ? otherIds : otherZoneIds;
     }
 }

@@ -8,7 +8,6 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.coordinator.table.BlockPlacement;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockTarget;
@@ -33,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Rewrites groups of whole blocks as one block each, all at once, on workers that hold their largest block. */
-record BlockMerger(MaintenanceContext context, BlockPlacement placement) {
+record BlockMerger(MaintenanceContext context) {
     private static final Logger LOGGER = LoggerFactory.getLogger(BlockMerger.class);
     private static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(30);
 
@@ -41,7 +40,7 @@ record BlockMerger(MaintenanceContext context, BlockPlacement placement) {
 
     /** Returns the command that commits the groups that succeed. The compaction's base is {@code table}. */
     CatalogCommand mergeGroups(long transactionId, TableSnapshot table, List<List<BlockEntry>> groups) {
-        Predicate<WrittenBlock> isIntact = context.watchReplicas();
+        Predicate<WrittenBlock> isIntact = context.watchReplicas().and(context::isSpreadOverZones);
         AtomicReference<ArimadbException> failure =
                 new AtomicReference<>(new ArimadbException(ErrorCode.UNAVAILABLE, "no group of blocks was merged"));
         List<Optional<Merge>> results = context.getScheduler()
@@ -126,8 +125,11 @@ record BlockMerger(MaintenanceContext context, BlockPlacement placement) {
         }
         List<Integer> holderIds =
                 listLiveReplicas(Collections.max(sources, Comparator.comparingLong(BlockEntry::rowCount)));
-        BlockTarget target = placement.chooseTarget(
-                id, holderIds.stream().filter(placement::isPreferred).toList(), 0);
+        BlockTarget target = context.policy()
+                .chooseTarget(
+                        id,
+                        holderIds.stream().filter(context.policy()::isPreferred).toList(),
+                        _ -> true);
         CompactBlocksRequest.Builder request = CompactBlocksRequest.newBuilder()
                 .setTarget(target)
                 .setTombstones(BlockMessages.toMessage(table.selectTombstones(sources, KeyRangeSet.ALL)));

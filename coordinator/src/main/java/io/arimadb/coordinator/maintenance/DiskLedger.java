@@ -43,9 +43,7 @@ final class DiskLedger {
         }
         List<Integer> replicas = replicasByFirstIds.computeIfAbsent(
                 Lists.asList(workerId, range.getWorkerIds(placement.state()).toArray(Integer[]::new)),
-                _ -> placement
-                        .chooseTarget(new BlockId(0, 0), range, workerId, 0)
-                        .getReplicaWorkerIdsList());
+                _ -> placement.chooseTarget(new BlockId(0, 0), range, workerId).getReplicaWorkerIdsList());
         List<Integer> earlier = replicasByRange.getOrDefault(range, List.of());
         double byteCount = bytesPerRow * range.rowCount();
         if (!replicas.stream()

@@ -16,7 +16,8 @@ import io.arimadb.coordinator.chunk.SortedRanges;
 import io.arimadb.coordinator.layout.PlanCache;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
-import io.arimadb.coordinator.table.BlockPlacement;
+import io.arimadb.coordinator.placement.ReplicaGroups;
+import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.WorkerDirectory;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class Maintenance implements Catalog.LeaderService {
     private static final Duration BUSY_ROUND_DELAY = Duration.ofMillis(100);
 
     private final MaintenanceContext context;
-    private final BlockPlacement placement;
+
     private final MemoryBudget budget;
     private volatile PlanCache plans;
     private volatile SortedRanges sortedRanges = new SortedRanges(this::startSorting);
@@ -41,16 +42,16 @@ public final class Maintenance implements Catalog.LeaderService {
             Catalog catalog,
             Membership membership,
             WorkerDirectory directory,
-            BlockPlacement placement,
+            ReplicaPolicy policy,
             Supplier<List<CoordinatorRow>> coordinators,
             MemoryBudget budget) {
-        this.context = new MaintenanceContext(catalog, membership, directory, new Ticker() {
+        this.context = new MaintenanceContext(catalog, membership, directory, policy, new Ticker() {
             @Override
             public long read() {
                 return directory.getScheduler().getClock().getNanos();
             }
         });
-        this.placement = placement;
+
         this.coordinators = coordinators;
         this.budget = budget;
         plans = new PlanCache(context.getChunkCluster(), budget);
@@ -65,6 +66,10 @@ public final class Maintenance implements Catalog.LeaderService {
         return sortedRanges;
     }
 
+    public ReplicaGroups getReplicaGroups() {
+        return context.policy().getGroups();
+    }
+
     /** Returns the health of each table, in order of name. It lists the blocks of all live workers, on any coordinator. */
     public List<TableReplication> getReplicationHealth() {
         CatalogState state = context.catalog().readUnconfirmed();
@@ -73,7 +78,7 @@ public final class Maintenance implements Catalog.LeaderService {
                 .toList();
         ReplicaView view =
                 new ReplicaView(state, liveWorkers, InventoryReader.readInventories(context, state, liveWorkers));
-        return view.describeTables();
+        return view.describeTables(getReplicaGroups());
     }
 
     /**
@@ -81,9 +86,9 @@ public final class Maintenance implements Catalog.LeaderService {
      * next round should follow soon.
      */
     public ImmutableMap<String, BooleanSupplier> createRounds(long epoch) {
-        compactor = new TableCompactor(new TableClusterer(context, placement, plans, sortedRanges), epoch);
+        compactor = new TableCompactor(new TableClusterer(context, plans, sortedRanges), epoch);
         return ImmutableMap.of(
-                "replica management", new ReplicaManager(context, epoch)::runRound,
+                "replica management", new ReplicaManager(context, sortedRanges::hasOpenSeries, epoch)::runRound,
                 "compaction", compactor::runRound,
                 "transaction cleanup", new OrphanedTransactions(context, coordinators, epoch)::runRound);
     }

@@ -9,6 +9,7 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.chunk.ChunkClient;
@@ -23,7 +24,8 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /** The services that all maintenance tasks use. */
-record MaintenanceContext(Catalog catalog, Membership membership, WorkerDirectory directory, Ticker ticker) {
+record MaintenanceContext(
+        Catalog catalog, Membership membership, WorkerDirectory directory, ReplicaPolicy policy, Ticker ticker) {
     /** Maintenance takes its threads and random numbers from here, so that a simulation can replay it. */
     Scheduler getScheduler() {
         return directory.getScheduler();
@@ -61,6 +63,11 @@ record MaintenanceContext(Catalog catalog, Membership membership, WorkerDirector
                         .getStatus(workerId)
                         .filter(worker -> worker.hasKeptBlocksSince(earlier.get(workerId)))
                         .isPresent());
+    }
+
+    /** Returns whether {@code block} may replace others, which it must not do while it could be lost with one zone. */
+    boolean isSpreadOverZones(WrittenBlock block) {
+        return policy.listSecondZoneWorkers(block.getReplicaWorkerIdsList()).isEmpty();
     }
 
     /** Throws {@code UNDEFINED_TABLE} if the table of {@code base} was dropped, or has none of its blocks any more. */

@@ -7,7 +7,8 @@ import com.google.common.hash.Hashing;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.membership.WorkerStatus;
-import io.arimadb.coordinator.table.BlockPlacement;
+import io.arimadb.coordinator.placement.ReplicaGroups;
+import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.block.DiskReserve;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.storage.BlockId;
@@ -29,19 +30,12 @@ import java.util.stream.Stream;
  * Chooses the worker that sorts each range, which becomes the first replica of its block. A placed range stays where it
  * is. The others go in consecutive runs to the workers with the smallest share of the table.
  */
-record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlacement placement, TableSnapshot table) {
+record RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPolicy policy, TableSnapshot table) {
     /** The search for workers with room drops this share of them in each step. */
     private static final int OMITTED_WORKER_DIVISOR = 16;
 
     /** Keeps the catalog record of one compaction under its limit. */
     private static final int MAX_RANGE_COUNT = 1 << 15;
-
-    /**
-     * The number of replica groups that a worker's run is divided among. Four halve the delay that a lost worker adds when there is
-     * no memory for second copies. The default is 1, because they make it 3.7 times as likely that three lost machines take all
-     * copies of a block. Raise it for tables that can be loaded again, on workers whose memory is full (journal/placement.md).
-     */
-    private static final int GROUPING_COUNT = Integer.getInteger("arimadb.replicaGroupings", 1);
 
     /** Returns this placement without its fullest workers, if the others have room for all of {@code chosen}. */
     RangePlacement omitFullWorkers(List<TableRange> allRanges, List<TableRange> chosen) {
@@ -57,7 +51,7 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
                                 .mapToDouble(RangePlacement::getUsableBytes)
                                 .sum()
                         >= neededBytes) {
-            RangePlacement reduced = new RangePlacement(state, candidates, placement, table);
+            RangePlacement reduced = new RangePlacement(state, candidates, policy, table);
             Map<Integer, List<TableRange>> assigned = reduced.balanceRanges(allRanges, chosen);
             if (reduced.selectFittingRanges(assigned).equals(assigned)) {
                 return reduced;
@@ -80,21 +74,29 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
                         allRanges, chosen.stream().filter(TableRange::isPlaced).toList()));
     }
 
-    /**
-     * Returns the replicas of the block that {@code workerId} has sorted {@code range} into, and spares.
-     *
-     * @param position of the range among that worker's, from 0 to below 1
-     */
-    BlockTarget chooseTarget(BlockId id, TableRange range, int workerId, double position) {
-        return placement
+    /** Returns the replicas of the block that {@code workerId} has sorted {@code range} into, and spares. */
+    BlockTarget chooseTarget(BlockId id, TableRange range, int workerId) {
+        return policy
                 .chooseTarget(
                         id,
                         Lists.asList(workerId, range.getWorkerIds(state).toArray(Integer[]::new)),
-                        (int) (position * GROUPING_COUNT),
                         Set.copyOf(Lists.transform(workers, WorkerStatus::id))::contains)
                 .toBuilder()
                 .setKeepsDiskReserve(true)
                 .build();
+    }
+
+    /** Returns the fraction of the table's rows that each of the workers should sort. */
+    Map<Integer, Double> computeShares() {
+        ReplicaGroups groups = policy.getGroups();
+        double totalWeight = workers.stream()
+                .mapToDouble(worker -> groups.getWeight(worker.id()))
+                .sum();
+        return workers.stream()
+                .collect(Collectors.toMap(
+                        WorkerStatus::id,
+                        worker ->
+                                totalWeight == 0 ? 1.0 / workers.size() : groups.getWeight(worker.id()) / totalWeight));
     }
 
     private Map<Integer, List<TableRange>> balanceRanges(List<TableRange> allRanges, List<TableRange> chosen) {
@@ -114,11 +116,10 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
                         .add(range);
             }
         }
-        double share =
-                (double) allRanges.stream().mapToLong(TableRange::rowCount).sum() / workers.size();
+        long totalRowCount = allRanges.stream().mapToLong(TableRange::rowCount).sum();
+        Map<Integer, Double> shares = computeShares();
         // Tables start at different workers, or those with few ranges would all be on the first ones.
-        List<Integer> workerIds = Stream.concat(placement.listWorkersByGroup().stream(), workers.stream())
-                .map(WorkerStatus::id)
+        List<Integer> workerIds = Stream.concat(policy.getGroups().listMembers().stream(), rowCounts.keySet().stream())
                 .filter(rowCounts::containsKey)
                 .distinct()
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -126,7 +127,8 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, BlockPlace
         workerIds.sort(Comparator.comparing(rowCounts::get));
         double missingRowCount = 0;
         for (int workerId : workerIds) {
-            missingRowCount += Math.max(0, share - requireNonNull(rowCounts.get(workerId)));
+            missingRowCount += Math.max(
+                    0, totalRowCount * requireNonNull(shares.get(workerId)) - requireNonNull(rowCounts.get(workerId)));
             while (!unplaced.isEmpty()
                     && (2 * missingRowCount >= unplaced.element().rowCount() || workerId == workerIds.getLast())) {
                 missingRowCount -= unplaced.element().rowCount();

@@ -14,8 +14,10 @@ import java.util.stream.IntStream;
 /**
  * Chooses the ranges of a clustered table that move to other workers. Clustering then rewrites them, and {@link
  * RangePlacement} gives them to the workers with the smallest share.
+ *
+ * @param shares the fraction of the rows of which each of {@code workers} should be the first replica
  */
-record Rebalancer(CatalogState state, List<WorkerStatus> workers) {
+record Rebalancer(CatalogState state, List<WorkerStatus> workers, Map<Integer, Double> shares) {
     /** A smaller table cannot be spread evenly, and a pass over it is short anyway. */
     static final int MIN_RANGES_PER_WORKER = 2;
 
@@ -49,7 +51,8 @@ record Rebalancer(CatalogState state, List<WorkerStatus> workers) {
     /** Takes the share of the workers that have under half of theirs from the ends of the others' runs, largest first. */
     private List<TableRange> chooseSurplusRanges(List<TableRange> placed) {
         Map<Integer, Holding> holdings = new TreeMap<>();
-        workers.forEach(worker -> holdings.put(worker.id(), new Holding()));
+        long totalRowCount = placed.stream().mapToLong(TableRange::rowCount).sum();
+        shares.forEach((workerId, share) -> holdings.put(workerId, new Holding(share * totalRowCount)));
         for (TableRange range : placed) {
             List<Holding> replicas = range.getWorkerIds(state).stream()
                     .filter(holdings::containsKey)
@@ -63,18 +66,22 @@ record Rebalancer(CatalogState state, List<WorkerStatus> workers) {
             replicas.getFirst().ranges.add(range);
             replicas.getFirst().rowCount += range.rowCount();
         }
-        double share = (double) placed.stream().mapToLong(TableRange::rowCount).sum() / workers.size();
+
         double missingRowCount = holdings.values().stream()
-                .filter(holding -> 2 * holding.rowCount < share
-                        && 2 * holding.replicaRowCount < share * state.getReplicationFactor())
-                .mapToDouble(holding -> share - holding.rowCount)
+                .filter(holding -> 2 * holding.rowCount < holding.share
+                        && 2 * holding.replicaRowCount < holding.share * state.getReplicationFactor())
+                .mapToDouble(holding -> holding.share - holding.rowCount)
                 .sum();
         List<TableRange> surplus = new ArrayList<>();
         while (true) {
-            Holding largest = Collections.max(holdings.values(), Comparator.comparingLong(holding -> holding.rowCount));
+            Holding largest = Collections.max(
+                    holdings.values(), Comparator.comparingDouble(holding -> holding.rowCount - holding.share));
+            if (largest.ranges.isEmpty()) {
+                return surplus;
+            }
             TableRange range = largest.ranges.removeLast();
             // A range that exceeds the share would leave its own worker short instead.
-            if (missingRowCount < range.rowCount() || 2 * (largest.rowCount - range.rowCount()) < share) {
+            if (missingRowCount < range.rowCount() || 2 * (largest.rowCount - range.rowCount()) < largest.share) {
                 return surplus;
             }
             surplus.add(range);
@@ -89,8 +96,13 @@ record Rebalancer(CatalogState state, List<WorkerStatus> workers) {
 
     /** What one worker has of the table. {@code ranges} and {@code rowCount} are those of which it is the first replica. */
     private static final class Holding {
+        final double share;
         final List<TableRange> ranges = new ArrayList<>();
         long rowCount;
         long replicaRowCount;
+
+        Holding(double share) {
+            this.share = share;
+        }
     }
 }

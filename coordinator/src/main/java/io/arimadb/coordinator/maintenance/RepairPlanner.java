@@ -1,130 +1,199 @@
 package io.arimadb.coordinator.maintenance;
 
+import com.google.common.base.Suppliers;
+import com.google.common.hash.Hashing;
 import io.arimadb.coordinator.catalog.ReplicaChange;
-import io.arimadb.coordinator.membership.WorkerStatus;
-import io.arimadb.rpc.scheduler.Scheduler;
+import io.arimadb.coordinator.placement.ReplicaGroups;
 import io.arimadb.storage.BlockId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Decides which copies to make and which replicas to drop. A replica is dropped only after its replacement is available. */
+/**
+ * Decides which copies to make and which replicas to drop, so that each block ends up on exactly one replica set. A
+ * replica is dropped only after its replacement is available.
+ */
 final class RepairPlanner {
-    /** Spreads the repair of one worker over a few others, adding few combinations of workers that share a block. */
-    private static final int TARGET_CHOICE_COUNT = 4;
-    /** New replicas leave this part of a worker's disk budget to users' writes. */
-    private static final double MIN_FREE_DISK_FRACTION = 0.1;
-
     private final ReplicaView view;
     private final Set<Integer> failedWorkerIds;
+    private final ReplicaGroups groups;
+    private final CopyTargets targets;
     private final RandomGenerator random;
     private final int replicationFactor;
-    private final Set<Integer> writableIds = new HashSet<>();
-    private final NavigableSet<Integer> idsWithFreeDisk = new TreeSet<>();
+    private final Supplier<BlockSizes> sizes;
+    private final Function<List<Integer>, List<Integer>> substituteFinder;
 
-    /** One copy to make. Fewer {@code sourceWorkerIds} make it more urgent. */
-    record BlockCopy(BlockId blockId, List<Integer> sourceWorkerIds, int targetWorkerId) {}
+    /**
+     * One copy to make.
+     *
+     * @param isUrgent false for a copy that only moves the block, or that substitutes for a replica in a zone that is down
+     */
+    record BlockCopy(
+            BlockId blockId, long byteCount, List<Integer> sourceWorkerIds, int targetWorkerId, boolean isUrgent) {}
+
+    /** At most one removal or copy for each block. The most urgent copies come first. */
+    record Plan(List<ReplicaChange> removals, List<BlockCopy> copies) {}
 
     /**
      * Prepares the plans for {@code view}.
      *
      * @param failedWorkerIds the workers that have been down for so long that their replicas are replaced
+     * @param isFailing selects the workers to which copies have recently failed
      */
-    RepairPlanner(ReplicaView view, Set<Integer> failedWorkerIds, Scheduler scheduler) {
-        this.random = scheduler.getRandom();
+    RepairPlanner(
+            MaintenanceContext context, ReplicaView view, Set<Integer> failedWorkerIds, Predicate<Integer> isFailing) {
+        this.random = context.getScheduler().getRandom();
         this.view = view;
         this.failedWorkerIds = failedWorkerIds;
+        groups = context.policy().getGroups();
+        targets = new CopyTargets(view, groups, isFailing);
         replicationFactor = view.getState().getReplicationFactor();
-        for (WorkerStatus worker : view.getWorkers().values()) {
-            if (worker.isWritable()
-                    && view.hasInventory(worker.id())
-                    && !scheduler.getHealth().isPenalized(worker.id())) {
-                writableIds.add(worker.id());
-
-                if (worker.getFreeDiskBytes() >= MIN_FREE_DISK_FRACTION * worker.getDiskBudgetBytes()) {
-                    idsWithFreeDisk.add(worker.id());
-                }
-            }
-        }
+        sizes = Suppliers.memoize(() -> new BlockSizes(view.getState()));
+        Map<List<Integer>, List<Integer>> substitutesByHolders = new HashMap<>();
+        substituteFinder =
+                holderIds -> substitutesByHolders.computeIfAbsent(holderIds, context.policy()::listSubstitutes);
     }
 
-    /** Returns at most one copy for each block, the most urgent first. */
-    List<BlockCopy> planCopies() {
-        List<BlockCopy> copies = new ArrayList<>();
+    /**
+     * Plans the next step of each block that is not on its replica set.
+     *
+     * @param moves the replica sets that {@link DiskBalancer} has chosen
+     * @param regroups whether blocks with enough replicas move too
+     */
+    Plan createPlan(Map<BlockId, List<Integer>> moves, boolean regroups) {
+        Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
         view.getState().getAllReplicas().forEach((blockId, replicas) -> {
-            if (countRetainedReplicas(blockId, replicas) < replicationFactor) {
-                List<Integer> sources = new ArrayList<>(view.listAvailableReplicas(blockId));
-                Collections.shuffle(sources, random);
-                sources.addAll(view.listUnrecordedCopies(blockId));
-                if (!sources.isEmpty()) {
-                    chooseTarget(blockId, replicas)
-                            .ifPresent(target -> copies.add(new BlockCopy(blockId, sources, target)));
-                }
+            boolean isUnderReplicated = listRetainedReplicas(blockId, replicas).size() < replicationFactor;
+            List<Integer> move = isUnderReplicated ? null : moves.get(blockId);
+            if (!isUnderReplicated && move == null && groups.isReplicaSet(replicas)) {
+                return;
+            }
+            long byteCount = sizes.get().estimateBytes(blockId);
+            List<Integer> replicaSet = move != null
+                    ? move
+                    : targets.chooseReplicaSet(replicas, byteCount, isUnderReplicated)
+                            .orElse(List.of());
+            List<Integer> surplusIds = listSurplusReplicas(blockId, replicas, replicaSet);
+            if (!surplusIds.isEmpty()) {
+                plan.removals.add(new ReplicaChange(blockId, List.of(), surplusIds));
+            } else if (isUnderReplicated) {
+                planRepair(blockId, replicas, replicaSet).ifPresent(plan.copies::add);
+            } else if (regroups && (sizes.get().isLasting(blockId) || !groups.isSpread(replicas))) {
+                planMove(blockId, replicas, replicaSet).ifPresent(plan.copies::add);
             }
         });
-        copies.sort(Comparator.comparingInt(copy -> copy.sourceWorkerIds().size()));
-        return copies;
+        plan.copies.sort(Comparator.comparing((BlockCopy copy) -> !copy.isUrgent())
+                .thenComparingInt(
+                        copy -> copy.isUrgent() ? copy.sourceWorkerIds().size() : 0));
+        return plan;
     }
 
-    /** Returns the changes that each leave {@code replication_factor} available replicas on workers that stay. */
-    List<ReplicaChange> planRemovals() {
-        List<ReplicaChange> removals = new ArrayList<>();
-        view.getState().getAllReplicas().forEach((blockId, replicas) -> {
-            if (replicas.size() > replicationFactor) {
-                List<Integer> retained = view.listAvailableReplicas(blockId).stream()
-                        .filter(workerId -> !view.isDraining(workerId))
-                        .limit(replicationFactor)
-                        .toList();
-                if (retained.size() == replicationFactor) {
-                    removals.add(new ReplicaChange(
-                            blockId,
-                            List.of(),
-                            replicas.stream()
-                                    .filter(workerId -> !retained.contains(workerId))
-                                    .toList()));
-                }
-            }
-        });
-        return removals;
-    }
-
-    private int countRetainedReplicas(BlockId blockId, List<Integer> replicas) {
-        int count = 0;
-        for (Integer workerId : replicas) {
-            if (!failedWorkerIds.contains(workerId)
-                    && !view.isDraining(workerId)
-                    && !view.isMissing(blockId, workerId)) {
-                count++;
-            }
-        }
-        return count;
-    }
-
-    /** Prefers a replica that lost its file, then a worker that has a copy, then one of the next workers by id. */
-    private Optional<Integer> chooseTarget(BlockId blockId, List<Integer> replicas) {
-        return Stream.concat(
-                        replicas.stream().filter(workerId -> view.isMissing(blockId, workerId)),
-                        view.listUnrecordedCopies(blockId).stream().filter(workerId -> !replicas.contains(workerId)))
-                .filter(writableIds::contains)
-                .findFirst()
-                .or(() -> chooseNewWorker(replicas));
-    }
-
-    private Optional<Integer> chooseNewWorker(List<Integer> replicas) {
-        int lastId = Collections.max(replicas);
-        List<Integer> choices = Stream.concat(
-                        idsWithFreeDisk.tailSet(lastId).stream(), idsWithFreeDisk.headSet(lastId).stream())
-                .filter(workerId -> !replicas.contains(workerId))
-                .limit(TARGET_CHOICE_COUNT)
+    /**
+     * Returns replicas without which {@code replication_factor} available ones remain, on workers that stay. A failed member
+     * of {@code replicaSet} remains too, so that its file counts again when its zone returns.
+     */
+    private List<Integer> listSurplusReplicas(BlockId blockId, List<Integer> replicas, List<Integer> replicaSet) {
+        List<Integer> availableIds = view.listAvailableReplicas(blockId).stream()
+                .filter(workerId -> !view.isDraining(workerId))
                 .toList();
-        return choices.isEmpty() ? Optional.empty() : Optional.of(choices.get(random.nextInt(choices.size())));
+        if (availableIds.size() < replicationFactor) {
+            return List.of();
+        }
+        Set<Integer> retainedIds = new HashSet<>(replicaSet);
+        if (replicaSet.isEmpty()) {
+            retainedIds.addAll(groups.spreadOverZones(List.of(), availableIds).subList(0, replicationFactor));
+        } else if (!Set.copyOf(availableIds).containsAll(replicaSet)) {
+            retainedIds.addAll(listRetainedReplicas(blockId, replicas));
+        }
+        return replicas.stream()
+                .filter(workerId -> !retainedIds.contains(workerId))
+                .toList();
+    }
+
+    /** Prefers a member of {@code replicaSet}, then a replica that lost its file or a worker that has a copy, then a substitute. */
+    private Optional<BlockCopy> planRepair(BlockId blockId, List<Integer> replicas, List<Integer> replicaSet) {
+        List<Integer> sourceIds = listSources(blockId);
+        if (sourceIds.isEmpty()) {
+            return Optional.empty();
+        }
+        List<Integer> availableIds = view.listAvailableReplicas(blockId);
+        Optional<Integer> preferredId = Stream.of(replicaSet, replicas, view.listUnrecordedCopies(blockId))
+                .flatMap(List::stream)
+                .filter(workerId -> targets.isWritable(workerId) && !availableIds.contains(workerId))
+                .findFirst();
+        if (preferredId.isPresent()) {
+            reserveCopies(blockId, replicas, replicaSet);
+            return Optional.of(createCopy(blockId, sourceIds, preferredId.get(), true));
+        }
+        boolean isUrgent = availableIds.size() < 2 || Collections.disjoint(replicaSet, failedWorkerIds);
+        List<Integer> holderIds = new ArrayList<>(listRetainedReplicas(blockId, replicas));
+        // Each holder has other substitutes, so the remaining zones share the copies.
+        Collections.rotate(
+                holderIds,
+                Hashing.consistentHash(blockId.hashCode(), replicationFactor * Math.max(1, holderIds.size())));
+        long byteCount = sizes.get().estimateBytes(blockId);
+        return substituteFinder.apply(holderIds.isEmpty() ? sourceIds.subList(0, 1) : holderIds).stream()
+                .filter(workerId -> !replicas.contains(workerId)
+                        && targets.isWritable(workerId)
+                        && targets.hasDiskSpace(workerId, byteCount, isUrgent))
+                .findFirst()
+                .map(workerId -> {
+                    targets.reserveBytes(workerId, byteCount);
+                    return createCopy(blockId, sourceIds, workerId, isUrgent);
+                });
+    }
+
+    /** Starts no move that cannot be completed now. */
+    private Optional<BlockCopy> planMove(BlockId blockId, List<Integer> replicas, List<Integer> replicaSet) {
+        List<Integer> availableIds = view.listAvailableReplicas(blockId);
+        List<Integer> targetIds = replicaSet.stream()
+                .filter(workerId -> !availableIds.contains(workerId))
+                .toList();
+        long byteCount = sizes.get().estimateBytes(blockId);
+        if (targetIds.isEmpty()
+                || availableIds.isEmpty()
+                || !targetIds.stream()
+                        .allMatch(id -> targets.isWritable(id) && targets.hasDiskSpace(id, byteCount, false))) {
+            return Optional.empty();
+        }
+        reserveCopies(blockId, replicas, replicaSet);
+        return Optional.of(createCopy(blockId, listSources(blockId), targetIds.getFirst(), false));
+    }
+
+    private void reserveCopies(BlockId blockId, List<Integer> replicas, List<Integer> replicaSet) {
+        replicaSet.stream()
+                .filter(workerId -> !replicas.contains(workerId))
+                .forEach(workerId -> targets.reserveBytes(workerId, sizes.get().estimateBytes(blockId)));
+    }
+
+    private BlockCopy createCopy(BlockId blockId, List<Integer> sourceIds, int targetId, boolean isUrgent) {
+        return new BlockCopy(blockId, sizes.get().estimateBytes(blockId), sourceIds, targetId, isUrgent);
+    }
+
+    private List<Integer> listSources(BlockId blockId) {
+        List<Integer> sourceIds = new ArrayList<>(view.listAvailableReplicas(blockId));
+        Collections.shuffle(sourceIds, random);
+        sourceIds.addAll(view.listUnrecordedCopies(blockId));
+        return sourceIds;
+    }
+
+    /** Returns the replicas that need no replacement. */
+    private List<Integer> listRetainedReplicas(BlockId blockId, List<Integer> replicas) {
+        return replicas.stream()
+                .filter(workerId -> !failedWorkerIds.contains(workerId)
+                        && !view.isDraining(workerId)
+                        && !view.isMissing(blockId, workerId))
+                .toList();
     }
 }

@@ -4,12 +4,14 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.OpenTransaction;
 import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.storage.BlockId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +21,8 @@ final class ReplicaManager {
     /** A worker that restarts within this time causes no copying. */
     static final Duration FAILURE_GRACE_PERIOD = Duration.ofSeconds(60);
 
+    private static final Duration BALANCING_INTERVAL = Duration.ofSeconds(10);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
 
     private final MaintenanceContext context;
@@ -26,6 +30,7 @@ final class ReplicaManager {
     private final InventoryTracker tracker;
     private final BlockReleaser releaser;
     private final FileSweeper sweeper;
+    private final GroupUpdater groupUpdater;
     private final ReplicaRepairer repairer;
     private final GracePeriod<Integer> downWorkers;
     private final GracePeriod<Integer> disconnectedWorkers;
@@ -33,13 +38,19 @@ final class ReplicaManager {
     /** For each draining worker, the transactions that were open when it started draining, and may have written to it. */
     private final Map<Integer, Set<OpenTransaction>> earlierTransactions = new HashMap<>();
 
-    ReplicaManager(MaintenanceContext context, long epoch) {
+    private Map<BlockId, List<Integer>> moves = Map.of();
+    private long nextBalancingNanos = Long.MIN_VALUE;
+    /** Whether the last round had nothing to copy or drop. */
+    private boolean isIdle;
+
+    ReplicaManager(MaintenanceContext context, BooleanSupplier hasSearches, long epoch) {
         this.context = context;
         this.epoch = epoch;
         tracker = new InventoryTracker(context);
         releaser = new BlockReleaser(context, tracker, epoch);
         sweeper = new FileSweeper(context, tracker, epoch);
-        repairer = new ReplicaRepairer(context, tracker, epoch);
+        groupUpdater = new GroupUpdater(context, epoch);
+        repairer = new ReplicaRepairer(context, tracker, new CopyThrottle(context.ticker(), hasSearches), epoch);
         downWorkers = new GracePeriod<>(context.ticker(), FAILURE_GRACE_PERIOD);
         disconnectedWorkers = new GracePeriod<>(context.ticker(), FAILURE_GRACE_PERIOD);
         drainingWorkers = new GracePeriod<>(context.ticker(), FAILURE_GRACE_PERIOD);
@@ -54,7 +65,26 @@ final class ReplicaManager {
         ReplicaView view = tracker.createView();
         Set<Integer> failedWorkerIds = downWorkers.updateKeys(listWorkerIds(worker -> !view.hasInventory(worker.id())));
         removeDrainedWorkers(view);
-        return repairer.repairReplicas(failedWorkerIds);
+        boolean areGroupsStable = groupUpdater.updateGroups(view);
+        updateMoves(areGroupsStable);
+        RepairPlanner.Plan plan = new RepairPlanner(context, tracker.createView(), failedWorkerIds, repairer::isFailing)
+                .createPlan(moves, areGroupsStable);
+        isIdle = plan.removals().isEmpty() && plan.copies().isEmpty();
+        return repairer.executePlan(plan);
+    }
+
+    /** Balances the disks only while no other copy is due, which would change the amounts. */
+    private void updateMoves(boolean areGroupsStable) {
+        if (!areGroupsStable) {
+            moves = Map.of();
+        } else if (isIdle && context.ticker().read() >= nextBalancingNanos) {
+            moves = DiskBalancer.planMoves(
+                    tracker.createView(), context.policy().getGroups());
+            nextBalancingNanos = context.ticker().read() + BALANCING_INTERVAL.toNanos();
+            if (!moves.isEmpty()) {
+                LOGGER.info("Moving {} blocks to replica sets with fewer bytes", moves.size());
+            }
+        }
     }
 
     /** The catalog refuses a commit that names a removed worker, so earlier transactions get a grace period to finish. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,22 +36,31 @@ final class ReplicaRepairer {
     private final MaintenanceContext context;
     private final InventoryTracker tracker;
     private final long epoch;
+    private final CopyThrottle throttle;
     private final WorkerHealth targetHealth;
+    /** The workers to which no copy of their last batch succeeded. */
+    private final Set<Integer> failedTargetIds = ConcurrentHashMap.newKeySet();
+
     private OptionalLong unresolvedTransactionId = OptionalLong.empty();
 
-    ReplicaRepairer(MaintenanceContext context, InventoryTracker tracker, long epoch) {
+    ReplicaRepairer(MaintenanceContext context, InventoryTracker tracker, CopyThrottle throttle, long epoch) {
+        this.throttle = throttle;
         this.context = context;
         this.tracker = tracker;
         this.epoch = epoch;
         this.targetHealth = context.getScheduler().getHealth();
     }
 
-    /** Runs one batch of repairs, and returns whether it changed anything. */
-    boolean repairReplicas(Set<Integer> failedWorkerIds) {
-        RepairPlanner planner = new RepairPlanner(tracker.createView(), failedWorkerIds, context.getScheduler());
-        List<ReplicaChange> changes = new ArrayList<>(planner.planRemovals());
+    /** Returns whether the worker should get no copies now. Being a straggler in other calls is no reason for a substitute. */
+    boolean isFailing(int workerId) {
+        return failedTargetIds.contains(workerId) && targetHealth.isPenalized(workerId);
+    }
+
+    /** Runs the plan's removals or one batch of its copies, and returns whether it changed anything. */
+    boolean executePlan(RepairPlanner.Plan plan) {
+        List<ReplicaChange> changes = new ArrayList<>(plan.removals());
         if (changes.isEmpty()) {
-            Map<Integer, List<BlockCopy>> copiesByTarget = planner.planCopies().stream()
+            Map<Integer, List<BlockCopy>> copiesByTarget = plan.copies().stream()
                     .collect(Collectors.groupingBy(BlockCopy::targetWorkerId, LinkedHashMap::new, Collectors.toList()));
             context.getScheduler()
                     .mapConcurrently(
@@ -75,13 +85,17 @@ final class ReplicaRepairer {
         List<ReplicaChange> changes = new ArrayList<>();
         int targetId = copies.getFirst().targetWorkerId();
         Stopwatch stopwatch = Stopwatch.createStarted(context.ticker());
-        String lastFailure = "";
+        String lastFailure = null;
         for (BlockCopy copy : copies) {
+            if (!copy.isUrgent() && !throttle.tryAcquire(targetId, copy.byteCount())) {
+                break;
+            }
             try {
                 context.createStub(targetId, COPY_TIMEOUT)
                         .copyBlock(CopyBlockRequest.newBuilder()
                                 .setId(BlockMessages.toMessage(copy.blockId()))
                                 .addAllSourceWorkerIds(copy.sourceWorkerIds())
+                                .setKeepsDiskReserve(!copy.isUrgent())
                                 .build());
                 changes.add(new ReplicaChange(copy.blockId(), List.of(targetId), List.of()));
             } catch (RuntimeException e) {
@@ -92,12 +106,14 @@ final class ReplicaRepairer {
                 break;
             }
         }
-        if (changes.isEmpty()) {
-            LOGGER.warn("Cannot copy blocks to worker {}: {}", targetId, lastFailure);
-            targetHealth.recordFailure(targetId);
-        } else {
+        if (!changes.isEmpty()) {
             LOGGER.info("Copied {} of {} blocks to worker {}", changes.size(), copies.size(), targetId);
             targetHealth.recordSuccess(targetId);
+            failedTargetIds.remove(targetId);
+        } else if (lastFailure != null) {
+            LOGGER.warn("Cannot copy blocks to worker {}: {}", targetId, lastFailure);
+            targetHealth.recordFailure(targetId);
+            failedTargetIds.add(targetId);
         }
         Metrics.counter("arimadb.blocks.copied").increment(changes.size());
         return changes;

@@ -10,6 +10,7 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UncommittedBlock;
 import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.coordinator.placement.ReplicaGroups;
 import io.arimadb.storage.BlockId;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -84,7 +85,7 @@ final class ReplicaView {
     }
 
     /** Returns the health of each table, in order of name. */
-    List<TableReplication> describeTables() {
+    List<TableReplication> describeTables(ReplicaGroups groups) {
         ListMultimap<String, UncommittedBlock> uncommittedByTable =
                 Multimaps.index(state.getUncommittedBlocks(), UncommittedBlock::tableName);
         Multiset<String> retiredCounts = countUnderReplicatedRetiredBlocks();
@@ -94,7 +95,7 @@ final class ReplicaView {
                         retiredCounts.elementSet().stream())
                 .distinct()
                 .sorted()
-                .map(name -> describeTable(name, uncommittedByTable.get(name), retiredCounts.count(name)))
+                .map(name -> describeTable(name, uncommittedByTable.get(name), retiredCounts.count(name), groups))
                 .toList();
     }
 
@@ -113,7 +114,10 @@ final class ReplicaView {
     }
 
     private TableReplication describeTable(
-            String name, List<UncommittedBlock> uncommittedBlocks, int underReplicatedRetiredCount) {
+            String name,
+            List<UncommittedBlock> uncommittedBlocks,
+            int underReplicatedRetiredCount,
+            ReplicaGroups groups) {
         Map<BlockId, Long> byteCounts = new HashMap<>();
         state.findTable(name)
                 .ifPresent(table -> table.getBlocks().forEach(block -> byteCounts.put(block.id(), block.byteCount())));
@@ -130,6 +134,9 @@ final class ReplicaView {
                 (int) blockIds.stream()
                         .filter(blockId -> listAvailableReplicas(blockId).isEmpty())
                         .count(),
-                uncommittedBlocks.size());
+                uncommittedBlocks.size(),
+                (int) blockIds.stream()
+                        .filter(blockId -> !groups.isReplicaSet(state.getReplicas(blockId)))
+                        .count());
     }
 }

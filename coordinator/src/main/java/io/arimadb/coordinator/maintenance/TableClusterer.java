@@ -11,7 +11,6 @@ import io.arimadb.coordinator.chunk.SortedRanges;
 import io.arimadb.coordinator.layout.KeyCounter;
 import io.arimadb.coordinator.layout.PlanCache;
 import io.arimadb.coordinator.membership.WorkerStatus;
-import io.arimadb.coordinator.table.BlockPlacement;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.proto.CatalogCommand;
@@ -43,17 +42,13 @@ import org.slf4j.LoggerFactory;
  * Rewrites key ranges of a table as one sorted block each, on all workers at once. The workers first sort the ranges
  * onto their own disks, and the other replicas then copy the blocks. Whatever has all its replicas is committed.
  */
-record TableClusterer(
-        MaintenanceContext context, BlockPlacement placement, PlanCache plans, SortedRanges sortedRanges) {
+record TableClusterer(MaintenanceContext context, PlanCache plans, SortedRanges sortedRanges) {
     private static final Logger LOGGER = LoggerFactory.getLogger(TableClusterer.class);
     private static final RetryPolicy RETRY_POLICY =
             RetryPolicy.withBackoff(ArimadbException::isRetryable, Duration.ofSeconds(5));
 
     /** A search that was submitted before the commit has the old blocks in its snapshot, and opens it a little later. */
     private static final Duration SORT_RETENTION = Duration.ofMinutes(1);
-
-    /** While searches run, each worker's sorted blocks are replicated at this rate at most. */
-    private static final long BUSY_BYTES_PER_SECOND = 4 << 20;
 
     private static final long POLL_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -129,7 +124,7 @@ record TableClusterer(
         Map<TableRange, WrittenBlock> blocks = replicateBlocks(targets, job.getSortedBlocks(), refusal::set);
         context.checkRowsExist(table);
         checkRefusal(refusal.get(), job, blocks.keySet());
-        blocks.values().removeIf(isIntact.negate());
+        blocks.values().removeIf(isIntact.and(context::isSpreadOverZones).negate());
         if (blocks.isEmpty() && job.getTaskCount() > 0) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "no range was sorted and replicated");
         }
@@ -216,7 +211,7 @@ record TableClusterer(
 
     private void yieldToSearches(TableSnapshot table, long byteCount) {
         Clock clock = context.getScheduler().getClock();
-        long endNanos = clock.getNanos() + TimeUnit.SECONDS.toNanos(1) / BUSY_BYTES_PER_SECOND * byteCount;
+        long endNanos = clock.getNanos() + TimeUnit.SECONDS.toNanos(1) / CopyThrottle.BUSY_BYTES_PER_SECOND * byteCount;
         context.checkRowsExist(table);
         for (long remainingNanos;
                 sortedRanges.hasOpenSeries() && (remainingNanos = endNanos - clock.getNanos()) > 0; ) {
@@ -258,7 +253,7 @@ record TableClusterer(
                 WrittenBlock block = entry.getValue();
                 yieldToSearches(ranges.table(), block.getByteCount());
                 BlockId id = BlockMessages.fromMessage(block.getId());
-                double position = (double) replicated.size() / sorted.size();
+
                 replicated.put(
                         entry.getKey(),
                         context.getScheduler()
@@ -268,10 +263,7 @@ record TableClusterer(
                                                 .addReplicas(
                                                         block,
                                                         ranges.chooseTarget(
-                                                                id,
-                                                                entry.getKey(),
-                                                                block.getReplicaWorkerIds(0),
-                                                                position))));
+                                                                id, entry.getKey(), block.getReplicaWorkerIds(0)))));
             }
         } catch (ArimadbException e) {
             Blocking.checkInterrupted();
@@ -285,8 +277,8 @@ record TableClusterer(
     }
 
     private static Map<Integer, List<TableRange>> assignMovedRanges(RangePlacement targets, ClusteringPlanner planner) {
-        List<TableRange> ranges =
-                new Rebalancer(targets.state(), targets.workers()).markMovedRanges(planner.getRanges());
+        List<TableRange> ranges = new Rebalancer(targets.state(), targets.workers(), targets.computeShares())
+                .markMovedRanges(planner.getRanges());
         List<TableRange> moved = ranges.stream().filter(TableRange::isMoved).toList();
         return moved.isEmpty() ? Map.of() : targets.assignRanges(ranges, moved);
     }
@@ -295,6 +287,6 @@ record TableClusterer(
         if (workers.isEmpty()) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "no worker takes writes");
         }
-        return new RangePlacement(context.catalog().getLocalState(), workers, placement, table);
+        return new RangePlacement(context.catalog().getLocalState(), workers, context.policy(), table);
     }
 }

@@ -97,7 +97,7 @@ final class TableCompactor implements AutoCloseable {
         this.context = clusterer.context();
         this.epoch = epoch;
         this.clusterer = clusterer;
-        merger = new BlockMerger(context, clusterer.placement());
+        merger = new BlockMerger(context);
         loads = new LoadTracker(context.ticker());
 
         yieldStartNanos = CacheBuilder.newBuilder()

@@ -9,6 +9,7 @@ package io.arimadb.coordinator.maintenance;
  *     retired ones that can be repaired
  * @param unavailableBlockCount the blocks with no available replica
  * @param uncommittedBlockCount the blocks of open transactions
+ * @param misplacedBlockCount the blocks whose replicas are not exactly one replica set
  */
 public record TableReplication(
         String tableName,
@@ -16,4 +17,5 @@ public record TableReplication(
         long byteCount,
         int underReplicatedBlockCount,
         int unavailableBlockCount,
-        int uncommittedBlockCount) {}
+        int uncommittedBlockCount,
+        int misplacedBlockCount) {}

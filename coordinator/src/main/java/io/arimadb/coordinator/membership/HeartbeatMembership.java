@@ -89,6 +89,7 @@ public final class HeartbeatMembership implements Membership, AutoCloseable {
         return new WorkerStatus(
                 worker.id(),
                 worker.address(),
+                worker.zone(),
                 report != null && clock.getElapsedNanos() < report.expiryNanos,
                 worker.state() == WorkerState.DRAINING,
                 heartbeat.getBootId(),

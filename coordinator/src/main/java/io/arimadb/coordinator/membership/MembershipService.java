@@ -77,6 +77,7 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
         return state.findWorker(heartbeat.getWorkerId())
                 .filter(worker -> worker.state() != WorkerState.REMOVED
                         && worker.diskId().equals(heartbeat.getDiskId())
+                        && worker.zone().equals(heartbeat.getZone())
                         && worker.address().toString().equals(heartbeat.getAddress())
                         && state.hasWorkerVersions(
                                 worker.id(), VersionRange.fromMessage(heartbeat.getSupportedVersions())))

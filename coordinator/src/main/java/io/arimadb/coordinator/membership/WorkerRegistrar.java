@@ -62,6 +62,9 @@ record WorkerRegistrar(Catalog catalog, Membership membership, WorkerDirectory d
         if (known != null) {
             known.checkNotRemoved();
             if (known.address().equals(address)) {
+                if (!known.zone().equals(request.getZone())) {
+                    catalog.execute(CatalogCommands.registerWorker(address, request.getZone(), known.diskId()));
+                }
                 return response.setWorkerId(known.id())
                         .setDiskId(known.diskId())
                         .build();
@@ -72,7 +75,8 @@ record WorkerRegistrar(Catalog catalog, Membership membership, WorkerDirectory d
             }
         }
         checkAddressIsFree(state, address);
-        long workerId = catalog.execute(CatalogCommands.replaceDiskId(address, request.getDiskId(), newDiskId));
+        long workerId = catalog.execute(
+                CatalogCommands.replaceDiskId(address, request.getZone(), request.getDiskId(), newDiskId));
         return response.setWorkerId(Math.toIntExact(workerId))
                 .setDiskId(newDiskId)
                 .build();

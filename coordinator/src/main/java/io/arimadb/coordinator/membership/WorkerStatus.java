@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A worker's registration and its latest heartbeat. Before the first heartbeat, the numbers are 0 and {@code segments}
  * is empty.
  *
+ * @param zone empty for a worker without one
  * @param draining whether the worker is being decommissioned, and so takes no new data
  * @param bootId changes whenever the worker's process restarts
  * @param lostBlockCount increases whenever the process finds a block to be corrupt or missing
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record WorkerStatus(
         int id,
         NodeAddress address,
+        String zone,
         boolean live,
         boolean draining,
         long bootId,

@@ -10,6 +10,7 @@ import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.FitOutcome;
@@ -36,7 +37,7 @@ final class BlockTransaction implements Transaction {
 
     private final Catalog catalog;
     private final BlockClient client;
-    private final BlockPlacement placement;
+    private final ReplicaPolicy policy;
     private final ReplicatedTables tables;
     private final UserIdentity user;
     private final List<TableStatement> statements = new ArrayList<>();
@@ -54,15 +55,15 @@ final class BlockTransaction implements Transaction {
     private boolean hasDependentRemoval;
 
     BlockTransaction(
-            Catalog catalog, BlockClient client, BlockPlacement placement, ReplicatedTables tables, UserIdentity user) {
+            Catalog catalog, BlockClient client, ReplicaPolicy policy, ReplicatedTables tables, UserIdentity user) {
         this.catalog = catalog;
         this.client = client;
-        this.placement = placement;
+        this.policy = policy;
         this.tables = tables;
         this.user = user;
         idleTimer = tables.getReclaimer().createTimer(this::writeIdleBuffers);
         memory = new TransactionMemory(tables.getBudget(), user);
-        transaction = new CatalogTransaction(catalog, () -> new ReplicaVerifier(catalog, client, placement));
+        transaction = new CatalogTransaction(catalog, () -> new ReplicaVerifier(catalog, client, policy));
         buffers = new WriteBuffers(tables, user, transaction, statements::add);
         savepoints = new Savepoints(statements, buffers, memory);
         reader = new TransactionReader(catalog, client, tables, user);
@@ -153,7 +154,7 @@ final class BlockTransaction implements Transaction {
     @Override
     public BlockTarget reserveBlock(String tableName) {
         BlockId id = createBlockId();
-        return client.retryWhileUnavailable(() -> placement.chooseTarget(tableName, id));
+        return client.retryWhileUnavailable(() -> policy.chooseTarget(tableName, id));
     }
 
     @Override

@@ -3,12 +3,13 @@ package io.arimadb.coordinator.table;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.block.BlockMessages;
-import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -17,31 +18,33 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Gives each block of a transaction {@code replication_factor} live replicas before its commit. A worker that
+ * Gives each block of a transaction {@code replication_factor} live replicas, in more than one zone, before its commit. A worker that
  * acknowledged a block may since have stopped, come back with an old or empty disk, lost a file or been decommissioned.
  * The commit does not wait for repair, which gives a stopped worker a minute to return.
  */
 final class ReplicaVerifier {
     private static final Duration COPY_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration HEDGE_DELAY = Duration.ofSeconds(3);
+    private static final Duration LIVENESS_POLL_INTERVAL = Duration.ofMillis(200);
     private static final int MAX_CONCURRENT_COPIES = 4;
     private static final int MAX_ROUND_COUNT = 8;
 
     private final Catalog catalog;
     private final BlockClient client;
-    private final BlockPlacement placement;
+    private final ReplicaPolicy policy;
     /** The workers' statuses at a time before each listed replica was written or verified. */
     private Map<Integer, WorkerStatus> verifiedStatuses;
 
     /** Must be called before the transaction's first write. */
-    ReplicaVerifier(Catalog catalog, BlockClient client, BlockPlacement placement) {
+    ReplicaVerifier(Catalog catalog, BlockClient client, ReplicaPolicy policy) {
         this.catalog = catalog;
         this.client = client;
-        this.placement = placement;
+        this.policy = policy;
         verifiedStatuses = getStatuses();
     }
 
@@ -52,12 +55,13 @@ final class ReplicaVerifier {
     void verifyReplicas(List<TableStatement> statements) {
         for (int roundCount = 0; roundCount < MAX_ROUND_COUNT; roundCount++) {
             Map<Integer, WorkerStatus> statuses = getStatuses();
-            Set<Integer> suspectIds = statements.stream()
-                    .flatMap(statement -> statement.getAppend().getBlocksList().stream())
+            Set<Integer> suspectIds = listBlocks(statements)
                     .flatMap(block -> block.getReplicaWorkerIdsList().stream())
                     .filter(workerId -> !isUnchanged(workerId, statuses))
                     .collect(Collectors.toSet());
-            if (suspectIds.isEmpty()) {
+            if (suspectIds.isEmpty()
+                    && listBlocks(statements)
+                            .allMatch(block -> listSecondZoneWorkers(block).isEmpty())) {
                 return;
             }
             statements.replaceAll(statement -> restoreReplicas(statement, suspectIds));
@@ -67,6 +71,10 @@ final class ReplicaVerifier {
                 ErrorCode.UNAVAILABLE,
                 "cannot commit: workers failed in each of %d rounds of restoring the transaction's replicas"
                         .formatted(MAX_ROUND_COUNT));
+    }
+
+    private static Stream<WrittenBlock> listBlocks(List<TableStatement> statements) {
+        return statements.stream().flatMap(statement -> statement.getAppend().getBlocksList().stream());
     }
 
     private Map<Integer, WorkerStatus> getStatuses() {
@@ -86,7 +94,7 @@ final class ReplicaVerifier {
             List<WrittenBlock> blocks = TaskGroup.mapConcurrently(
                     statement.getAppend().getBlocksList(),
                     MAX_CONCURRENT_COPIES,
-                    block -> restoreBlock(statement.getTableName(), block, suspectIds));
+                    block -> addSecondZone(restoreBlock(block, suspectIds)));
             return statement.toBuilder()
                     .setAppend(TableStatement.Append.newBuilder().addAllBlocks(blocks))
                     .build();
@@ -94,20 +102,20 @@ final class ReplicaVerifier {
             throw e.isRetryable()
                     ? new ArimadbException(
                             e.getCode(),
-                            "cannot commit: rows written to table \"%s\" have lost a replica, which cannot be restored: %s"
+                            "cannot commit: rows written to table \"%s\" have lost a replica or lack one in a second zone, which cannot be restored: %s"
                                     .formatted(statement.getTableName(), e.getMessage()),
                             e)
                     : e;
         }
     }
 
-    private WrittenBlock restoreBlock(String tableName, WrittenBlock block, Set<Integer> suspectIds) {
+    private WrittenBlock restoreBlock(WrittenBlock block, Set<Integer> suspectIds) {
         WrittenBlock restored = block;
         for (int index = 0; index < block.getReplicaWorkerIdsCount(); index++) {
             int workerId = block.getReplicaWorkerIds(index);
             if (suspectIds.contains(workerId)) {
                 WrittenBlock current = restored;
-                int holderId = client.retryWhileUnavailable(() -> restoreReplica(tableName, current, workerId));
+                int holderId = client.retryWhileUnavailable(() -> restoreReplica(current, workerId));
                 restored =
                         current.toBuilder().setReplicaWorkerIds(index, holderId).build();
             }
@@ -116,22 +124,56 @@ final class ReplicaVerifier {
     }
 
     /** Returns a worker with an intact copy: preferably {@code workerId}, then one that repair has chosen. */
-    private int restoreReplica(String tableName, WrittenBlock block, int workerId) {
+    private int restoreReplica(WrittenBlock block, int workerId) {
         BlockId id = BlockMessages.fromMessage(block.getId());
-        BlockTarget target = placement.chooseTarget(tableName, id);
+
         List<Integer> replicas = block.getReplicaWorkerIdsList();
         List<Integer> repairedReplicas = catalog.getLocalState().getReplicas(id);
+        List<Integer> otherIds =
+                replicas.stream().filter(replicaId -> replicaId != workerId).toList();
         List<Integer> candidates = Stream.of(
                         List.of(workerId),
                         repairedReplicas,
-                        target.getReplicaWorkerIdsList(),
-                        target.getSpareWorkerIdsList())
+                        policy.listSubstitutes(otherIds.isEmpty() ? replicas : otherIds))
                 .flatMap(List::stream)
                 .distinct()
                 .filter(candidateId -> candidateId == workerId || !replicas.contains(candidateId))
                 .filter(client.membership()::isLive)
                 .toList();
-        List<Integer> sources = Stream.concat(repairedReplicas.stream(), replicas.stream())
+        return copyBlock(block, candidates);
+    }
+
+    /**
+     * Adds a replica to a block whose writes to all other zones have failed or straggled. It stops waiting once those
+     * zones count as down. Repair drops the surplus replica.
+     */
+    private WrittenBlock addSecondZone(WrittenBlock block) {
+        List<Integer> candidates = listSecondZoneWorkers(block);
+        if (candidates.isEmpty()) {
+            return block;
+        }
+        Future<Integer> copy = client.getScheduler()
+                .startBlockingCall(() -> client.retryWhileUnavailable(() -> copyBlock(block, candidates)));
+        try {
+            while (!Blocking.waitUntilDone(copy, LIVENESS_POLL_INTERVAL)) {
+                if (listSecondZoneWorkers(block).isEmpty()) {
+                    return block;
+                }
+            }
+            return block.toBuilder().addReplicaWorkerIds(Blocking.await(copy)).build();
+        } finally {
+            copy.cancel(true);
+        }
+    }
+
+    private List<Integer> listSecondZoneWorkers(WrittenBlock block) {
+        return policy.listSecondZoneWorkers(block.getReplicaWorkerIdsList());
+    }
+
+    /** Returns the first of {@code candidates} that has copied the block. */
+    private int copyBlock(WrittenBlock block, List<Integer> candidates) {
+        List<Integer> repairedReplicas = catalog.getLocalState().getReplicas(BlockMessages.fromMessage(block.getId()));
+        List<Integer> sources = Stream.concat(repairedReplicas.stream(), block.getReplicaWorkerIdsList().stream())
                 .distinct()
                 .filter(client.membership()::isLive)
                 .toList();

@@ -9,6 +9,7 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
@@ -44,7 +45,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
 
     private final Catalog catalog;
     private final BlockClient client;
-    private final BlockPlacement placement;
+    private final ReplicaPolicy policy;
     private final MemoryBudget budget;
     private final IdleMemoryReclaimer reclaimer;
     private final BlockRegistrar registrar;
@@ -60,11 +61,11 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     /** A background write. {@code admission} completes once it no longer waits for the other writes in flight. */
     record BlockWrite(Future<?> admission, Future<WrittenBlock> result) {}
 
-    public ReplicatedTables(Catalog catalog, BlockClient client, BlockPlacement placement, MemoryBudget budget) {
+    public ReplicatedTables(Catalog catalog, BlockClient client, ReplicaPolicy policy, MemoryBudget budget) {
         this.budget = budget;
         this.catalog = catalog;
         this.client = client;
-        this.placement = placement;
+        this.policy = policy;
         reclaimer = new IdleMemoryReclaimer(budget);
         registrar = new BlockRegistrar(catalog);
         pins = new SnapshotPins(catalog);
@@ -72,7 +73,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
 
     @Override
     public Transaction begin(UserIdentity user) {
-        return new BlockTransaction(catalog, client, placement, this, user);
+        return new BlockTransaction(catalog, client, policy, this, user);
     }
 
     @Override
@@ -155,8 +156,8 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
                 rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), block.keyRange(), maxRangeCount);
         WrittenBlock written;
         try (var _ = budget.chargeBytes(WRITE_USER, "sending a block", block.bytes().length)) {
-            written = client.retryWhileUnavailable(
-                    () -> client.writeBlock(block, placement.chooseTarget(table.name(), id)));
+            written =
+                    client.retryWhileUnavailable(() -> client.writeBlock(block, policy.chooseTarget(table.name(), id)));
         }
         registrar.addBlock(table.name(), written);
         return written.toBuilder()

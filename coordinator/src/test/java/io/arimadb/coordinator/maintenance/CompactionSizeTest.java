@@ -199,9 +199,9 @@ class CompactionSizeTest extends MaintenanceTestBase {
             }
             return method.invoke(cluster.catalog, arguments);
         });
-        context = new MaintenanceContext(catalog, cluster.membership, context.directory(), context.ticker());
-        compactor = new TableCompactor(
-                new TableClusterer(context, clusterer.placement(), clusterer.plans(), clusterer.sortedRanges()), 1);
+        context = new MaintenanceContext(
+                catalog, cluster.membership, context.directory(), context.policy(), context.ticker());
+        compactor = new TableCompactor(new TableClusterer(context, clusterer.plans(), clusterer.sortedRanges()), 1);
         for (int attempt = 0; attempt < 8; attempt++) {
             advanceClock(Duration.ofHours(2));
             // Clustering, merges and rewrites back off separately.

@@ -49,7 +49,7 @@ class DerivedStateTest extends MaintenanceTestBase {
         insertInterleavedKeys();
         MemoryBudget budget = new MemoryBudget(1L << 30);
         Maintenance maintenance = new Maintenance(
-                cluster.catalog, cluster.membership, context.directory(), cluster.placement, List::of, budget);
+                cluster.catalog, cluster.membership, context.directory(), cluster.policy, List::of, budget);
         TableSnapshot table = getTable();
         maintenance
                 .getPlans()
@@ -85,8 +85,8 @@ class DerivedStateTest extends MaintenanceTestBase {
         commit(transaction ->
                 transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(ROW_COUNT + 100, ROW_COUNT + 399))));
 
-        cluster.catalog.execute(new BlockMerger(context, cluster.placement)
-                .mergeGroups(beginCompaction(), getTable(), List.of(List.of(sorted))));
+        cluster.catalog.execute(
+                new BlockMerger(context).mergeGroups(beginCompaction(), getTable(), List.of(List.of(sorted))));
 
         assertThat(new KeyCounter(context.getChunkCluster(), getLayout().table(), "test")
                         .countRows(List.of(KeyRange.ALL)))

@@ -61,16 +61,16 @@ abstract class MaintenanceTestBase {
 
     void startCluster(int workerCount, int replicationFactor, int chunkRows) throws IOException {
         cluster = new InProcessCluster(directory, workerCount, new InMemoryCatalog(replicationFactor, chunkRows));
-        context = new MaintenanceContext(cluster.catalog, cluster.membership, cluster.client.directory(), new Ticker() {
-            @Override
-            public long read() {
-                return clockNanos.get();
-            }
-        });
-        manager = new ReplicaManager(context, 1);
+        context = new MaintenanceContext(
+                cluster.catalog, cluster.membership, cluster.client.directory(), cluster.policy, new Ticker() {
+                    @Override
+                    public long read() {
+                        return clockNanos.get();
+                    }
+                });
+        manager = new ReplicaManager(context, () -> false, 1);
         clusterer = new TableClusterer(
                 context,
-                cluster.placement,
                 new PlanCache(context.getChunkCluster(), new MemoryBudget(1L << 30)),
                 new SortedRanges(_ -> Futures.immediateVoidFuture()));
         compactor = new TableCompactor(clusterer, 1);
@@ -147,7 +147,7 @@ abstract class MaintenanceTestBase {
                         cluster.catalog,
                         cluster.membership,
                         context.directory(),
-                        cluster.placement,
+                        cluster.policy,
                         List::of,
                         new MemoryBudget(1L << 30))
                 .getReplicationHealth();

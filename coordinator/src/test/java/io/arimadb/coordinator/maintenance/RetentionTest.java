@@ -58,7 +58,7 @@ class RetentionTest extends MaintenanceTestBase {
 
         replaceDisk(1);
 
-        assertThat(getHealth()).containsExactly(new TableReplication(isTableDropped ? "" : TABLE, 0, 0, 1, 0, 0));
+        assertThat(getHealth()).containsExactly(new TableReplication(isTableDropped ? "" : TABLE, 0, 0, 1, 0, 0, 0));
         runRoundsUntil(() -> getHealth().equals(healthyTables));
         assertThat(cluster.listBlocks(1)).containsExactly(blockId);
     }
@@ -158,8 +158,7 @@ class RetentionTest extends MaintenanceTestBase {
         cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
         commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 100))));
         reportNearlyFullWorker();
-        compactor = new TableCompactor(
-                new TableClusterer(context, clusterer.placement(), clusterer.plans(), clusterer.sortedRanges()), 1);
+        compactor = new TableCompactor(new TableClusterer(context, clusterer.plans(), clusterer.sortedRanges()), 1);
 
         assertThat(compactor.compactTable(getTable())).isFalse();
         cluster.catalog.limitFullyReplicatedIndex(Long.MAX_VALUE);
@@ -185,8 +184,7 @@ class RetentionTest extends MaintenanceTestBase {
         BlockId unlistedId = insertKeys(101, 200);
         commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(2, 199))));
         reportNearlyFullWorker();
-        compactor = new TableCompactor(
-                new TableClusterer(context, clusterer.placement(), clusterer.plans(), clusterer.sortedRanges()), 1);
+        compactor = new TableCompactor(new TableClusterer(context, clusterer.plans(), clusterer.sortedRanges()), 1);
 
         assertThat(compactor.compactTable(getTable())).isTrue();
 
@@ -247,8 +245,7 @@ class RetentionTest extends MaintenanceTestBase {
             insertKeys(key, key);
         }
         reportNearlyFullWorker();
-        TableClusterer nearlyFullClusterer =
-                new TableClusterer(context, clusterer.placement(), clusterer.plans(), clusterer.sortedRanges());
+        TableClusterer nearlyFullClusterer = new TableClusterer(context, clusterer.plans(), clusterer.sortedRanges());
         return new TableCompactor(nearlyFullClusterer, 1).compactTable(getTable());
     }
 
@@ -260,6 +257,7 @@ class RetentionTest extends MaintenanceTestBase {
         WorkerStatus nearlyFull = new WorkerStatus(
                 1,
                 actual.address(),
+                "",
                 true,
                 false,
                 actual.bootId(),
@@ -273,7 +271,8 @@ class RetentionTest extends MaintenanceTestBase {
                 (_, method, arguments) -> method.getName().equals("getWorkers")
                         ? List.of(nearlyFull)
                         : method.invoke(cluster.membership, arguments));
-        context = new MaintenanceContext(cluster.catalog, membership, context.directory(), context.ticker());
-        manager = new ReplicaManager(context, 1);
+        context = new MaintenanceContext(
+                cluster.catalog, membership, context.directory(), context.policy(), context.ticker());
+        manager = new ReplicaManager(context, () -> false, 1);
     }
 }

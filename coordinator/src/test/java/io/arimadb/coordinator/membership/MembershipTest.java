@@ -286,6 +286,7 @@ class MembershipTest {
         var worker = new WorkerMembership(
                 directory.resolve(diskName),
                 new NodeAddress(HOST, advertisedPort),
+                "",
                 channels,
                 peers,
                 () -> List.of(usage),

@@ -43,6 +43,7 @@ class UndoneRemovalTest {
                 WorkerMembership worker = new WorkerMembership(
                         directory,
                         new NodeAddress(HOST, 1),
+                        "",
                         channels,
                         new WorkerDirectory(channels),
                         List::of,

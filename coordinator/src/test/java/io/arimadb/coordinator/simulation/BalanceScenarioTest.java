@@ -2,7 +2,6 @@ package io.arimadb.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.coordinator.catalog.UserIdentity;
@@ -10,9 +9,7 @@ import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkJob;
 import io.arimadb.coordinator.chunk.ChunkReference;
 import io.arimadb.coordinator.chunk.SeriesContext;
-import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.simulation.SimulatedSearch.Status;
-import io.arimadb.coordinator.table.BlockPlacement;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.rpc.proto.ValueSlice;
@@ -51,9 +48,7 @@ class BalanceScenarioTest {
     @Test
     void fastWorkersTakeChunksFromSlowOnesAndThenKeepThem() {
         loadTable();
-        List<Integer> idsByGroup = Lists.transform(
-                new BlockPlacement(cluster.catalog, cluster, cluster.directory.getScheduler()).listWorkersByGroup(),
-                WorkerStatus::id);
+        List<Integer> idsByGroup = leader.maintenance.getReplicaGroups().listMembers();
         for (SimulatedWorker worker : cluster.workers) {
             // One worker of each replica group is slow.
             worker.passNanosPerChunk =

@@ -30,7 +30,9 @@ enum PlantedFault {
     NO_COMPACTION("progress"),
     /** Clustering commits nothing, and so starts again forever. */
     CLUSTERING_COMMITS_NOTHING("progress"),
-    RETIRED_BLOCKS_NOT_RELEASED("progress");
+    RETIRED_BLOCKS_NOT_RELEASED("progress"),
+    /** The coordinator sees no zones. Only {@link ZoneSimulation} has any. */
+    ZONES_IGNORED("P8");
 
     /** A regular expression. */
     final String violatedInvariant;

@@ -61,7 +61,7 @@ final class RandomWrites {
         return new Delete(drawRange(endKey - firstKey));
     }
 
-    private Insert drawAppend() {
+    Insert drawAppend() {
         long startKey = endKey;
         endKey += (long) KEY_STEP * drawSize(MAX_BLOCK_SIZE);
         return new Insert(List.of(new Rows(drawRows(new KeyRange(startKey, endKey - 1)))));

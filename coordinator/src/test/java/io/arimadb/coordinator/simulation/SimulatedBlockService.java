@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.block.DiskReserve;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.BlockData;
 import io.arimadb.rpc.proto.BlockIdList;
@@ -36,6 +37,9 @@ final class SimulatedBlockService {
 
     /** A write that would exceed it fails. */
     long diskBudgetBytes = DEFAULT_DISK_BUDGET_BYTES;
+
+    /** How many copies have used the disk reserve although they had several sources. */
+    int reserveCopyCount;
 
     private long usedBytes;
     private long copyToken;
@@ -105,6 +109,14 @@ final class SimulatedBlockService {
         BlockId blockId = BlockMessages.fromMessage(request.getId());
         if (cluster.plantedFault != PlantedFault.COPY_ACKNOWLEDGED_WITHOUT_WRITE) {
             checkReadable(blockId, request.getSourceWorkerIdsList());
+            if (!storesBlock(blockId)
+                    && DiskReserve.getUsableBytes(diskBudgetBytes, usedBytes) < cluster.countBytes(blockId)) {
+                if (request.getKeepsDiskReserve()) {
+                    throw new ArimadbException(
+                            ErrorCode.DISK_FULL, "worker %d keeps its disk reserve".formatted(workerId));
+                }
+                reserveCopyCount += request.getSourceWorkerIdsCount() > 1 ? 1 : 0;
+            }
             storeBlock(blockId, true);
         }
         lostIds.remove(blockId);

@@ -14,6 +14,7 @@ import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -50,17 +51,22 @@ final class SimulatedCluster implements Membership {
     private final Map<Integer, WorkerStatus> statusesById = new TreeMap<>();
 
     SimulatedCluster(Random random, int workerCount, int rowWeight, PlantedFault plantedFault) {
+        this(random, Collections.nCopies(workerCount, ""), rowWeight, plantedFault);
+    }
+
+    /** {@code zones} has the zone of each worker. */
+    SimulatedCluster(Random random, List<String> zones, int rowWeight, PlantedFault plantedFault) {
         this.rowWeight = rowWeight;
         this.random = random;
         this.plantedFault = plantedFault;
         loop = new EventLoop(random, plantedFault == PlantedFault.NO_HEDGING);
         catalog = new SimulatedCatalog(REPLICATION_FACTOR, CHUNK_CAPACITY * rowWeight, random, plantedFault);
         Map<Integer, NodeAddress> addresses = new HashMap<>();
-        for (int index = 0; index < workerCount; index++) {
+        for (int index = 0; index < zones.size(); index++) {
             NodeAddress address = new NodeAddress("simulated", index + 1);
             int id = (int) catalog.execute(CatalogCommands.registerWorker(address, "disk-" + index));
             addresses.put(id, address);
-            workers.add(new SimulatedWorker(this, id, address, "disk-" + index));
+            workers.add(new SimulatedWorker(this, id, address, zones.get(index), "disk-" + index));
             workersById.put(id, workers.getLast());
         }
         directory = new WorkerDirectory(address -> createChannel(workers.get(address.port() - 1)), loop, random, loop);

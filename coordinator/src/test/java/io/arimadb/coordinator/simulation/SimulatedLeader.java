@@ -9,7 +9,7 @@ import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.ChunkMaintenance;
 import io.arimadb.coordinator.chunk.ChunkRegistry;
 import io.arimadb.coordinator.maintenance.Maintenance;
-import io.arimadb.coordinator.table.BlockPlacement;
+import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.chunk.ChunkClient;
 import java.time.Duration;
 import java.util.List;
@@ -36,9 +36,9 @@ final class SimulatedLeader {
         epoch = cluster.catalog.getEpoch();
         ChunkCluster chunkCluster = new ChunkCluster(cluster.catalog, cluster, new ChunkClient(cluster.directory));
         registry = new ChunkRegistry(cluster.catalog, new MemoryBudget(1L << 30));
-        BlockPlacement placement = new BlockPlacement(cluster.catalog, cluster, cluster.directory.getScheduler());
+        ReplicaPolicy policy = new ReplicaPolicy(cluster.catalog, cluster, cluster.directory.getScheduler());
         maintenance = new Maintenance(
-                cluster.catalog, cluster, cluster.directory, placement, List::of, new MemoryBudget(1L << 30));
+                cluster.catalog, cluster, cluster.directory, policy, List::of, new MemoryBudget(1L << 30));
         dispatcher = new ChunkDispatcher(chunkCluster, registry, maintenance.getSortedRanges(), treeMergeWorkerCount);
         chunkMaintenance = new ChunkMaintenance(chunkCluster, registry, maintenance.getSortedRanges(), () -> {});
     }

@@ -6,7 +6,7 @@ import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
-import io.arimadb.coordinator.table.BlockPlacement;
+import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.proto.TableStatement;
@@ -25,7 +25,7 @@ final class SimulatedTable {
     private static final String NAME = "load";
 
     private final SimulatedCluster cluster;
-    private final BlockPlacement placement;
+    private final ReplicaPolicy policy;
     private Rows acknowledgedRows = Rows.EMPTY;
 
     /** One statement of a transaction. */
@@ -40,7 +40,7 @@ final class SimulatedTable {
 
     SimulatedTable(SimulatedCluster cluster) {
         this.cluster = cluster;
-        placement = new BlockPlacement(cluster.catalog, cluster, cluster.directory.getScheduler());
+        policy = new ReplicaPolicy(cluster.catalog, cluster, cluster.directory.getScheduler());
         new CatalogFixture(cluster.catalog).createTable(CatalogFixture.ADMINISTRATOR, NAME);
     }
 
@@ -110,9 +110,13 @@ final class SimulatedTable {
                 .forEach(range -> block.addOccupiedRanges(BlockMessages.toMessage(range)));
         EncodedBlock encoded = new EncodedBlock(
                 id, block.getRowCount(), rows.getKeyRange(), block.getId().toByteArray());
-        return block.addAllReplicaWorkerIds(new BlockWriter(cluster.directory)
-                        .write(encoded, placement.chooseTarget(NAME, id))
-                        .getReplicaWorkerIdsList())
-                .build();
+        List<Integer> replicaIds = new BlockWriter(cluster.directory)
+                .write(encoded, policy.chooseTarget(NAME, id))
+                .getReplicaWorkerIdsList();
+        // A real commit would copy the block to one of these workers.
+        if (!policy.listSecondZoneWorkers(replicaIds).isEmpty()) {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, "block %s is in one zone".formatted(id));
+        }
+        return block.addAllReplicaWorkerIds(replicaIds).build();
     }
 }

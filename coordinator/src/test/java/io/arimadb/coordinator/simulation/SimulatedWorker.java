@@ -40,6 +40,7 @@ final class SimulatedWorker {
     private static final long MEMORY_BUDGET_BYTES = 1L << 32;
 
     final int id;
+    final String zone;
     final SimulatedBlockService blocks;
     final SimulatedChunkService chunks;
     /** Multiplies the time of each call. */
@@ -70,7 +71,8 @@ final class SimulatedWorker {
         CRASHED
     }
 
-    SimulatedWorker(SimulatedCluster cluster, int id, NodeAddress address, String diskId) {
+    SimulatedWorker(SimulatedCluster cluster, int id, NodeAddress address, String zone, String diskId) {
+        this.zone = zone;
         this.cluster = cluster;
         this.id = id;
         this.address = address;
@@ -250,6 +252,7 @@ final class SimulatedWorker {
                 .setDiskBudgetBytes(blocks.diskBudgetBytes)
                 .setDiskUsedBytes(blocks.getUsedBytes())
                 .build();
-        cluster.updateStatus(new WorkerStatus(id, address, isLive, false, bootId, 1, 0, List.of(usage)));
+        String reportedZone = cluster.plantedFault == PlantedFault.ZONES_IGNORED ? "" : zone;
+        cluster.updateStatus(new WorkerStatus(id, address, reportedZone, isLive, false, bootId, 1, 0, List.of(usage)));
     }
 }

@@ -41,7 +41,9 @@ class SimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"NONE", "ZONES_IGNORED"})
     void detectsAPlantedFault(PlantedFault fault) {
         assertThatThrownBy(() -> LongStream.range(0, 190).forEach(seed -> runSeed(seed, fault)))
                 .hasMessageFindingMatch(fault.violatedInvariant + " violated");

@@ -107,7 +107,22 @@ final class StorageChecker {
                 .findFirst()
                 .or(() -> findUnclusteredChunk(snapshot))
                 .or(() -> findExcessStorage(snapshot))
-                .or(this::findGarbageFile);
+                .or(this::findGarbageFile)
+                .or(this::findMisplacedBlock);
+    }
+
+    /** A full disk can keep blocks from their replica sets. */
+    private Optional<String> findMisplacedBlock() {
+        if (cluster.workers.stream()
+                .anyMatch(worker -> worker.blocks.diskBudgetBytes < SimulatedBlockService.DEFAULT_DISK_BUDGET_BYTES)) {
+            return Optional.empty();
+        }
+        List<List<Integer>> groups = cluster.catalog.read().getGroupAssignment().groups();
+        return cluster.catalog.read().getAllReplicas().entrySet().stream()
+                .filter(block -> block.getValue().size() != REPLICATION_FACTOR
+                        || groups.stream().noneMatch(group -> group.containsAll(block.getValue())))
+                .map(block -> "block %s is not within one of the groups %s".formatted(block, groups))
+                .findFirst();
     }
 
     private Optional<String> findGarbageFile() {

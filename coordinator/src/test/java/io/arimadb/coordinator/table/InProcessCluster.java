@@ -11,6 +11,7 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.catalog.raft.PausableLink;
 import io.arimadb.coordinator.membership.HeartbeatMembership;
 import io.arimadb.coordinator.membership.MembershipService;
+import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.RpcChannels;
@@ -42,7 +43,7 @@ public final class InProcessCluster implements AutoCloseable {
     public final InMemoryCatalog catalog;
     public final HeartbeatMembership membership;
     public final BlockClient client;
-    public final BlockPlacement placement;
+    public final ReplicaPolicy policy;
     public final ReplicatedTables tables;
     public final MemoryBudget budget = new MemoryBudget(512 << 20);
 
@@ -53,6 +54,7 @@ public final class InProcessCluster implements AutoCloseable {
     private final List<PausableLink> links = new ArrayList<>();
 
     private final Map<Integer, Worker> runningWorkers = new HashMap<>();
+    private final Map<Integer, String> zonesByWorker = new HashMap<>();
 
     public InProcessCluster(Path directory, int workerCount, int replicationFactor) throws IOException {
         this(directory, workerCount, new InMemoryCatalog(replicationFactor));
@@ -63,8 +65,8 @@ public final class InProcessCluster implements AutoCloseable {
         this.catalog = catalog;
         membership = new HeartbeatMembership(catalog);
         client = new BlockClient(new WorkerDirectory(channels), membership);
-        placement = new BlockPlacement(catalog, membership, client.getScheduler());
-        tables = new ReplicatedTables(catalog, client, placement, budget);
+        policy = new ReplicaPolicy(catalog, membership, client.getScheduler());
+        tables = new ReplicatedTables(catalog, client, policy, budget);
         server =
                 RpcServer.start(HOST, 0, null, List.of(new MembershipService(catalog, membership, client.directory())));
         for (int i = 0; i < workerCount; i++) {
@@ -89,6 +91,11 @@ public final class InProcessCluster implements AutoCloseable {
         startWorker(links.size());
     }
 
+    /** Takes effect at the worker's next start. */
+    public void setZone(int workerId, String zone) {
+        zonesByWorker.put(workerId, zone);
+    }
+
     public void startWorker(int workerId) {
         startWorker(workerId, 0);
     }
@@ -100,6 +107,7 @@ public final class InProcessCluster implements AutoCloseable {
                 getDataDirectory(workerId),
                 new NodeAddress(HOST, 0),
                 new NodeAddress(HOST, link.getPort()),
+                zonesByWorker.getOrDefault(workerId, ""),
                 List.of(getCoordinatorAddress()),
                 SEGMENT_COUNT,
                 MEMORY_BUDGET_BYTES,

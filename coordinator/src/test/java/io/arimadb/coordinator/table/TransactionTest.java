@@ -126,8 +126,7 @@ class TransactionTest {
             }
             return method.invoke(cluster.catalog, arguments);
         });
-        try (ReplicatedTables tables =
-                new ReplicatedTables(catalog, cluster.client, cluster.placement, cluster.budget)) {
+        try (ReplicatedTables tables = new ReplicatedTables(catalog, cluster.client, cluster.policy, cluster.budget)) {
             try (Transaction transaction = tables.begin(UserIdentity.FIRST_ADMINISTRATOR)) {
                 tableNames.forEach(transaction::dropTable);
                 dropCompletion.complete(true);
@@ -155,7 +154,7 @@ class TransactionTest {
     void droppedUserReadsNothingThroughALaggingFollower() {
         UserIdentity user = new CatalogFixture(cluster.catalog).createUser("dropped");
         try (ReplicatedTables follower = new ReplicatedTables(
-                        cluster.catalog.createFollowerView(), cluster.client, cluster.placement, cluster.budget);
+                        cluster.catalog.createFollowerView(), cluster.client, cluster.policy, cluster.budget);
                 Transaction readCommitted = follower.begin(user);
                 Transaction repeatableRead = follower.begin(user)) {
             repeatableRead.holdSnapshot();

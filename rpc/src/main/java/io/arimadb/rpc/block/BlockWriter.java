@@ -1,6 +1,7 @@
 package io.arimadb.rpc.block;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -17,7 +18,9 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.EncodedBlock;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -80,8 +83,12 @@ public final class BlockWriter {
             BlockTarget target,
             List<Integer> holderIds,
             BiConsumer<Integer, BlockServiceGrpc.BlockServiceBlockingStub> method) {
-        List<Integer> candidates = Stream.concat(
+        List<Integer> workerIds = Stream.concat(
                         target.getReplicaWorkerIdsList().stream(), target.getSpareWorkerIdsList().stream())
+                .toList();
+        Map<Integer, Integer> zoneIndexesByWorker = new HashMap<>();
+        Streams.forEachPair(workerIds.stream(), target.getZoneIndexesList().stream(), zoneIndexesByWorker::put);
+        List<Integer> candidates = workerIds.stream()
                 .distinct()
                 .filter(workerId -> !holderIds.contains(workerId))
                 .toList();
@@ -91,13 +98,15 @@ public final class BlockWriter {
             QuorumJob<Integer> job = new QuorumJob<>(
                     Lists.transform(
                             candidates,
-                            workerId -> scheduler.createCandidate(workerId, () -> {
-                                method.accept(
-                                        workerId,
-                                        BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
-                                                .withDeadlineAfter(WRITE_TIMEOUT));
-                                return workerId;
-                            })),
+                            workerId -> scheduler
+                                    .createCandidate(workerId, () -> {
+                                        method.accept(
+                                                workerId,
+                                                BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
+                                                        .withDeadlineAfter(WRITE_TIMEOUT));
+                                        return workerId;
+                                    })
+                                    .withZoneIndex(zoneIndexesByWorker.getOrDefault(workerId, 0))),
                     replicaCount - holderIds.size(),
                     INITIAL_HEDGE_DELAY);
             scheduler.runJob(job, RETRY_POLICY);

@@ -1,5 +1,7 @@
 package io.arimadb.rpc.scheduler;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects results from a number of distinct candidates. The next candidate in order replaces one that fails or is a
- * straggler, and none is called twice. The tasks are interchangeable: any result completes one.
+ * straggler, and none is called twice. The first replacement of each is from the same zone if possible; a second one
+ * need not be, since the whole zone may be unreachable. The tasks are interchangeable: any result completes one.
  */
 public final class QuorumJob<R> implements Job {
     private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(500).toNanos();
@@ -24,12 +27,21 @@ public final class QuorumJob<R> implements Job {
     private final long initialHedgeDelayNanos;
     private final List<R> results = new ArrayList<>();
     private final BitSet doneIndexes = new BitSet();
+    private final ListMultimap<Integer, Integer> calledZonesByTask = ArrayListMultimap.create();
     private int viableCount;
     private long latestResultNanos;
     private @Nullable ArimadbException reportedFailure;
 
-    /** A call and its worker, which may be {@link Attempt#NO_WORKER}. */
-    public record Candidate<R>(int workerId, Supplier<ListenableFuture<R>> call) {}
+    /** A call, its worker, which may be {@link Attempt#NO_WORKER}, and a number that the workers of one zone share. */
+    public record Candidate<R>(int workerId, int zoneIndex, Supplier<ListenableFuture<R>> call) {
+        public Candidate(int workerId, Supplier<ListenableFuture<R>> call) {
+            this(workerId, 0, call);
+        }
+
+        public Candidate<R> withZoneIndex(int index) {
+            return new Candidate<>(workerId, index, call);
+        }
+    }
 
     /**
      * Throws {@code UNAVAILABLE} if there are fewer than {@code requiredCount} candidates.
@@ -68,9 +80,23 @@ public final class QuorumJob<R> implements Job {
     public List<? extends Attempt<?>> assignTasks(List<Integer> taskIndexes, JobState state) {
         List<CandidateAttempt> attempts = new ArrayList<>();
         while (attempts.size() < taskIndexes.size() && !uncalledCandidates.isEmpty()) {
-            attempts.add(new CandidateAttempt(uncalledCandidates.remove(), taskIndexes.get(attempts.size())));
+            int taskIndex = taskIndexes.get(attempts.size());
+            attempts.add(new CandidateAttempt(takeCandidate(calledZonesByTask.get(taskIndex)), taskIndex));
         }
         return attempts;
+    }
+
+    /** Removes the next candidate of a task, and adds its zone to the task's {@code calledZones}. */
+    private Candidate<R> takeCandidate(List<Integer> calledZones) {
+        Candidate<R> next = uncalledCandidates.stream()
+                .filter(candidate -> calledZones.size() == 1
+                        ? calledZones.contains(candidate.zoneIndex)
+                        : !calledZones.contains(candidate.zoneIndex))
+                .findFirst()
+                .orElseGet(uncalledCandidates::element);
+        uncalledCandidates.remove(next);
+        calledZones.add(next.zoneIndex);
+        return next;
     }
 
     private final class CandidateAttempt implements Attempt<R> {

@@ -1,11 +1,13 @@
 package io.arimadb.sql.view;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.NodeVersions;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.maintenance.TableReplication;
 import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.coordinator.placement.ReplicaGroups;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.VersionRange;
@@ -21,21 +23,29 @@ import org.jspecify.annotations.Nullable;
 
 /** The views that operators read. */
 final class ClusterViews {
-    private static final View<WorkerStatus> WORKERS = new View<>(
+    private static final View<WorkerRow> WORKERS = new View<>(
             "arimadb_workers",
-            new RowType<WorkerStatus>()
-                    .withColumn("worker_id", PgType.INT4, WorkerStatus::id)
+            new RowType<WorkerRow>()
+                    .withColumn("worker_id", PgType.INT4, row -> row.worker().id())
                     .withColumn(
-                            "address", PgType.TEXT, worker -> worker.address().toString())
-                    .withColumn("live", PgType.BOOL, WorkerStatus::live)
-                    .withColumn("draining", PgType.BOOL, WorkerStatus::draining)
-                    .withColumn("core_count", PgType.INT4, WorkerStatus::coreCount)
+                            "address",
+                            PgType.TEXT,
+                            row -> row.worker().address().toString())
+                    .withColumn("live", PgType.BOOL, row -> row.worker().live())
+                    .withColumn("draining", PgType.BOOL, row -> row.worker().draining())
+                    .withColumn("core_count", PgType.INT4, row -> row.worker().coreCount())
                     .withColumn(
                             "segment_count",
                             PgType.INT4,
-                            worker -> worker.segments().size())
-                    .withColumn("lost_block_count", PgType.INT8, WorkerStatus::lostBlockCount),
-            ClusterViews::listWorkers);
+                            row -> row.worker().segments().size())
+                    .withColumn(
+                            "lost_block_count", PgType.INT8, row -> row.worker().lostBlockCount())
+                    .withColumn(
+                            "zone",
+                            PgType.TEXT,
+                            row -> Strings.emptyToNull(row.worker().zone()))
+                    .withColumn("replica_group", PgType.INT4, WorkerRow::groupIndex),
+            ClusterViews::listWorkerRows);
 
     private static final View<Segment> SEGMENTS = new View<>(
             "arimadb_segments",
@@ -75,7 +85,8 @@ final class ClusterViews {
                     .withColumn(
                             "under_replicated_block_count", PgType.INT4, TableReplication::underReplicatedBlockCount)
                     .withColumn("unavailable_block_count", PgType.INT4, TableReplication::unavailableBlockCount)
-                    .withColumn("uncommitted_block_count", PgType.INT4, TableReplication::uncommittedBlockCount),
+                    .withColumn("uncommitted_block_count", PgType.INT4, TableReplication::uncommittedBlockCount)
+                    .withColumn("misplaced_block_count", PgType.INT4, TableReplication::misplacedBlockCount),
             scope -> scope.getCoordinator().getMaintenance().getReplicationHealth().stream());
 
     private static final View<CoordinatorRow> COORDINATORS = new View<>(
@@ -131,7 +142,17 @@ final class ClusterViews {
         }
     }
 
+    /** {@code groupIndex} is null for a worker that is draining or has failed. */
+    private record WorkerRow(WorkerStatus worker, @Nullable Integer groupIndex) {}
+
     private ClusterViews() {}
+
+    private static Stream<WorkerRow> listWorkerRows(StatementScope scope) {
+        Stream<WorkerStatus> workers = listWorkers(scope);
+        ReplicaGroups groups = scope.getCoordinator().getMaintenance().getReplicaGroups();
+        return workers.map(worker ->
+                new WorkerRow(worker, groups.findGroupIndex(worker.id()).orElse(null)));
+    }
 
     private static Stream<VersionRow> listVersions(StatementScope scope) {
         CatalogState state = scope.getCoordinator().getCatalog().readUnconfirmed();

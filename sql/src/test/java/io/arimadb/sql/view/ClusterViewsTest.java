@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class ClusterViewsTest {
     @Test
     void workerWithoutAHeartbeatStaysInTheSegmentsView() {
-        WorkerStatus worker = new WorkerStatus(7, new NodeAddress("localhost", 1), false, true, 0, 0, 0, List.of());
+        WorkerStatus worker = new WorkerStatus(7, new NodeAddress("localhost", 1), "", false, true, 0, 0, 0, List.of());
 
         assertThat(ClusterViews.listSegments(worker)).singleElement().satisfies(segment -> {
             assertThat(segment.worker().id()).isEqualTo(7);

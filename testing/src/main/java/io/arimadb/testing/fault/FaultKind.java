@@ -18,7 +18,8 @@ public enum FaultKind {
     REBALANCING,
     REDUCTION,
     SLOW_READ,
-    DELETE;
+    DELETE,
+    ZONE;
 
     /** Returns the value of the {@code --faults} option. */
     @Override

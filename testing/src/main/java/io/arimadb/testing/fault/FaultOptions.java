@@ -1,6 +1,7 @@
 package io.arimadb.testing.fault;
 
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.cluster.ClusterOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,6 +29,30 @@ public record FaultOptions(
         if (workerCount < MIN_WORKER_COUNT) {
             throw new InvalidInputException("--workers must be at least %d, but is %d", MIN_WORKER_COUNT, workerCount);
         }
+    }
+
+    /** Returns the options of each cluster that the kinds need. Only {@link FaultKind#ZONE} runs on one with zones. */
+    public List<FaultOptions> splitByCluster() {
+        return Stream.of(false, true)
+                .map(isZone -> kinds.stream()
+                        .filter(kind -> (kind == FaultKind.ZONE) == isZone)
+                        .toList())
+                .filter(subset -> !subset.isEmpty())
+                .map(subset -> new FaultOptions(subset, workerCount, installation, chunkRows))
+                .toList();
+    }
+
+    /** With zones, the cluster has at least two replica groups. */
+    ClusterOptions createClusterOptions(@Nullable Integer clusterChunkRows) {
+        boolean hasZones = kinds.contains(FaultKind.ZONE);
+        return new ClusterOptions(
+                0,
+                3,
+                hasZones ? Math.max(workerCount, 2 * ZoneFaults.ZONE_COUNT) : workerCount,
+                2,
+                FaultTarget.REPLICATION_FACTOR,
+                clusterChunkRows,
+                hasZones ? ZoneFaults.ZONE_COUNT : null);
     }
 
     /** Returns the class path of the servers, or empty for that of this JVM. */

@@ -70,9 +70,7 @@ public final class FaultRun {
         try (Network network = new Network();
                 DiskHooks disks = new DiskHooks();
                 ProcessCluster cluster = ProcessCluster.start(
-                        new ClusterOptions(
-                                0, 3, faults.workerCount(), 2, FaultTarget.REPLICATION_FACTOR, getChunkRows()),
-                        createSettings(network, disks));
+                        faults.createClusterOptions(getChunkRows()), createSettings(network, disks));
                 HeapAuditor auditor = new HeapAuditor(cluster);
                 Workload workload = new Workload(cluster.getEndpoint(), options)) {
             FaultTarget target = new FaultTarget(cluster, network, disks, new InstallationSettings());

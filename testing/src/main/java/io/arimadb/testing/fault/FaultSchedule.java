@@ -114,6 +114,7 @@ final class FaultSchedule {
                 case REDUCTION -> new ReductionFaults(target, client, random).interruptReduction();
                 case SLOW_READ -> readDuringCompaction(client);
                 case DELETE -> client.compareDeletions();
+                case ZONE -> new ZoneFaults(target, client, random).loseZone(rowCount);
                 case CRASH -> throw new AssertionError(kind);
             }
         }

@@ -1,9 +1,13 @@
 package io.arimadb.testing.fault;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Verify;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimap;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ResultTable;
 import io.arimadb.cli.cluster.LaunchSettings;
@@ -15,6 +19,7 @@ import io.arimadb.worker.membership.IdentityFile;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -45,9 +50,19 @@ record FaultTarget(ProcessCluster cluster, Network network, DiskHooks disks, Lau
         return IdentityFile.readWorkerId(worker.getDataDirectory()).orElseThrow();
     }
 
-    /** Returns the workers with the lowest ids, which hold all replicas of many blocks. */
-    List<ProcessNode> getFirstReplicaGroup() {
+    /** Returns the workers with the lowest ids in the smallest replica group, which hold all replicas of many blocks. */
+    List<ProcessNode> getFirstReplicaGroup() throws SQLException {
+        Multimap<Optional<Object>, Object> idsByGroup = LinkedHashMultimap.create();
+        executeQuery("SELECT * FROM arimadb_workers ORDER BY worker_id", QUERY_TIMEOUT)
+                .rows()
+                .forEach(row -> idsByGroup.put(
+                        Optional.ofNullable(row.get("replica_group")), requireNonNull(row.get("worker_id"))));
+        Collection<Object> groupIds = idsByGroup.asMap().values().stream()
+                .filter(ids -> ids.size() >= REPLICATION_FACTOR)
+                .min(Comparator.comparingInt(Collection::size))
+                .orElseThrow();
         return cluster.getWorkers().stream()
+                .filter(worker -> groupIds.contains(readWorkerId(worker)))
                 .sorted(Comparator.comparingInt(FaultTarget::readWorkerId))
                 .limit(REPLICATION_FACTOR)
                 .toList();

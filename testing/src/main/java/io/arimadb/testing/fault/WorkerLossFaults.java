@@ -36,7 +36,7 @@ record WorkerLossFaults(FaultTarget target, ScriptedClient client, RandomGenerat
      * Destroys a replica group while a transaction and a COPY are open. The last member follows only when {@code
      * arimadb_replication} shows that the others' replicas are repaired, so this stays within P7.
      */
-    void destroyReplicasOfOpenTransactions() throws IOException {
+    void destroyReplicasOfOpenTransactions() throws IOException, SQLException {
         target.ensureWorkerCount(2 * REPLICATION_FACTOR);
         List<ProcessNode> group = Choices.shuffleElements(random, target.getFirstReplicaGroup());
         client.copyAround(

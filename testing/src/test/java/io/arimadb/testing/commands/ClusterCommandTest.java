@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.gson.JsonObject;
+import io.arimadb.cli.client.Client;
 import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.cli.cluster.LocalNode;
 import io.arimadb.cli.cluster.NodeSpec;
@@ -125,6 +126,32 @@ class ClusterCommandTest {
             runClusterCommand("start").checkSuccess();
             assertThat(getStatus().getLast().get("worker_id").getAsInt()).isEqualTo(3);
             assertThat(statement.executeQuery(query).next()).isTrue();
+        }
+    }
+
+    @Test
+    void workersTakeTheirZonesAtEachStart() throws Exception {
+        assertThat(runClusterCommand("start --port 0 --workers 2 --zones 3").stderr())
+                .contains("--zones");
+        runClusterCommand("start --port 0 --workers 2 --segments-per-worker 1 --zones 2")
+                .checkSuccess();
+        assertThat(listZones()).containsExactly("zone-0", "zone-1");
+        assertThat(getStatus())
+                .extracting(node -> node.get("zone").getAsString())
+                .containsExactly("zone-0", "zone-0", "zone-1");
+
+        assertThat(runClusterCommand("start --zones 1").stderr()).contains("stop the cluster");
+        runClusterCommand("stop").checkSuccess();
+        runClusterCommand("start --zones 1").checkSuccess();
+
+        assertThat(listZones()).containsExactly("zone-0", "zone-0");
+    }
+
+    private List<String> listZones() throws Exception {
+        try (Client client = new Client(
+                LocalCluster.open(directory.resolve("my cluster")).getEndpoint().connect())) {
+            return client.executeQuery("SELECT zone FROM arimadb_workers ORDER BY zone")
+                    .getColumn("zone", String.class);
         }
     }
 

@@ -54,6 +54,7 @@ public final class WorkerMembership implements AutoCloseable {
     private final IdentityFile identityFile;
     private final CatalogWitness witness;
     private final NodeAddress address;
+    private final String zone;
     private final RpcChannels channels;
     private final WorkerDirectory directory;
     private final Supplier<List<SegmentUsage>> segmentUsage;
@@ -69,6 +70,7 @@ public final class WorkerMembership implements AutoCloseable {
     public WorkerMembership(
             Path dataDirectory,
             NodeAddress advertisedAddress,
+            String zone,
             RpcChannels channels,
             WorkerDirectory directory,
             Supplier<List<SegmentUsage>> segmentUsage,
@@ -76,6 +78,7 @@ public final class WorkerMembership implements AutoCloseable {
         this.identityFile = new IdentityFile(dataDirectory);
         this.witness = new CatalogWitness(dataDirectory, this::getClusterId, this::getWorkerId);
         this.address = advertisedAddress;
+        this.zone = zone;
         this.channels = channels;
         this.directory = directory;
         this.segmentUsage = segmentUsage;
@@ -170,6 +173,7 @@ public final class WorkerMembership implements AutoCloseable {
                 .setClusterId(identity.getClusterId())
                 .setDiskId(identity.getDiskId())
                 .setAddress(address.toString())
+                .setZone(zone)
                 .setSupportedVersions(VersionRange.SUPPORTED.toMessage())
                 .setCatalogPosition(witness.getLatestPosition())
                 .build();
@@ -210,6 +214,7 @@ public final class WorkerMembership implements AutoCloseable {
                 .setWorkerId(identity.getWorkerId())
                 .setDiskId(identity.getDiskId())
                 .setAddress(address.toString())
+                .setZone(zone)
                 .setSupportedVersions(VersionRange.SUPPORTED.toMessage())
                 .setBootId(bootId)
                 .setCoreCount(Runtime.getRuntime().availableProcessors())
