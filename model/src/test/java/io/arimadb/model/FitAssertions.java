@@ -3,6 +3,8 @@ package io.arimadb.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.arimadb.model.series.SeriesRows;
+import io.arimadb.model.series.GapRule;
 import io.arimadb.model.FitOptions.InitialValues;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.series.ChunkBoundaries;
@@ -38,6 +40,20 @@ public final class FitAssertions {
                 Order.parse(order),
                 options,
                 FitListener.NONE);
+    }
+
+    /** Fits {@code readings}, which has NaN for each missing reading. */
+    public static FittedModel fitReadings(double[] readings, String order, FitOptions options, int chunkCount) {
+        SeriesRows rows = GapRule.of(Order.parse(order)).fillGaps(readings);
+        return Estimator.fit(LocalSeries.of(rows, chunkCount), Order.parse(order), options, FitListener.NONE);
+    }
+
+    public static FittedModel fitReadingsSequentially(double[] readings, String order, FitOptions options) {
+        SeriesRows rows = GapRule.of(Order.parse(order)).fillGaps(readings);
+        int[] rowCounts = ChunkBoundaries.countConsecutiveRows(rows.getRowCount(), ChunkBoundaries.DEFAULT_CHUNK_ROWS);
+        return new Estimator(options)
+                .fitOrderSequentially(
+                        MemorySegment.ofArray(rows.values()), LocalSeries.ofChunks(rows, rowCounts), Order.parse(order));
     }
 
     public static void assertRelativelyClose(String description, double[] actual, double[] expected, double tolerance) {

@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.diagnostics.Correlogram;
@@ -58,6 +59,64 @@ class RComparisonTest {
                 integrateValues(applyFactor(stationary, 12, 1, 0)),
                 "(1,1,1)(1,1,1)[12]",
                 "order = c(1,1,1), seasonal = list(order = c(1,1,1), period = 12)");
+    }
+
+    /** R gets the differenced series, since its own differencing only approximates a diffuse prior by a variance of 1e6. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "lh                 | (1,0,1)            | c(1, 0, 1) | c(0, 0, 0)",
+                "lh                 | (3,0,0)            | c(3, 0, 0) | c(0, 0, 0)",
+                "LakeHuron          | (2,0,0)            | c(2, 0, 0) | c(0, 0, 0)",
+                "Nile               | (1,1,1)            | c(1, 1, 1) | c(0, 0, 0)",
+                "WWWusage           | (3,1,0)            | c(3, 1, 0) | c(0, 0, 0)",
+                "log(lynx)          | (2,0,2)            | c(2, 0, 2) | c(0, 0, 0)",
+                "presidents[-1]     | (1,0,0)            | c(1, 0, 0) | c(0, 0, 0)",
+                "presidents[-1]     | (3,0,0)            | c(3, 0, 0) | c(0, 0, 0)",
+                "presidents[-1]     | (2,0,1)(1,0,0)[4]  | c(2, 0, 1) | c(1, 0, 0)",
+                "USAccDeaths        | (0,1,1)(0,1,1)[12] | c(0, 1, 1) | c(0, 1, 1)",
+                "log(AirPassengers) | (0,1,1)(0,1,1)[12] | c(0, 1, 1) | c(0, 1, 1)",
+                "co2                | (1,1,1)(0,1,1)[12] | c(1, 1, 1) | c(0, 1, 1)",
+                "nottem             | (1,0,0)(2,1,0)[12] | c(1, 0, 0) | c(2, 1, 0)"
+            })
+    void exactLikelihoodMatchesOnTextbookSeries(String series, String order, String plain, String seasonal)
+            throws Exception {
+        Order parsed = Order.parse(order);
+        List<double[]> expected = runR(new double[0], """
+                x <- as.numeric(%s)
+                writeLines(paste(ifelse(is.na(x), "NaN", sprintf("%%.17g", x)), collapse = ","))
+                periods <- c(%s)
+                for (period in periods) x <- diff(x, period)
+                fit_arima <- function(...) arima(x, %s * c(1, 0, 1), list(order = %s * c(1, 0, 1), period = %d),
+                                                 include.mean = length(periods) == 0, SSinit = "Rossignol2011", ...)
+                start <- coef(fit_arima())
+                fit <- fit_arima(method = "ML", init = start, transform.pars = FALSE,
+                                 optim.control = list(reltol = 1e-15, ndeps = rep(1e-4, length(start)), maxit = 1000))
+                print_row(coef(fit))
+                print_row(sqrt(diag(fit$var.coef)))
+                print_row(c(fit$sigma2, fit$loglik, fit$aic, BIC(fit)))
+                """.formatted(
+                        series,
+                        Joiner.on(", ").join(parsed.listDifferencePeriods()),
+                        plain,
+                        seasonal,
+                        parsed.factors().getLast().period()));
+        FittedModel model =
+                FitAssertions.fitReadings(expected.get(0), order, FitOptions.DEFAULT.withMethod(FitOptions.Method.ML), 3);
+
+        for (int i = 0; i < model.coefficients().length; i++) {
+            double coefficient = expected.get(1)[i];
+            assertThat(model.coefficients()[i])
+                    .as("coefficient %d", i)
+                    .isCloseTo(coefficient, within(1e-5 * Math.max(1, Math.abs(coefficient))));
+        }
+        assertRelativelyClose("standard errors", model.standardErrors(), expected.get(2), 1e-3);
+        assertRelativelyClose(
+                "likelihood",
+                new double[] {model.getResidualVariance(), model.getLogLikelihood(), model.getAic(), model.getBic()},
+                expected.get(3),
+                1e-5);
     }
 
     @ParameterizedTest

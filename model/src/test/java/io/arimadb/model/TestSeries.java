@@ -62,6 +62,15 @@ public final class TestSeries {
         return Arrays.stream(values).map(value -> value * scale + offset).toArray();
     }
 
+    /** Returns a copy with NaN in {@code runCount} random runs, which may overlap. The first and the last value remain. */
+    public static double[] removeRuns(double[] values, int runCount, int runLength, long seed) {
+        double[] readings = values.clone();
+        new Random(seed)
+                .ints(runCount, 1, values.length - runLength)
+                .forEach(start -> Arrays.fill(readings, start, start + runLength, Double.NaN));
+        return readings;
+    }
+
     /** Reads the demand column of a real series in time order; skips the calling test if the file is absent. */
     public static double[] readDemand(String name) {
         Path file = DATA_DIRECTORY.resolve(name + ".csv");

@@ -9,6 +9,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import io.arimadb.model.series.GapRule;
+import io.arimadb.model.TestSeries;
+import io.arimadb.model.LikelihoodOracle.Sums;
+import io.arimadb.model.LikelihoodOracle;
+import io.arimadb.model.FitOptions.Method;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FitAssertions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
@@ -111,6 +121,54 @@ class RankScoresTest {
                 .map(fit -> requireNonNull(fit.scores().scoresByStartRow().get(2)))
                 .toList();
         return scores.getLast() - scores.getFirst();
+    }
+
+    /** The orders' missing lag rows differ, and the later start lies among the rows that determine them. */
+    @ParameterizedTest
+    @EnumSource(Method.class)
+    void likelihoodIsComparedOnTheSameReadings(Method method) {
+        double[] readings = TestSeries.removeRuns(TestSeries.simulateArma22(200, 1), 10, 2, 1);
+        Arrays.fill(readings, 2, 5, Double.NaN);
+        FitOptions options = FitOptions.DEFAULT.withMethod(method);
+        CommonRows rows = new CommonRows(OrderList.parse("(2,0,1); (1,1,1)(0,1,0)[6]; (30,0,0)"), options);
+        int headLength = IntStream.range(0, readings.length)
+                        .filter(row -> !Double.isNaN(readings[row]))
+                        .toArray()[29]
+                + 1;
+        for (String order : List.of("(2,0,1)", "(1,1,1)(0,1,0)[6]")) {
+            FittedModel model = FitAssertions.fitReadings(readings, order, options, 1);
+            Sums total = new LikelihoodOracle(readings, order, method == Method.ML).computeSums(model.coefficients());
+            Sums head = new LikelihoodOracle(Arrays.copyOf(readings, headLength), order, method == Method.ML)
+                    .computeSums(model.coefficients());
+            double expected = (total.sumOfSquares() - head.sumOfSquares())
+                    * Math.exp((total.logDeterminant() - head.logDeterminant()) / (double) (model.rowCount() - 30));
+            LocalSeries series = LocalSeries.of(GapRule.of(model.order()).fillGaps(readings), 4);
+
+            assertThat(rows.computeSumsOfSquares(model, series, 0).get(30)).isCloseTo(expected, within(1e-8 * expected));
+        }
+    }
+
+    @Test
+    void trueOrderRanksFirstDespiteGapsInAnyUnit() {
+        double[] values = TestSeries.applyFactor(
+                TestSeries.simulateArma(3000, 2, List.of(0.6), List.of()), 12, 1, -0.5);
+        double[] readings = TestSeries.removeRuns(values, 150, 1, 2);
+        Arrays.fill(readings, 3, 9, Double.NaN);
+        Arrays.fill(readings, 1000, 1400, Double.NaN);
+        List<Order> orders = OrderList.parse("(0..2,0,0)(0,1,1)[12]; (1,1,1)");
+        CommonRows rows = new CommonRows(orders);
+        for (double unit : new double[] {1e-4, 1e4}) {
+            double[] scaled = TestSeries.rescaleValues(readings, unit, 0);
+            List<Fit> fits = orders.stream()
+                    .map(order -> {
+                        FittedModel model = FitAssertions.fitReadings(scaled, order.toString(), FitOptions.DEFAULT, 1);
+                        LocalSeries series = LocalSeries.of(GapRule.of(order).fillGaps(scaled), 1);
+                        return new Fit(model, RankScores.compute(model, rows.computeSumsOfSquares(model, series, 0)));
+                    })
+                    .toList();
+
+            assertThat(rankOrders(fits)).containsExactly(orders.get(1), orders.get(2), orders.get(0), orders.get(3));
+        }
     }
 
     private static double scoreMa1(double ma, long rowCount) {
