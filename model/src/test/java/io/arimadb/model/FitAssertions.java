@@ -3,12 +3,12 @@ package io.arimadb.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.arimadb.model.series.SeriesRows;
-import io.arimadb.model.series.GapRule;
 import io.arimadb.model.FitOptions.InitialValues;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.series.ChunkBoundaries;
+import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.SeriesRows;
 import java.lang.foreign.MemorySegment;
 
 /** Shorthands for fitting arrays and comparing the results. */
@@ -53,7 +53,9 @@ public final class FitAssertions {
         int[] rowCounts = ChunkBoundaries.countConsecutiveRows(rows.getRowCount(), ChunkBoundaries.DEFAULT_CHUNK_ROWS);
         return new Estimator(options)
                 .fitOrderSequentially(
-                        MemorySegment.ofArray(rows.values()), LocalSeries.ofChunks(rows, rowCounts), Order.parse(order));
+                        MemorySegment.ofArray(rows.values()),
+                        LocalSeries.ofChunks(rows, rowCounts),
+                        Order.parse(order));
     }
 
     public static void assertRelativelyClose(String description, double[] actual, double[] expected, double tolerance) {

@@ -102,8 +102,8 @@ class RComparisonTest {
                         plain,
                         seasonal,
                         parsed.factors().getLast().period()));
-        FittedModel model =
-                FitAssertions.fitReadings(expected.get(0), order, FitOptions.DEFAULT.withMethod(FitOptions.Method.ML), 3);
+        FittedModel model = FitAssertions.fitReadings(
+                expected.get(0), order, FitOptions.DEFAULT.withMethod(FitOptions.Method.ML), 3);
 
         for (int i = 0; i < model.coefficients().length; i++) {
             double coefficient = expected.get(1)[i];

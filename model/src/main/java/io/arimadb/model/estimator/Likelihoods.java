@@ -7,6 +7,7 @@ import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.ChunkedFilter;
 import io.arimadb.model.likelihood.filter.SequentialFilter;
+import io.arimadb.model.likelihood.solver.GapSolver;
 import io.arimadb.model.series.ChunkedSeries;
 
 /** Selects the evaluator of an order's likelihood. */
@@ -20,11 +21,13 @@ final class Likelihoods {
     static Likelihood createChunked(
             ChunkedSeries series, LikelihoodSpec spec, FitOptions options, PassListener listener) {
         return spec.order().isSeasonal()
-                ? new SequentialFilter(series, spec)
+                ? GapSolver.createChunked(series, spec, options, listener)
                 : new ChunkedFilter(series, spec, options, listener);
     }
 
     static Likelihood createSequential(ChunkedSeries series, LikelihoodSpec spec) {
-        return new SequentialFilter(series, spec);
+        return spec.order().isSeasonal()
+                ? GapSolver.createSequential(series, spec)
+                : new SequentialFilter(series, spec);
     }
 }

@@ -9,24 +9,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import io.arimadb.model.series.GapRule;
-import io.arimadb.model.TestSeries;
-import io.arimadb.model.LikelihoodOracle.Sums;
-import io.arimadb.model.LikelihoodOracle;
-import io.arimadb.model.FitOptions.Method;
-import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitAssertions;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FitOptions.Method;
 import io.arimadb.model.FittedModel;
+import io.arimadb.model.LikelihoodOracle;
+import io.arimadb.model.LikelihoodOracle.Sums;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
+import io.arimadb.model.TestSeries;
+import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.LocalSeries;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RankScoresTest {
     private record Fit(FittedModel model, RankScores scores) {}
@@ -144,14 +144,15 @@ class RankScoresTest {
                     * Math.exp((total.logDeterminant() - head.logDeterminant()) / (double) (model.rowCount() - 30));
             LocalSeries series = LocalSeries.of(GapRule.of(model.order()).fillGaps(readings), 4);
 
-            assertThat(rows.computeSumsOfSquares(model, series, 0).get(30)).isCloseTo(expected, within(1e-8 * expected));
+            assertThat(rows.computeSumsOfSquares(model, series, 0).get(30))
+                    .isCloseTo(expected, within(1e-8 * expected));
         }
     }
 
     @Test
     void trueOrderRanksFirstDespiteGapsInAnyUnit() {
-        double[] values = TestSeries.applyFactor(
-                TestSeries.simulateArma(3000, 2, List.of(0.6), List.of()), 12, 1, -0.5);
+        double[] values =
+                TestSeries.applyFactor(TestSeries.simulateArma(3000, 2, List.of(0.6), List.of()), 12, 1, -0.5);
         double[] readings = TestSeries.removeRuns(values, 150, 1, 2);
         Arrays.fill(readings, 3, 9, Double.NaN);
         Arrays.fill(readings, 1000, 1400, Double.NaN);
