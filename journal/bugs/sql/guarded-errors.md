@@ -50,3 +50,5 @@ outer rows of a subquery in memory. A query of 40 guarded subqueries took twice 
 - Using the second form always: in 200 MB, a correlated subquery on 1e8 outer rows ran out of memory, where the first form took 1.9 s. Disabling
   DuckDB's `deliminator` had the same effect on `EXISTS`.
 - `TRY(expression)`, with the error raised where the value is used: DuckDB refuses it around an aggregate, a window or a subquery.
+
+**Closed as a documented difference.** No guard is promised across a subquery. The errors name `nullif`, and `GuardedEvaluationTest` and `QueryPlanningTest` check them.

@@ -10,3 +10,6 @@ Failed attempt: disabling `window_self_join` fixed it, but the usual query for t
 
 A LATERAL subquery fails with XX000 if it joins its own WITH query by a condition that has both a subquery and an outer column.
 `lateralQueryJoinsItsCommonTableOnASubqueryAndAnOuterColumn` is expected to fail. It also fails with `MATERIALIZED`, with `NOT MATERIALIZED` and with the condition in WHERE.
+
+**Closed.** DuckDB 2.0.1.0 plans the LATERAL form. The other form, like any internal error of DuckDB, now fails with `0A000` and a way around it. Disabling `in_clause` gives its rows,
+but an IN list of 2,000 values on 3 million rows then took 3.4 s instead of 0.3.

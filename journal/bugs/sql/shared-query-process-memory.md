@@ -27,3 +27,5 @@ A view is [read once for each execution](common-table-in-argument.md), so a retr
 **Still open.** A cursor that has returned values of `clock_timestamp()` cannot continue, and fails as before. Nor can one with several
 random expressions if the retry reads its table in pages of another size. `SharedProcessTest.cursorOfClockTimesSurvivesAKill` is expected to fail. A statement that has signaled a session is not repeated. While idle cursors hold all
 extra processes, a retry shares a process again, and the fourth failure in a row is final.
+
+**Closed as a documented limit.** `SharedProcessTest.cursorNeverMixesTheRowsOfTwoExecutions` checks the error of a cursor whose rows do not repeat.

@@ -13,3 +13,6 @@ Another model (`sql_signal_distinct_on`) found the same with `DISTINCT ON` and `
 on a query of one row are now allowed.
 
 Cost: some forms that worked are refused too, such as a call in a subquery whose column is used. A cursor still signals more rows than it has fetched.
+
+**Cursors, fixed later.** `FETCH 1` ended four sessions, where PostgreSQL 15 ends one. `SignalUse` now refuses both functions in a cursor, and in a portal with a row limit
+unless the first row needs every call. Refusing those too would break `SELECT pg_terminate_backend(123)` in clients that always set a limit. Test: `refusesASignalForRowsThatMayNotBeFetched`.

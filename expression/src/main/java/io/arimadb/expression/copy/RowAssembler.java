@@ -59,6 +59,7 @@ public final class RowAssembler {
             PgType declaredType = ColumnTypes.getDeclaredType(getColumn(fieldIndex));
             Object converted = Casts.castValue(value, type, declaredType, timeZone);
             DateTimes.checkStorable(converted);
+            Casts.checkFitsInDouble(converted);
             ColumnTypes.appendValue(
                     vectors[columnIndexes[fieldIndex]],
                     Casts.castValue(converted, declaredType, fieldTypes[fieldIndex], timeZone));
@@ -75,6 +76,9 @@ public final class RowAssembler {
     void appendText(int fieldIndex, byte[] bytes, int start, int end) {
         ColumnVector vector = vectors[columnIndexes[fieldIndex]];
         try {
+            if (end - start > Casts.DOUBLE_DIGIT_COUNT && getColumn(fieldIndex).declaredNumeric()) {
+                Casts.checkFitsInDouble(PgType.NUMERIC.parseText(TextValues.decodeUtf8(bytes, start, end), timeZone));
+            }
             switch (vector.getType()) {
                 case SMALLINT, INTEGER, BIGINT ->
                     vector.appendLong(TextValues.parseInteger(bytes, start, end, fieldTypes[fieldIndex]));
@@ -102,10 +106,9 @@ public final class RowAssembler {
         PgType type = isNumericFormat(fieldIndex, input, start, length) ? PgType.NUMERIC : fieldTypes[fieldIndex];
         try {
             if (length != Long.BYTES || type.getLength() != Long.BYTES) {
-                ColumnTypes.appendValue(
-                        vector,
-                        Casts.castValue(
-                                type.decodeBinary(input.slice(start, length)), type, fieldTypes[fieldIndex], timeZone));
+                Object value = type.decodeBinary(input.slice(start, length));
+                Casts.checkFitsInDouble(value);
+                ColumnTypes.appendValue(vector, Casts.castValue(value, type, fieldTypes[fieldIndex], timeZone));
             } else if (type == PgType.FLOAT8) {
                 vector.appendDouble(input.getDouble(start));
             } else {

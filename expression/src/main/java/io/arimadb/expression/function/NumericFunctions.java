@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Functions of numbers, chiefly of a {@code numeric} that is held in a double. */
-final class NumericFunctions {
+public final class NumericFunctions {
+    public static final String DIVISION_BY_ZERO_MESSAGE = "division by zero; write x / nullif(divisor, 0) to get NULL instead";
+
     private static final int MAX_SCALE = 400;
 
     /** DuckDB allocates a string or list in one piece, before it checks the memory limit. */
@@ -174,7 +176,7 @@ final class NumericFunctions {
 
     static void checkDivisor(double divisor) {
         if (divisor == 0) {
-            throw new ArimadbException(ErrorCode.DIVISION_BY_ZERO, "division by zero");
+            throw new ArimadbException(ErrorCode.DIVISION_BY_ZERO, DIVISION_BY_ZERO_MESSAGE);
         }
     }
 

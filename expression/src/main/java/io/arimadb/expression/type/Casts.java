@@ -28,7 +28,7 @@ public final class Casts {
 
     private static final int FLOAT_DIGIT_COUNT = 6;
     /** The digits that survive a round trip through a double. */
-    private static final int DOUBLE_DIGIT_COUNT = 15;
+    public static final int DOUBLE_DIGIT_COUNT = 15;
 
     private Casts() {}
 
@@ -103,6 +103,26 @@ public final class Casts {
         return Math.abs(value) < 1e12 && Math.abs(rounded.doubleValue() - value) <= Math.ulp(value)
                 ? rounded
                 : BigDecimal.valueOf(value);
+    }
+
+    /** Returns whether the double that is nearest to {@code value} prints as the same number. */
+    public static boolean fitsInDouble(BigDecimal value) {
+        double rounded = value.doubleValue();
+        return Double.isFinite(rounded) && BigDecimal.valueOf(rounded).compareTo(value) == 0;
+    }
+
+    /** Refuses an exact numeric that is about to be held in a double, where it could equal another number. */
+    public static void checkFitsInDouble(@Nullable Object numeric) {
+        if (numeric instanceof BigDecimal value && !fitsInDouble(value)) {
+            throw createPrecisionError(value);
+        }
+    }
+
+    public static ArimadbException createPrecisionError(BigDecimal value) {
+        return new ArimadbException(
+                ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                "numeric value %s would be rounded to %s; use bigint or text to keep its digits, or double precision to round it"
+                        .formatted(TextValues.quoteForMessage(value.toString()), value.doubleValue()));
     }
 
     public static boolean isFinite(Number number) {

@@ -1,5 +1,6 @@
 package io.arimadb.sql.command;
 
+import io.arimadb.sql.query.SignalUse;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.PgType;
@@ -21,12 +22,12 @@ public record Plan(
         List<PgType> parameterTypes,
         @Nullable List<ResultColumn> columns,
         Function<List<@Nullable Object>, Result> action,
-        @Nullable Function<List<@Nullable Object>, BoundQuery> queryBinder) {
+        @Nullable Function<List<@Nullable Object>, BoundQuery> queryBinder, SignalUse signalUse) {
     public Plan(
             List<PgType> parameterTypes,
             @Nullable List<ResultColumn> columns,
             Function<List<@Nullable Object>, Result> action) {
-        this(parameterTypes, columns, action, null);
+        this(parameterTypes, columns, action, null, SignalUse.NONE);
     }
 
     /** Refuses parameters where the protocol cannot bind them: in a simple query and in COPY. */

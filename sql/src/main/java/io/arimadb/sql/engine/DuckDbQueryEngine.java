@@ -1,5 +1,6 @@
 package io.arimadb.sql.engine;
 
+import io.arimadb.sql.query.SignalUse;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
@@ -124,6 +125,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
         @Override
         public List<ResultColumn> getColumns() {
             return plan.getColumns();
+        }
+
+        @Override
+        public SignalUse getSignalUse() {
+            return plan.getSignalUse();
         }
 
         @Override

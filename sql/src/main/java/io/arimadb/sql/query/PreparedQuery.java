@@ -11,6 +11,8 @@ public interface PreparedQuery {
 
     List<ResultColumn> getColumns();
 
+    SignalUse getSignalUse();
+
     /** Plans the query again if one of its tables was replaced. Unlike an execution, this may change its columns. */
     void refreshPlan(QueryContext context);
 

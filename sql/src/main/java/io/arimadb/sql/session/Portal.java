@@ -102,6 +102,9 @@ public final class Portal {
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "FETCH 0, which repeats the current row, is not supported; cursors are forward-only");
         }
+        if (maxRowCount != Long.MAX_VALUE) {
+            prepared.plan().signalUse().checkRowLimit();
+        }
         Result started = startStatement();
         if (started.rows() == null) {
             return started;

@@ -95,6 +95,7 @@ record SessionCommands(Session session, Settings settings) {
     private Plan planDeclare(Statement.DeclareCursor declare, List<PgType> declaredTypes) {
         Statement.Query query = declare.query();
         PreparedStatement prepared = session.prepareStatement(query.sql(), query, declaredTypes);
+        prepared.plan().signalUse().checkCursor();
         return new Plan(prepared.plan().parameterTypes(), null, parameters -> {
             if (!session.canDeclareCursor()) {
                 throw new ArimadbException(

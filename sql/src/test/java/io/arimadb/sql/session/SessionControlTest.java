@@ -107,6 +107,23 @@ class SessionControlTest extends SqlTestBase {
     }
 
     @Test
+    void refusesASignalForRowsThatMayNotBeFetched() throws SQLException {
+        String sessions = " FROM pg_stat_activity WHERE pid = " + analystId;
+        assertSqlError("0A000", () -> execute("BEGIN; DECLARE c CURSOR FOR SELECT pg_terminate_backend(pid)" + sessions));
+        execute("ROLLBACK");
+        try (var statement = connection.createStatement()) {
+            statement.setMaxRows(1);
+            assertSqlError("0A000", () -> statement.executeQuery("SELECT pg_terminate_backend(pid)" + sessions));
+            assertThat(queryRows(analyst, "SELECT 1")).containsExactly("1");
+
+            statement.executeQuery("SELECT pg_cancel_backend(" + analystId + ")");
+            statement.executeQuery("SELECT count(pg_terminate_backend(pid))" + sessions);
+        }
+        waitForActivity();
+        assertThat(analyst.isValid(0)).isFalse();
+    }
+
+    @Test
     void terminatesAnIdleSessionButNotForAnotherAnalyst() throws SQLException {
         int administratorId = connection.unwrap(PGConnection.class).getBackendPID();
         assertSqlError("42501", () -> execute(analyst, "SELECT pg_terminate_backend(" + administratorId + ")"));

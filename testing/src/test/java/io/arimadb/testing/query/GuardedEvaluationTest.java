@@ -178,15 +178,26 @@ class GuardedEvaluationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/sql/guarded-errors.md", withExceptions = AssertionError.class)
-    void outerQueryGuardsAColumnOfItsFromItem() {
-        guardsAClause("SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
+    void outerQueryDoesNotGuardAColumnOfItsFromItem() {
+        assertUnguarded("22012", "SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/sql/guarded-errors.md", withExceptions = AssertionError.class)
-    void windowFunctionGuardsASubquery() {
-        guardsAnExpression("CASE WHEN min(n) OVER (PARTITION BY n) > 0 THEN (SELECT ln(n)) END");
+    void windowFunctionDoesNotGuardASubquery() {
+        assertUnguarded("22003", "SELECT CASE WHEN min(n) OVER (PARTITION BY n) > 0 THEN (SELECT ln(n)) END FROM operands");
+    }
+
+    @Test
+    void nullifGuardsAColumnOfAFromItem() {
+        guardsAClause("SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / nullif(n, 0) AS q FROM operands) quotients");
+    }
+
+    private static void assertUnguarded(String expectedSqlState, String sql) {
+        ServerPair.Comparison comparison = servers.compareQuery(sql);
+
+        assertThat(comparison.expected().isSuccess()).as("%s", comparison).isTrue();
+        assertThat(comparison.actual().sqlState()).isEqualTo(expectedSqlState);
+        assertThat(comparison.actual().toString()).contains("nullif");
     }
 
     @ParameterizedTest

@@ -57,11 +57,13 @@ class QueryPlanningTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/sql/outer-join-shifts-columns.md", withExceptions = AssertionError.class)
-    void whereGuardsTheConditionOfAnOuterJoinWithASubquery() {
-        assertEqualRows("""
+    void onlyNullifGuardsTheConditionOfAnOuterJoinWithASubquery() {
+        String sql = """
                 SELECT l.ts, m.ts FROM loads l LEFT JOIN meters m ON m.ts = l.ts / l.meter AND m.ts < (SELECT max(ts) FROM meters)
-                WHERE abs(l.meter) > 0 ORDER BY 1""");
+                WHERE abs(l.meter) > 0 ORDER BY 1""";
+
+        assertThat(servers.compareQuery(sql).actual().sqlState()).isEqualTo("22012");
+        assertEqualRows(sql.replace("/ l.meter", "/ nullif(l.meter, 0)"));
     }
 
     @Test
@@ -145,16 +147,14 @@ class QueryPlanningTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/sql/planner-internal-errors.md", withExceptions = AssertionError.class)
-    void joinsAWindowResultThatIsFilteredByAnInList() {
-        assertEqualRows("""
+    void refusesARangeJoinOfAWindowResultThatIsFilteredByAnInList() {
+        assertRefused("""
                 SELECT first_ts FROM tariffs JOIN (SELECT *, max(demand) OVER (PARTITION BY meter) AS peak FROM peaks) p
                     ON first_ts BETWEEN peak AND peak + 1
                 WHERE p.ts IN (2, 4, 6, 8, 10, 12, 14) ORDER BY 1""");
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/sql/planner-internal-errors.md", withExceptions = AssertionError.class)
     void lateralQueryJoinsItsCommonTableOnASubqueryAndAnOuterColumn() {
         assertEqualRows("""
                 SELECT 1 FROM loads l JOIN LATERAL (

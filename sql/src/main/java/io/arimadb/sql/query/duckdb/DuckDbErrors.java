@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.duckdb;
 
+import io.arimadb.expression.function.NumericFunctions;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
@@ -9,7 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Translates DuckDB's error messages to SQLSTATEs, and to PostgreSQL's wording for the common ones. */
-final class DuckDbErrors {
+public final class DuckDbErrors {
     /** The first rule whose pattern matches at the start of the message applies. */
     private static final ImmutableList<Rule> RULES = ImmutableList.of(
             new Rule("INTERRUPT", ErrorCode.QUERY_CANCELED, "canceling statement due to user request"),
@@ -59,7 +60,7 @@ final class DuckDbErrors {
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "an exact numeric of more than 38 digits is not supported; cast to double precision"),
             new Rule("(?:Binder|Parser|Syntax|Catalog) Error: (.*)", ErrorCode.SYNTAX_ERROR, "$1"),
-            new Rule("Invalid Input Error: Division by zero", ErrorCode.DIVISION_BY_ZERO, "division by zero"),
+            new Rule("Invalid Input Error: Division by zero", ErrorCode.DIVISION_BY_ZERO, NumericFunctions.DIVISION_BY_ZERO_MESSAGE),
             new Rule(
                     "Invalid Input Error: More than one row",
                     ErrorCode.CARDINALITY_VIOLATION,
@@ -76,6 +77,10 @@ final class DuckDbErrors {
             new Rule("Invalid Input Error: (relation .* does not exist)", ErrorCode.UNDEFINED_TABLE, "$1"),
             new Rule("Invalid Input Error: (unrecognized configuration.*)", ErrorCode.UNDEFINED_OBJECT, "$1"),
             new Rule("Invalid (?:Input|type) Error: (.*)", ErrorCode.INVALID_PARAMETER_VALUE, "$1"),
+            new Rule(
+                    "INTERNAL Error: (.*)",
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "this form of query is not supported, because the query engine cannot plan it ($1); store a subquery with CREATE TABLE AS, and query that table"),
             new Rule("Permission Error: (.*)", ErrorCode.INSUFFICIENT_PRIVILEGE, "$1"),
             new Rule("Not implemented Error: (.*)", ErrorCode.FEATURE_NOT_SUPPORTED, "not supported: $1"));
 
@@ -91,7 +96,7 @@ final class DuckDbErrors {
     private DuckDbErrors() {}
 
     /** Returns a message from which {@link #checkMessage} restores the failure of a {@code ScalarFunction}. */
-    static String encodeError(Throwable failure) {
+    public static String encodeError(Throwable failure) {
         return ENCODED_PREFIX
                 + switch (failure) {
                     case ArimadbException error -> error.getCode().name() + ": " + error.getMessage();

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.expression.type.Casts;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.ImmutableSet;
@@ -32,15 +33,15 @@ final class ParameterScales {
                         .flatMap(call -> call.getArguments().stream().skip(1)));
     }
 
-    /** Returns the scales by parameter number. A numeric that cannot be exact has none. */
+    /** Returns the scales by parameter number. A numeric that cannot be exact has none, and must fit in a double. */
     Map<Integer, Integer> findScales(List<PgType> types, List<@Nullable Object> values) {
         Map<Integer, Integer> scales = new HashMap<>();
         for (int number : usedNumbers) {
             PgType type = types.get(number - 1);
             Object value = values.get(number - 1);
             if (type == PgType.NUMERIC || type.getElementType() == PgType.NUMERIC) {
-                List<Integer> elementScales = (value instanceof List<?> list ? list : Collections.singletonList(value))
-                        .stream()
+                List<?> elements = value instanceof List<?> list ? list : Collections.singletonList(value);
+                List<Integer> elementScales = elements.stream()
                                 .filter(Objects::nonNull)
                                 .map(element -> element instanceof BigDecimal decimal
                                         ? Literals.getNumericType(decimal).scale()
@@ -48,7 +49,9 @@ final class ParameterScales {
                                 .toList();
                 if (elementScales.stream().allMatch(scale -> scale >= 0)) {
                     scales.put(number, elementScales.stream().reduce(0, Math::max));
-                }
+                } else {
+ elements.forEach(Casts::checkFitsInDouble);
+}
             } else if (digitCountNumbers.contains(number)
                     && (value instanceof Short || value instanceof Integer || value instanceof Long)
                     && ((Number) value).longValue() == ((Number) value).shortValue()) {

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.sql.query.SignalUse;
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
@@ -20,6 +21,7 @@ public final class QueryPlan {
     private final ImmutableMap<String, Source> sources;
     private final List<PgType> parameterTypes;
     private final List<String> unqualifiedNames;
+    private final SignalUse signalUse;
     private final ParameterScales parameterScales;
 
     /**
@@ -34,7 +36,7 @@ public final class QueryPlan {
             Database database,
             StatementScope scope) {
         Node query = new SqlParser(database).parseQuery(sql);
-        SignalCalls.checkPositions(query);
+        signalUse = SignalCalls.checkPositions(query);
         Compiler compiler = new Compiler(
                 database,
                 scope,
@@ -52,6 +54,10 @@ public final class QueryPlan {
     /** Returns the scales, by parameter number, with which a plan computes exactly on {@code parameters}. */
     public Map<Integer, Integer> findParameterScales(List<@Nullable Object> parameters) {
         return parameterScales.findScales(parameterTypes, parameters);
+    }
+
+    public SignalUse getSignalUse() {
+        return signalUse;
     }
 
     public List<ResultColumn> getColumns() {

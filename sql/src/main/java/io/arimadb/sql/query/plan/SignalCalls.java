@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.sql.query.SignalUse;
 import com.google.common.collect.ImmutableSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -19,13 +20,10 @@ final class SignalCalls {
     private SignalCalls() {}
 
     /** Throws if {@code statement} has such a call in any other position. */
-    static void checkPositions(Node statement) {
+    static SignalUse checkPositions(Node statement) {
         List<Node> modifiers = statement.getNodes("modifiers");
-        boolean isLimited = modifiers.stream().anyMatch(modifier -> modifier.hasType("LIMIT_MODIFIER"))
-                && statement
-                        .findNode("from_table")
-                        .filter(table -> table.hasType("EMPTY"))
-                        .isEmpty();
+        boolean hasFrom = statement.findNode("from_table").filter(table -> table.hasType("EMPTY")).isEmpty();
+        boolean isLimited = hasFrom && modifiers.stream().anyMatch(modifier -> modifier.hasType("LIMIT_MODIFIER"));
         boolean isSupported = modifiers.stream().allMatch(SignalCalls::isSupportedModifier)
                 && !(isLimited && SelectBlock.isGrouped(statement));
         List<Node> calls = statement.findAll(SignalCalls::isSignal);
@@ -35,6 +33,12 @@ final class SignalCalls {
                     "%1$s is not supported in this position, or with DISTINCT ON, LIMIT or OFFSET; write SELECT %1$s(pid) FROM (query) s, and select the sessions in that query"
                             .formatted(calls.getLast().getFunctionName()));
         }
+        if (calls.isEmpty()) {
+            return SignalUse.NONE;
+        }
+        return !SelectBlock.isGrouped(statement) && countSupportedCalls(statement.getNodes("select_list"), hasFrom) == calls.size()
+                ? SignalUse.FIRST_ROW
+                : SignalUse.EACH_ROW;
     }
 
     /** Returns whether {@code modifier} is ORDER BY, a plain DISTINCT, or a LIMIT that keeps the first row. */

@@ -99,6 +99,11 @@ final class CastTranslator {
         if (source.equals(target)) {
             return value;
         }
+        if (value.literal() != null
+                && source.equals(SqlType.of(PgType.NUMERIC))
+                && (target.pgType() == PgType.FLOAT8 || target.pgType() == PgType.FLOAT4)) {
+            return castValue(Literals.createString(value.literal()), target);
+        }
         if (source.isArray() && target.isArray()) {
             return mapElements(value, element -> castValue(element, target.getElementType()));
         }

@@ -1,5 +1,7 @@
 package io.arimadb.sql.query.translate;
 
+import io.arimadb.expression.type.Casts;
+import io.arimadb.sql.query.duckdb.DuckDbErrors;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.arimadb.expression.function.JavaFunctions;
@@ -116,6 +118,11 @@ public final class Literals {
                     "[" + Expr.joinSql(Coercions.castAll(elements, type.getElementType()), ", ") + "]", type);
         }
         Object value = type.pgType().parseText(text, ZoneOffset.UTC);
+        if (value instanceof BigDecimal number && type.scale() < 0 && !Casts.fitsInDouble(number)) {
+            // The error is deferred, since a cast to a floating-point type replaces this expression.
+            String message = DuckDbErrors.encodeError(Casts.createPrecisionError(number));
+            return Expr.of("error(%s)::%s".formatted(SqlQuoting.quoteString(message), type.getDuckDbName()), type);
+        }
         return Expr.of(
                 switch (type.pgType()) {
                     // A plan serves any session on any day, so these are parsed again when it runs.

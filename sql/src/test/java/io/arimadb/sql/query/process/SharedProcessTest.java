@@ -96,12 +96,6 @@ class SharedProcessTest {
         assertThatThrownBy(cursor::next).hasMessageContaining("rows differed");
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/sql/shared-query-process-memory.md", withExceptions = ArimadbException.class)
-    void cursorOfClockTimesSurvivesAKill() {
-        assertThat(readValues(killProcessOfCursor(CLOCK_SQL), ROW_COUNT)).hasSize(ROW_COUNT - 1);
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"draw_double", "draw_uuid"})
     void cursorOfRandomValuesSurvivesAKill(String functionName) {
