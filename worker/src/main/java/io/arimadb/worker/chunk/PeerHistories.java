@@ -1,5 +1,12 @@
 package io.arimadb.worker.chunk;
 
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.rpc.chunk.ChunkClient;
@@ -29,38 +36,55 @@ final class PeerHistories {
         if (request.getItemsList().stream().allMatch(item -> item.getPass().getHistoryReadsCount() == 0)) {
             return Optional.of(request);
         }
+        Map<ChunkItem, RowsMessage> rowsByItem = new HashMap<>();
+        SetMultimap<Integer, ChunkItem> uncachedByWorker = LinkedHashMultimap.create();
+        for (ChunkItem item : request.getItemsList()) {
+            for (PeerRead read : item.getPass().getHistoryReadsList()) {
+                cache.findValue(read.getItem())
+                        .ifPresentOrElse(
+                                rows -> rowsByItem.put(read.getItem(), (RowsMessage) rows),
+                                () -> uncachedByWorker.put(read.getWorkerId(), read.getItem()));
+            }
+        }
+        for (int workerId : uncachedByWorker.keySet()) {
+            Map<ChunkItem, RowsMessage> fetched = readRows(peers, request.getQueueKey(), workerId, List.copyOf(uncachedByWorker.get(workerId)));
+            // Every evaluation reads its history again. A summary's result is cached instead.
+            if (request.getPartialSumsCount() == 0) {
+                fetched.forEach((item, rows) -> cache.getValue(item, rows.getSerializedSize(), () -> rows));
+            }
+            if (fetched.size() < uncachedByWorker.get(workerId).size()) {
+                return Optional.empty();
+            }
+            rowsByItem.putAll(fetched);
+        }
         ProcessChunksRequest.Builder completed = request.toBuilder();
         for (ChunkItem.Builder item : completed.getItemsBuilderList()) {
             for (PeerRead read : item.getPass().getHistoryReadsList()) {
-                Optional<RowsMessage> rows = cache.findValue(read.getItem())
-                        .map(RowsMessage.class::cast)
-                        .or(() -> readRows(peers, request.getQueueKey(), read));
-                if (rows.isEmpty()) {
-                    return Optional.empty();
-                }
-                // Every evaluation reads its history again. A summary's result is cached instead.
-                if (request.getPartialSumsCount() == 0) {
-                    cache.getValue(read.getItem(), rows.get().getSerializedSize(), rows::get);
-                }
-                item.getPassBuilder().addHistory(rows.get());
+                item.getPassBuilder().addHistory(requireNonNull(rowsByItem.get(read.getItem())));
             }
         }
         return Optional.of(completed.build());
     }
 
-    private static Optional<RowsMessage> readRows(ChunkClient peers, String queueKey, PeerRead read) {
-        ProcessChunksRequest request = ProcessChunksRequest.newBuilder()
-                .setQueueKey(queueKey)
-                .addItems(read.getItem())
-                .build();
+    /** Returns the rows that the peer supplies. A history can span hundreds of short chunks, so they share a call. */
+    private static Map<ChunkItem, RowsMessage> readRows(ChunkClient peers, String queueKey, int workerId, List<ChunkItem> items) {
+        Map<ChunkItem, RowsMessage> rowsByItem = new HashMap<>();
         try {
-            ProcessChunksResponse response = peers.call(
-                    read.getWorkerId(),
-                    stub -> stub.withDeadlineAfter(READ_TIMEOUT).processChunks(request));
-            return response.getResultsList().stream().findFirst().map(ChunkItemResult::getRows);
+            while (rowsByItem.size() < items.size()) {
+                ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder().setQueueKey(queueKey);
+                IntStream.range(0, items.size())
+                        .filter(index -> !rowsByItem.containsKey(items.get(index)))
+                        .forEach(index -> request.addItems(items.get(index).toBuilder().setIndex(index)));
+                ProcessChunksResponse response = peers.call(workerId, stub -> stub.withDeadlineAfter(READ_TIMEOUT).processChunks(request.build()));
+                response.getResultsList().forEach(result -> rowsByItem.put(items.get(result.getIndex()), result.getRows()));
+                // Otherwise, only a full response leaves items out.
+                if (response.getMissingIndexesCount() > 0 || response.getResultsCount() == 0) {
+                    break;
+                }
+            }
         } catch (ArimadbException e) {
-            LOGGER.debug("Reading a history from worker {} failed: {}", read.getWorkerId(), e.getMessage());
-            return Optional.empty();
+            LOGGER.debug("Reading a history from worker {} failed: {}", workerId, e.getMessage());
         }
+        return rowsByItem;
     }
 }
