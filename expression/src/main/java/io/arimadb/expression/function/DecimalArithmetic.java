@@ -143,7 +143,8 @@ public final class DecimalArithmetic {
 
     private static ArimadbException createDomainError(String functionName, double argument) {
         return new ArimadbException(
-                ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "the %s of %s is undefined; exclude such arguments with nullif or CASE, within the same subquery".formatted(functionName, argument));
+                ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                "the %s of %s is undefined; %s".formatted(functionName, argument, NumericFunctions.DOMAIN_HINT));
     }
 
     /** An operand, with its shortest {@code decimal} if it is finite, and the {@code derivative} of the result by it. */

@@ -18,7 +18,9 @@ import java.util.function.UnaryOperator;
 
 /** Functions of numbers, chiefly of a {@code numeric} that is held in a double. */
 public final class NumericFunctions {
-    public static final String DIVISION_BY_ZERO_MESSAGE = "division by zero; write x / nullif(divisor, 0) to get NULL instead";
+    public static final String DOMAIN_HINT = "exclude such arguments with nullif or CASE, within the same subquery";
+    public static final String DIVISION_BY_ZERO_MESSAGE =
+            "division by zero; write x / nullif(divisor, 0) to get NULL instead";
 
     private static final int MAX_SCALE = 400;
 

@@ -1,11 +1,11 @@
 package io.arimadb.sql.command;
 
-import io.arimadb.sql.query.SignalUse;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.BoundQuery;
 import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.SignalUse;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -22,7 +22,8 @@ public record Plan(
         List<PgType> parameterTypes,
         @Nullable List<ResultColumn> columns,
         Function<List<@Nullable Object>, Result> action,
-        @Nullable Function<List<@Nullable Object>, BoundQuery> queryBinder, SignalUse signalUse) {
+        @Nullable Function<List<@Nullable Object>, BoundQuery> queryBinder,
+        SignalUse signalUse) {
     public Plan(
             List<PgType> parameterTypes,
             @Nullable List<ResultColumn> columns,

@@ -1,6 +1,5 @@
 package io.arimadb.sql.engine;
 
-import io.arimadb.sql.query.SignalUse;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
@@ -17,6 +16,7 @@ import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.query.SignalUse;
 import io.arimadb.sql.query.plan.QueryPlan;
 import io.arimadb.sql.query.process.QueryProcessPool;
 import io.arimadb.sql.query.process.RemoteDatabase;

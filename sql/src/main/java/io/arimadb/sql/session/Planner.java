@@ -66,7 +66,8 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
                 query.getParameterTypes(),
                 query.getColumns(),
                 parameters -> new Result("SELECT", query.execute(parameters, session)),
-                parameters -> query.bindParameters(parameters, session), query.getSignalUse());
+                parameters -> query.bindParameters(parameters, session),
+                query.getSignalUse());
     }
 
     private String changeUser(Statement.UserStatement statement) {

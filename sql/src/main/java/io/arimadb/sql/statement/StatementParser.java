@@ -15,7 +15,8 @@ import java.util.regex.Pattern;
 
 /** Parses SQL text into statements. A query is only delimited here. */
 public final class StatementParser {
-    static final String CORRECTION_HINT = "to correct rows, DELETE their time range and INSERT all of its rows again in one transaction. DELETE removes the rows of every series in that range, so to correct one series use arimadb load --replace --series-columns";
+    static final String CORRECTION_HINT =
+            "to correct rows, DELETE their time range and INSERT all of its rows again in one transaction. DELETE removes the rows of every series in that range, so to correct one series use arimadb load --replace --series-columns";
 
     private static final String[] UNSUPPORTED_COMMANDS = {
         "call",

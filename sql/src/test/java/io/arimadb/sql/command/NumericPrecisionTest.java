@@ -31,7 +31,10 @@ class NumericPrecisionTest extends SqlTestBase {
         assertSqlError("22003", () -> execute("INSERT INTO t VALUES (1, '%s')".formatted(number)));
         assertSqlError("22003", () -> execute("INSERT INTO t SELECT 1, " + number));
         assertSqlError("22003", () -> copies.copyIn("COPY t FROM STDIN", new StringReader("1\t" + number + "\n")));
-        assertSqlError("22003", () -> copies.copyIn("COPY t FROM STDIN (FORMAT binary)", new ByteArrayInputStream(binaryRows.toByteArray())));
+        assertSqlError(
+                "22003",
+                () -> copies.copyIn(
+                        "COPY t FROM STDIN (FORMAT binary)", new ByteArrayInputStream(binaryRows.toByteArray())));
         try (var insert = connection.prepareStatement("INSERT INTO t VALUES (1, ?)")) {
             insert.setBigDecimal(1, new BigDecimal(number));
             assertSqlError("22003", insert::execute);
@@ -43,8 +46,12 @@ class NumericPrecisionTest extends SqlTestBase {
     void storesLongNumbersThatPrintBackOrThatAreDeclaredDoubles() throws SQLException, IOException {
         execute("CREATE TABLE t (ts bigint, price numeric, ratio double precision)");
         execute("INSERT INTO t VALUES (1, 0.30000000000000004, 0.333333333333333333333333)");
-        connection.unwrap(PGConnection.class).getCopyAPI()
-                .copyIn("COPY t FROM STDIN", new StringReader("2\t1.500000000000000000000\t0.333333333333333333333333\n"));
+        connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn(
+                        "COPY t FROM STDIN",
+                        new StringReader("2\t1.500000000000000000000\t0.333333333333333333333333\n"));
 
         assertThat(queryRows("SELECT price, ratio FROM t ORDER BY ts"))
                 .containsExactly("0.30000000000000004|0.3333333333333333", "1.5|0.3333333333333333");
@@ -57,7 +64,9 @@ class NumericPrecisionTest extends SqlTestBase {
             query.setBigDecimal(1, new BigDecimal("100000000000000000001"));
             assertSqlError("22003", query::execute);
         }
-        assertThat(queryRows("SELECT 3.14159265358979323846::float8, pi() = 3.14159265358979323846, -3.14159265358979323846::real, 1e30 > 1e29"))
+        assertThat(
+                        queryRows(
+                                "SELECT 3.14159265358979323846::float8, pi() = 3.14159265358979323846, -3.14159265358979323846::real, 1e30 > 1e29"))
                 .containsExactly("3.141592653589793|t|-3.1415927|t");
     }
 }

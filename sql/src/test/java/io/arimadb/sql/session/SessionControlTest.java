@@ -109,7 +109,8 @@ class SessionControlTest extends SqlTestBase {
     @Test
     void refusesASignalForRowsThatMayNotBeFetched() throws SQLException {
         String sessions = " FROM pg_stat_activity WHERE pid = " + analystId;
-        assertSqlError("0A000", () -> execute("BEGIN; DECLARE c CURSOR FOR SELECT pg_terminate_backend(pid)" + sessions));
+        assertSqlError(
+                "0A000", () -> execute("BEGIN; DECLARE c CURSOR FOR SELECT pg_terminate_backend(pid)" + sessions));
         execute("ROLLBACK");
         try (var statement = connection.createStatement()) {
             statement.setMaxRows(1);

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An expression raises its error only for the rows that pass the conditions that precede it. */
 @Tag("process")
@@ -179,17 +178,21 @@ class GuardedEvaluationTest {
 
     @Test
     void outerQueryDoesNotGuardAColumnOfItsFromItem() {
-        assertUnguarded("22012", "SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
+        assertUnguarded(
+                "22012",
+                "SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / n AS q FROM operands) quotients");
     }
 
     @Test
     void windowFunctionDoesNotGuardASubquery() {
-        assertUnguarded("22003", "SELECT CASE WHEN min(n) OVER (PARTITION BY n) > 0 THEN (SELECT ln(n)) END FROM operands");
+        assertUnguarded(
+                "22003", "SELECT CASE WHEN min(n) OVER (PARTITION BY n) > 0 THEN (SELECT ln(n)) END FROM operands");
     }
 
     @Test
     void nullifGuardsAColumnOfAFromItem() {
-        guardsAClause("SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / nullif(n, 0) AS q FROM operands) quotients");
+        guardsAClause(
+                "SELECT sum(CASE WHEN n <> 0 THEN q END) FROM (SELECT n, 12 / nullif(n, 0) AS q FROM operands) quotients");
     }
 
     private static void assertUnguarded(String expectedSqlState, String sql) {

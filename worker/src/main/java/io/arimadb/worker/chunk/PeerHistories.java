@@ -1,23 +1,23 @@
 package io.arimadb.worker.chunk;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.ChunkItem;
-import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.PeerRead;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.rpc.proto.RowsMessage;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +47,8 @@ final class PeerHistories {
             }
         }
         for (int workerId : uncachedByWorker.keySet()) {
-            Map<ChunkItem, RowsMessage> fetched = readRows(peers, request.getQueueKey(), workerId, List.copyOf(uncachedByWorker.get(workerId)));
+            Map<ChunkItem, RowsMessage> fetched =
+                    readRows(peers, request.getQueueKey(), workerId, List.copyOf(uncachedByWorker.get(workerId)));
             // Every evaluation reads its history again. A summary's result is cached instead.
             if (request.getPartialSumsCount() == 0) {
                 fetched.forEach((item, rows) -> cache.getValue(item, rows.getSerializedSize(), () -> rows));
@@ -67,16 +68,21 @@ final class PeerHistories {
     }
 
     /** Returns the rows that the peer supplies. A history can span hundreds of short chunks, so they share a call. */
-    private static Map<ChunkItem, RowsMessage> readRows(ChunkClient peers, String queueKey, int workerId, List<ChunkItem> items) {
+    private static Map<ChunkItem, RowsMessage> readRows(
+            ChunkClient peers, String queueKey, int workerId, List<ChunkItem> items) {
         Map<ChunkItem, RowsMessage> rowsByItem = new HashMap<>();
         try {
             while (rowsByItem.size() < items.size()) {
-                ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder().setQueueKey(queueKey);
+                ProcessChunksRequest.Builder request =
+                        ProcessChunksRequest.newBuilder().setQueueKey(queueKey);
                 IntStream.range(0, items.size())
                         .filter(index -> !rowsByItem.containsKey(items.get(index)))
-                        .forEach(index -> request.addItems(items.get(index).toBuilder().setIndex(index)));
-                ProcessChunksResponse response = peers.call(workerId, stub -> stub.withDeadlineAfter(READ_TIMEOUT).processChunks(request.build()));
-                response.getResultsList().forEach(result -> rowsByItem.put(items.get(result.getIndex()), result.getRows()));
+                        .forEach(index ->
+                                request.addItems(items.get(index).toBuilder().setIndex(index)));
+                ProcessChunksResponse response = peers.call(
+                        workerId, stub -> stub.withDeadlineAfter(READ_TIMEOUT).processChunks(request.build()));
+                response.getResultsList()
+                        .forEach(result -> rowsByItem.put(items.get(result.getIndex()), result.getRows()));
                 // Otherwise, only a full response leaves items out.
                 if (response.getMissingIndexesCount() > 0 || response.getResultsCount() == 0) {
                     break;

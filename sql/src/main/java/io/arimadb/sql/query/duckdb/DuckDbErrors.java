@@ -1,10 +1,10 @@
 package io.arimadb.sql.query.duckdb;
 
-import io.arimadb.expression.function.NumericFunctions;
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.function.NumericFunctions;
 import java.time.DateTimeException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -60,7 +60,10 @@ public final class DuckDbErrors {
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "an exact numeric of more than 38 digits is not supported; cast to double precision"),
             new Rule("(?:Binder|Parser|Syntax|Catalog) Error: (.*)", ErrorCode.SYNTAX_ERROR, "$1"),
-            new Rule("Invalid Input Error: Division by zero", ErrorCode.DIVISION_BY_ZERO, NumericFunctions.DIVISION_BY_ZERO_MESSAGE),
+            new Rule(
+                    "Invalid Input Error: Division by zero",
+                    ErrorCode.DIVISION_BY_ZERO,
+                    NumericFunctions.DIVISION_BY_ZERO_MESSAGE),
             new Rule(
                     "Invalid Input Error: More than one row",
                     ErrorCode.CARDINALITY_VIOLATION,
@@ -69,6 +72,10 @@ public final class DuckDbErrors {
             new Rule("Conversion Error: (invalid (?:date|time).*)", ErrorCode.INVALID_DATETIME_FORMAT, "$1"),
             new Rule("Conversion Error: (.*out of range.*)", ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "$1"),
             new Rule("Conversion Error: (.*)", ErrorCode.INVALID_TEXT_REPRESENTATION, "$1"),
+            new Rule(
+                    "Out of Range Error: (cannot take logarithm.*)",
+                    ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "$1; " + NumericFunctions.DOMAIN_HINT),
             new Rule("Out of Range Error: (.*)", ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE, "$1"),
             new Rule(
                     "Invalid Input Error: (relation \"(?:(?:pg_catalog\\.)?pg_(?!catalog\\.)|information_schema\\.).*) does not exist",

@@ -1,9 +1,9 @@
 package io.arimadb.sql.query.plan;
 
-import io.arimadb.expression.type.Casts;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.collect.ImmutableSet;
+import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.Literals;
@@ -42,16 +42,16 @@ final class ParameterScales {
             if (type == PgType.NUMERIC || type.getElementType() == PgType.NUMERIC) {
                 List<?> elements = value instanceof List<?> list ? list : Collections.singletonList(value);
                 List<Integer> elementScales = elements.stream()
-                                .filter(Objects::nonNull)
-                                .map(element -> element instanceof BigDecimal decimal
-                                        ? Literals.getNumericType(decimal).scale()
-                                        : -1)
-                                .toList();
+                        .filter(Objects::nonNull)
+                        .map(element -> element instanceof BigDecimal decimal
+                                ? Literals.getNumericType(decimal).scale()
+                                : -1)
+                        .toList();
                 if (elementScales.stream().allMatch(scale -> scale >= 0)) {
                     scales.put(number, elementScales.stream().reduce(0, Math::max));
                 } else {
- elements.forEach(Casts::checkFitsInDouble);
-}
+                    elements.forEach(Casts::checkFitsInDouble);
+                }
             } else if (digitCountNumbers.contains(number)
                     && (value instanceof Short || value instanceof Integer || value instanceof Long)
                     && ((Number) value).longValue() == ((Number) value).shortValue()) {

@@ -1,10 +1,10 @@
 package io.arimadb.sql.query.plan;
 
-import io.arimadb.sql.query.SignalUse;
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.query.SignalUse;
 import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;

@@ -1,9 +1,9 @@
 package io.arimadb.sql.query.plan;
 
-import io.arimadb.sql.query.SignalUse;
 import com.google.common.collect.ImmutableSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.sql.query.SignalUse;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.BuiltInFunctions;
 import java.util.List;
@@ -22,7 +22,10 @@ final class SignalCalls {
     /** Throws if {@code statement} has such a call in any other position. */
     static SignalUse checkPositions(Node statement) {
         List<Node> modifiers = statement.getNodes("modifiers");
-        boolean hasFrom = statement.findNode("from_table").filter(table -> table.hasType("EMPTY")).isEmpty();
+        boolean hasFrom = statement
+                .findNode("from_table")
+                .filter(table -> table.hasType("EMPTY"))
+                .isEmpty();
         boolean isLimited = hasFrom && modifiers.stream().anyMatch(modifier -> modifier.hasType("LIMIT_MODIFIER"));
         boolean isSupported = modifiers.stream().allMatch(SignalCalls::isSupportedModifier)
                 && !(isLimited && SelectBlock.isGrouped(statement));
@@ -36,7 +39,8 @@ final class SignalCalls {
         if (calls.isEmpty()) {
             return SignalUse.NONE;
         }
-        return !SelectBlock.isGrouped(statement) && countSupportedCalls(statement.getNodes("select_list"), hasFrom) == calls.size()
+        return !SelectBlock.isGrouped(statement)
+                        && countSupportedCalls(statement.getNodes("select_list"), hasFrom) == calls.size()
                 ? SignalUse.FIRST_ROW
                 : SignalUse.EACH_ROW;
     }

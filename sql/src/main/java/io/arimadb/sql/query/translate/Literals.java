@@ -1,12 +1,12 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.expression.type.Casts;
-import io.arimadb.sql.query.duckdb.DuckDbErrors;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.arimadb.expression.function.JavaFunctions;
 import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.sql.query.duckdb.DuckDbErrors;
 import io.arimadb.sql.query.duckdb.DuckDbValues;
 import io.arimadb.sql.query.syntax.Node;
 import java.math.BigDecimal;
