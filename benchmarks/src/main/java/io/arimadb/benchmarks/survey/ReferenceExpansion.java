@@ -35,17 +35,19 @@ final class ReferenceExpansion {
         }
         Likelihood likelihood = new SequentialFilter(
                 LocalSeries.of(rows, 1), new LikelihoodSpec(model.order(), options.hasStationaryStart()));
-        DD[] gradient = computeLogGradient(likelihood, coefficients);
         DD[][] hessian = new DD[coefficients.length][];
         for (int i = 0; i < coefficients.length; i++) {
             double step = RELATIVE_STEP * (1 + Math.abs(coefficients[i].hi()));
-            DD[] moved = coefficients.clone();
-            moved[i] = moved[i].add(step);
+            DD[] above = coefficients.clone();
+            DD[] below = coefficients.clone();
+            above[i] = above[i].add(step);
+            below[i] = below[i].subtract(step);
             hessian[i] = DoubleDoubles.scaleVector(
-                    DoubleDoubles.subtractVectors(computeLogGradient(likelihood, moved), gradient),
-                    DD.of(step).reciprocal());
+                    DoubleDoubles.subtractVectors(
+                            computeLogGradient(likelihood, above), computeLogGradient(likelihood, below)),
+                    DD.of(2 * step).reciprocal());
         }
-        return new Quadratic(DD.ONE, gradient, hessian);
+        return new Quadratic(DD.ONE, computeLogGradient(likelihood, coefficients), hessian);
     }
 
     private static DD[] computeLogGradient(Likelihood likelihood, DD[] coefficients) {

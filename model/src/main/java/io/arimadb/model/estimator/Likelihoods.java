@@ -3,6 +3,7 @@ package io.arimadb.model.estimator;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.ChunkedFilter;
@@ -16,6 +17,11 @@ final class Likelihoods {
 
     static LikelihoodSpec getSpec(Order order, FitOptions options) {
         return new LikelihoodSpec(order, options.hasStationaryStart());
+    }
+
+    /** The gap solver has no compensated form, and the filter that replaces it takes milliseconds a row for a weekly order. */
+    static Precision getMaxPrecision(Order order) {
+        return order.isSeasonal() ? Precision.DOUBLE : Precision.COMPENSATED;
     }
 
     static Likelihood createChunked(

@@ -19,6 +19,8 @@ import io.arimadb.model.start.Start;
 import io.arimadb.model.start.Starts;
 import io.arimadb.model.start.SummaryLevels;
 import io.arimadb.model.summary.SeriesChecks;
+import io.arimadb.model.summary.SeriesSummary;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>An instance serves one search on the same chunks. Thread-safe.
  */
 final class MaximumSearch {
+    /** The first rows alone can change a difference between two log-likelihoods by about this much. */
+    private static final double MIN_MISLEADING_GAIN = 10;
+
     /**
      * The end of the best run.
      *
@@ -66,43 +71,55 @@ final class MaximumSearch {
     private Maximum searchMaximum(ChunkedSeries series, Order order, FitListener listener) {
         ModelSpec spec = options.getSpec(order);
         SummaryLevels levels = new SummaryLevels(series, spec);
+        Start zero = Start.ofZero(spec.getCoefficientCount());
         Plan plan = series.getRowCount() < SeriesChecks.getRequiredRowCount(spec)
-                ? new Plan(new Starts(List.of(Start.ofZero(spec.getCoefficientCount())), null), Map.of(), Map.of())
+                ? new Plan(new Starts(List.of(zero), null), Map.of(), Map.of())
                 : filledSeriesEstimator.explorePlan(series, order);
         listener.onPhase(FitPhase.ITERATING);
         LikelihoodIteration iteration = new LikelihoodIteration(
                 passes -> Likelihoods.createChunked(series, Likelihoods.getSpec(order, options), options, passes),
                 levels.getTransform(),
                 listener);
-        List<Start> starts = plan.starts().candidates();
-        Result best = iterateFrom(starts.getFirst(), iteration, levels);
+        Precision maxPrecision = Likelihoods.getMaxPrecision(order);
+        Start first = plan.starts().candidates().getFirst();
+        Result best = iterateFrom(first, iteration, levels, maxPrecision);
+        // The first run's gain measures how far the filled series misleads.
+        double maxFilledLoss = MIN_MISLEADING_GAIN
+                + 2 * Start.computeGain(best.startValue(), best.expansion().value(), series.getRowCount());
         Map<Order, Integer> passCounts = new HashMap<>();
-        for (Order nested : plan.nestedMinima().keySet()) {
-            Maximum maximum = findMaximum(series, nested, FitListener.NONE);
+        for (Map.Entry<Order, Start> nested : plan.nestedMinima().entrySet()) {
+            double filledLoss =
+                    Start.computeGain(nested.getValue().sumOfSquares(), first.sumOfSquares(), series.getRowCount());
+            if (best.outcome() != Outcome.FAILED && filledLoss > maxFilledLoss) {
+                continue;
+            }
+            Maximum maximum = findMaximum(series, nested.getKey(), FitListener.NONE);
             passCounts.putAll(maximum.passCounts);
             if (maximum.end.outcome() != Outcome.FAILED && !isMeasurablyBetter(best, maximum.end)) {
-                double[] point = NestedOrders.embedPoint(maximum.end.point(), nested, order);
-                Result next = iteration.maximize(point, null, maximum.end.precision());
+                double[] point = NestedOrders.embedPoint(maximum.end.point(), nested.getKey(), order);
+                Result next = iteration.maximize(point, null, maximum.end.precision(), maxPrecision);
                 best = isMeasurablyBetter(best, next) ? best : next;
             }
         }
-        for (Start start : starts.subList(1, starts.size())) {
-            if (best.outcome() == Outcome.FAILED) {
-                best = iterateFrom(start, iteration, levels);
-            }
+        boolean isShort = SeriesSummary.isHeldWhole(series.getRowCount(), SeriesSummary.LEVELS.getFirst());
+        if ((isShort || best.outcome() == Outcome.FAILED) && !Arrays.equals(first.point(), zero.point())) {
+            Result next = iterateFrom(zero, iteration, levels, maxPrecision);
+            best = isMeasurablyBetter(next, best) ? next : best;
         }
         passCounts.put(order, iteration.getPassCount());
         return new Maximum(best, passCounts, plan.getPassCount(), listener);
     }
 
-    private static Result iterateFrom(Start start, LikelihoodIteration iteration, SummaryLevels levels) {
+    private static Result iterateFrom(
+            Start start, LikelihoodIteration iteration, SummaryLevels levels, Precision maxPrecision) {
         ParameterTransform transform = levels.getTransform();
         boolean needsCompensation = RoundingCheck.predictsFailure(
                 transform, levels.getSummary().getRowCount(), start.point(), start.sumOfSquares());
         return iteration.maximize(
                 start.point(),
                 levels.getHessianSource(start).findExpansion(transform.toCoefficients(start.point())),
-                needsCompensation ? Precision.COMPENSATED : Precision.DOUBLE);
+                needsCompensation ? maxPrecision : Precision.DOUBLE,
+                maxPrecision);
     }
 
     /** Any estimate is better than none. */

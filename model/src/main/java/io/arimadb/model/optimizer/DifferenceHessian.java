@@ -19,7 +19,7 @@ import org.hipparchus.util.MathArrays;
  * not hide the curvature of a flat one.
  */
 final class DifferenceHessian {
-    private static final double STEP_LENGTH = 1e-6;
+    private static final double STEP_LENGTH = 1e-7;
 
     /** Next to the unit circle, a coordinate's step is lengthened until rounding to doubles leaves five digits of it. */
     private static final double MIN_PARTIAL_CHANGE = 1e-11;

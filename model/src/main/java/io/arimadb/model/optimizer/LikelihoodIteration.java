@@ -36,6 +36,7 @@ public final class LikelihoodIteration {
      * The last accepted point of a run.
      *
      * @param expansion of the generalized sum of squares, in the coefficients
+     * @param startValue the generalized sum of squares where the run began
      */
     public record Result(
             Outcome outcome,
@@ -44,7 +45,8 @@ public final class LikelihoodIteration {
             LikelihoodSums sums,
             Quadratic expansion,
             Precision precision,
-            int stepCount) {}
+            int stepCount,
+            double startValue) {}
 
     private final Likelihood rows;
     private final ParameterTransform transform;
@@ -70,16 +72,14 @@ public final class LikelihoodIteration {
      * Iterates from {@code start}, in the coordinates of the transform. Does not throw if it fails to converge.
      *
      * @param approximation the expansion of a similar sum of squares at {@code start}, or null
+     * @param maxPrecision that of a second run, from the end of a first one that does not converge
      */
-    public Result maximize(double[] start, @Nullable Quadratic approximation, Precision minPrecision) {
-        Result result = iterate(start, approximation, minPrecision, 0);
-        return result.outcome == Outcome.MAXIMUM || minPrecision == Precision.COMPENSATED
+    public Result maximize(
+            double[] start, @Nullable Quadratic approximation, Precision minPrecision, Precision maxPrecision) {
+        Result result = iterate(start, approximation, minPrecision, null);
+        return result.outcome == Outcome.MAXIMUM || minPrecision == maxPrecision
                 ? result
-                : iterate(
-                        result.point,
-                        result.expansion.isFinite() ? result.expansion : null,
-                        Precision.COMPENSATED,
-                        result.stepCount);
+                : iterate(result.point, result.expansion.isFinite() ? result.expansion : null, maxPrecision, result);
     }
 
     /**
@@ -105,19 +105,21 @@ public final class LikelihoodIteration {
                 same.sums,
                 end.expansion,
                 end.precision,
-                end.stepCount);
+                end.stepCount,
+                end.startValue);
     }
 
     private Result continueFrom(Result end, int maxStepCount) {
         LikelihoodObjective objective =
                 new LikelihoodObjective(this::evaluateAll, transform, end.precision, end.expansion, end.point);
-        return runOptimizer(objective, end.point, end.precision, maxStepCount, end.stepCount);
+        return runOptimizer(objective, end.point, end.precision, maxStepCount, end);
     }
 
-    private Result iterate(double[] start, @Nullable Quadratic approximation, Precision precision, int stepCount) {
+    private Result iterate(
+            double[] start, @Nullable Quadratic approximation, Precision precision, @Nullable Result earlier) {
         LikelihoodObjective objective =
                 new LikelihoodObjective(this::evaluateAll, transform, precision, approximation, null);
-        return runOptimizer(objective, start, precision, MAX_STEP_COUNT, stepCount);
+        return runOptimizer(objective, start, precision, MAX_STEP_COUNT, earlier);
     }
 
     private Result runOptimizer(
@@ -125,7 +127,7 @@ public final class LikelihoodIteration {
             double[] start,
             Precision precision,
             int maxStepCount,
-            int earlierStepCount) {
+            @Nullable Result earlier) {
         NewtonOptimizer.Result end = NewtonOptimizer.minimize(objective, transform, start, maxStepCount);
         return new Result(
                 end.converged() ? Outcome.MAXIMUM : objective.isStalled() ? Outcome.RIDGE : Outcome.FAILED,
@@ -134,7 +136,8 @@ public final class LikelihoodIteration {
                 objective.getSums(),
                 end.sumOfSquares(),
                 precision,
-                earlierStepCount + end.stepCount());
+                end.stepCount() + (earlier == null ? 0 : earlier.stepCount),
+                earlier == null ? objective.getStartValue() : earlier.startValue);
     }
 
     private List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision) {

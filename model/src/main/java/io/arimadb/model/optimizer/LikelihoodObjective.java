@@ -53,6 +53,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     private boolean updatesHessian;
     private double lastStepLength = Double.POSITIVE_INFINITY;
     private double relativeError;
+    private double startValue;
     private double stallReference = Double.POSITIVE_INFINITY;
     private int stalledStepCount;
 
@@ -95,6 +96,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
 
     @Override
     public void onAccept() {
+        startValue = accepted == null ? requireNonNull(latest).expansion.value() : startValue;
         accepted = latest;
     }
 
@@ -111,13 +113,13 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
             hessianPoint = null;
             slowStepCount += step.isNewton() && length <= lastStepLength / 2 ? 0 : 1;
             boolean isSlow = slowStepCount > slowStepAllowance || slowStepAllowance == 0;
-            if (isSlow || isNegligible || length <= HESSIAN_RADIUS / 2) {
+            if (isSlow || isNegligible || length <= HESSIAN_RADIUS / 10) {
                 slowStepCount = 0;
                 slowStepAllowance /= 2;
                 return computeExpansion(model);
             }
         }
-        updatesHessian = length > HESSIAN_RADIUS && !isNegligible;
+        updatesHessian = !isNegligible && length > (hessianPoint == null ? 0 : HESSIAN_RADIUS);
         lastStepLength = length;
         return null;
     }
@@ -149,6 +151,10 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     /** Returns whether the last steps, with the Hessian of the rows, gained nothing measurable. */
     boolean isStalled() {
         return stalledStepCount > MAX_STALLED_STEP_COUNT;
+    }
+
+    double getStartValue() {
+        return startValue;
     }
 
     /** Returns the sums at the optimizer's current point. */

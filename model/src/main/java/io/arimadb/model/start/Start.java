@@ -17,6 +17,11 @@ public record Start(double[] point, double sumOfSquares, int lagCount, boolean i
         return new Start(new double[dimension], Double.POSITIVE_INFINITY, 0, false);
     }
 
+    /** Returns the log-likelihood that {@code rowCount} rows gain if their sum of squares falls from {@code before} to {@code after}. */
+    public static double computeGain(double before, double after, long rowCount) {
+        return 0.5 * rowCount * StrictMath.log(before / after);
+    }
+
     public boolean isMeasurablyAbove(double otherSumOfSquares, long rowCount) {
         return rowCount * (sumOfSquares - otherSumOfSquares) > 2 * MIN_LIKELIHOOD_GAIN * sumOfSquares;
     }
