@@ -4,6 +4,8 @@ import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.ResultTable;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.sql.function.SearchMessages;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
@@ -35,6 +37,8 @@ public final class FitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws SQLException, IOException {
         try (Client client = connectionOptions.connect()) {
+            client.executeUpdate("SET TimeZone = "
+                    + SqlQuoting.quoteString(TimeGrid.formatZone(SearchCommandOptions.getSessionZone())));
             search.table = client.resolveTableName(search.table);
             TableSchema schema = client.getSchema(search.table);
             ResultTable fits = sequential

@@ -1,7 +1,9 @@
 package io.arimadb.cli.fit;
 
 import static io.arimadb.expression.token.SqlQuoting.quoteString;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
@@ -9,13 +11,14 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.option.OptionContext;
+import io.arimadb.coordinator.option.OptionTypes;
 import io.arimadb.coordinator.option.OptionValues;
 import io.arimadb.coordinator.option.SearchOption;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,11 +84,16 @@ final class SearchCommandOptions {
     SearchRequest toSequentialRequest(UserIdentity owner, TableSchema schema) {
         try {
             OptionValues options = OptionValues.parse(
-                    getOptionTexts(), new OptionContext(schema.getTimeColumn()::type, ZoneOffset.UTC));
+                    getOptionTexts(), new OptionContext(schema.getTimeColumn()::type, getSessionZone()));
             return new SearchRequest(owner, table, getValueColumn(schema).name(), orders, options);
         } catch (ArimadbException e) {
             throw new ArimadbException(e.getCode(), OptionMessages.rewriteArguments(e.getMessage()), e);
         }
+    }
+
+    /** Returns the zone that a session of psql would have. */
+    static ZoneId getSessionZone() {
+        return OptionTypes.parseZone("PGTZ", requireNonNullElse(Strings.emptyToNull(System.getenv("PGTZ")), "UTC"));
     }
 
     static Column findColumn(TableSchema schema, String table, String name) {

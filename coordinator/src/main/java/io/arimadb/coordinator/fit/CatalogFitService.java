@@ -21,6 +21,7 @@ import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.RecentVariance;
 import io.arimadb.model.forecast.VarianceMode;
+import io.arimadb.model.grid.Schedule;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.AnalysisResult;
@@ -318,7 +319,8 @@ public final class CatalogFitService implements FitService {
     private AnalysisRequest.Builder buildAnalysis(UserIdentity user, FitRow fit, long lastKey) {
         TableSnapshot table = getSourceTable(fit);
         SearchDefinition.Builder series =
-                SearchDefinitions.createDefinition(fit.request().withArgument(SearchOptions.TIME_TO, lastKey), table)
+                SearchDefinitions.createDefinition(
+                                getModelRequest(fit).withArgument(SearchOptions.TIME_TO, lastKey), table)
                         .toBuilder()
                         .setOwner(user.name())
                         .setOwnerId(user.id())
@@ -329,6 +331,15 @@ public final class CatalogFitService implements FitService {
                 .setTable(new TableCodec().encodeTable(table))
                 .setSeries(series)
                 .setFit(StoredFits.toMessage(requireNonNull(fit.result())));
+    }
+
+    /** The schedule of a model keeps its zone, which releases up to 0.5.2 inferred. */
+    private static SearchRequest getModelRequest(FitRow fit) {
+        Schedule schedule = requireNonNull(fit.result()).rows().schedule();
+        return schedule == null
+                ? fit.request()
+                : fit.request()
+                        .withArgument(SearchOptions.TIME_ZONE, schedule.grid().getZone());
     }
 
     private TableSnapshot getSourceTable(FitRow fit) {

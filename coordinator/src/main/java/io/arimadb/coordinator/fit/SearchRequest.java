@@ -6,7 +6,9 @@ import io.arimadb.coordinator.option.OptionValues;
 import io.arimadb.coordinator.option.SearchOption;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.grid.GridOptions;
 import io.arimadb.storage.KeyRange;
+import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +21,14 @@ public record SearchRequest(
 
     public SeriesDescriptor series() {
         return new SeriesDescriptor(
-                tableName,
-                valueColumn,
-                new KeyRange(
-                        options.findValue(SearchOptions.TIME_FROM).orElse(Long.MIN_VALUE),
-                        options.findValue(SearchOptions.TIME_TO).orElse(Long.MAX_VALUE)),
-                options.getValue(SearchOptions.ON_DUPLICATE),
-                options.findValue(SearchOptions.ON_GAP).orElse(null));
+                        tableName,
+                        valueColumn,
+                        new KeyRange(
+                                options.findValue(SearchOptions.TIME_FROM).orElse(Long.MIN_VALUE),
+                                options.findValue(SearchOptions.TIME_TO).orElse(Long.MAX_VALUE)),
+                        options.getValue(SearchOptions.ON_DUPLICATE),
+                        options.findValue(SearchOptions.ON_GAP).orElse(null))
+                .withGrid(getGridOptions());
     }
 
     public FitOptions fitOptions() {
@@ -40,7 +43,21 @@ public record SearchRequest(
         return options.findValue(SearchOptions.REQUEST_ID).orElse(null);
     }
 
+    public SearchRequest withoutDefault(SearchOption<?> option) {
+        return new SearchRequest(owner, tableName, valueColumn, orders, options.withoutDefault(option));
+    }
+
     public <T> SearchRequest withArgument(SearchOption<T> option, T value) {
         return new SearchRequest(owner, tableName, valueColumn, orders, options.withArgument(option, value));
+    }
+
+    private GridOptions getGridOptions() {
+        ZoneId zone = options.findValue(SearchOptions.TIME_ZONE).orElse(null);
+        return new GridOptions(
+                zone,
+                options.hasArgument(SearchOptions.TIME_ZONE),
+                options.findValue(SearchOptions.TIME_INTERVAL).orElse(null),
+                options.findValue(SearchOptions.TIME_ORIGIN).orElse(null),
+                /* requiresGrid= */ zone != null);
     }
 }

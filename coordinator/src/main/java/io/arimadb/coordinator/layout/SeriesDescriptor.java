@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.arimadb.model.Order;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.grid.GridOptions;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.storage.KeyRange;
@@ -24,11 +25,12 @@ public record SeriesDescriptor(
         KeyRange keyRange,
         OnDuplicate onDuplicate,
         @Nullable OnGap onGap,
-        GapFill fill) {
+        GapFill fill,
+        GridOptions grid) {
 
     public SeriesDescriptor(
             String tableName, String valueColumn, KeyRange keyRange, OnDuplicate onDuplicate, @Nullable OnGap onGap) {
-        this(tableName, valueColumn, keyRange, onDuplicate, onGap, GapFill.NONE);
+        this(tableName, valueColumn, keyRange, onDuplicate, onGap, GapFill.NONE, GridOptions.NONE);
     }
 
     /** Names a whole column with the default options. */
@@ -39,21 +41,26 @@ public record SeriesDescriptor(
     /** Returns the series that {@code order} is fitted on. */
     public SeriesDescriptor resolveFor(Order order) {
         OnGap policy = requireNonNullElse(onGap, OnGap.DEFAULT);
-        return new SeriesDescriptor(tableName, valueColumn, keyRange, onDuplicate, policy, GapFill.of(policy, order));
+        return new SeriesDescriptor(
+                tableName, valueColumn, keyRange, onDuplicate, policy, GapFill.of(policy, order), grid);
     }
 
     /** A policy that fills gaps also needs {@link #resolveFor}. */
     public SeriesDescriptor withOnGap(OnGap policy) {
-        return new SeriesDescriptor(tableName, valueColumn, keyRange, onDuplicate, policy);
+        return new SeriesDescriptor(tableName, valueColumn, keyRange, onDuplicate, policy, GapFill.NONE, grid);
+    }
+
+    public SeriesDescriptor withGrid(GridOptions value) {
+        return new SeriesDescriptor(tableName, valueColumn, keyRange, onDuplicate, onGap, fill, value);
     }
 
     public SeriesDescriptor withLastKey(long lastKey) {
         return new SeriesDescriptor(
-                tableName, valueColumn, new KeyRange(keyRange.firstKey(), lastKey), onDuplicate, onGap, fill);
+                tableName, valueColumn, new KeyRange(keyRange.firstKey(), lastKey), onDuplicate, onGap, fill, grid);
     }
 
     /** The gap policy must be resolved. */
     public RowOptions toRowOptions() {
-        return new RowOptions(keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap), fill);
+        return new RowOptions(keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap), fill, grid);
     }
 }

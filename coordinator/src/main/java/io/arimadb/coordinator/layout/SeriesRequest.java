@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key with a resolved gap policy
  * @param modelGrid the grid of the model that will be applied to the series; null to infer one
- * @param checksRows whether non-finite values and unresolved duplicates fail the request
+ * @param checksRows whether non-finite values, unresolved duplicates and irregular times fail the request
  * @param waitTimeout how long an operation may wait for workers without progress
  * @param phaseListener told what the series is doing or waiting for, from any thread
  */
@@ -33,6 +33,6 @@ public record SeriesRequest(
     }
 
     public RowOptions rowOptions() {
-        return key.toRowOptions();
+        return key.toRowOptions().withGrid(checksRows ? key.grid() : key.grid().withoutRequiredGrid());
     }
 }

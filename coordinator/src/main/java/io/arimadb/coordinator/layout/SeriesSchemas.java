@@ -14,10 +14,14 @@ public final class SeriesSchemas {
 
     private SeriesSchemas() {}
 
+    public static KeyType toKeyType(ColumnType timeType) {
+        return timeType.isInteger() ? KeyType.INTEGER : KeyType.valueOf(timeType.name());
+    }
+
     public static SeriesColumns describeColumns(TableSchema schema, int valueColumnIndex) {
         ColumnType timeType = schema.getTimeColumn().type();
         return new SeriesColumns(
-                timeType.isInteger() ? KeyType.INTEGER : KeyType.valueOf(timeType.name()),
+                toKeyType(timeType),
                 timeType::formatKey,
                 IntStream.range(0, schema.columns().size())
                         .filter(index -> index != valueColumnIndex && index != schema.timeColumnIndex())

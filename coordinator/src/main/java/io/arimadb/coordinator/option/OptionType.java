@@ -4,6 +4,7 @@ import io.arimadb.expression.type.PgType;
 import io.arimadb.storage.ColumnType;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of an option.
@@ -20,7 +21,7 @@ public record OptionType<T>(
         Parser<T> parser,
         Function<T, String> encoder,
         Function<String, T> decoder,
-        BiFunction<T, ColumnType, Object> formatter) {
+        BiFunction<T, ColumnType, @Nullable Object> formatter) {
 
     /** Converts a client's text, or throws an error that names the option. */
     @FunctionalInterface

@@ -7,7 +7,11 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.TextValues;
+import io.arimadb.expression.type.TimeZones;
+import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.storage.ColumnType;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -23,7 +27,24 @@ public final class OptionTypes {
             Boolean::valueOf,
             (value, _) -> value);
 
+    /** Takes the values of the setting {@code TimeZone}. Only the times of a timestamptz have a zone. */
+    static final OptionType<ZoneId> ZONE = new OptionType<>(
+            PgType.TEXT,
+            "ZONE",
+            (name, text, _) -> parseZone(name, text),
+            zone -> zone.equals(ZoneId.of("UTC")) ? ZoneOffset.UTC.getId() : zone.getId(),
+            ZoneId::of,
+            (zone, timeType) -> timeType == ColumnType.TIMESTAMPTZ ? TimeGrid.formatZone(zone) : null);
+
     private OptionTypes() {}
+
+    public static ZoneId parseZone(String name, String text) {
+        return TimeZones.findTimeZone(text)
+                .orElseThrow(() -> new ArimadbException(
+                        ErrorCode.INVALID_PARAMETER_VALUE,
+                        "%s must be a zone such as Europe/Berlin, got %s"
+                                .formatted(name, TextValues.quoteForMessage(text))));
+    }
 
     /** Returns the constant that {@code text} names, ignoring case. */
     public static <E extends Enum<E>> E parseEnum(String name, String text, Class<E> type) {

@@ -2,8 +2,10 @@ package io.arimadb.coordinator.option;
 
 import static io.arimadb.coordinator.option.SearchOptions.TIME_FROM;
 import static io.arimadb.coordinator.option.SearchOptions.TIME_TO;
+import static io.arimadb.coordinator.option.SearchOptions.TIME_ZONE;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.storage.ColumnType;
@@ -19,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record OptionValues(ImmutableMap<String, String> arguments, ImmutableMap<String, String> defaults) {
     /** Validates a client's {@code texts}, by option name, and adds the defaults. */
-    public static OptionValues parse(Map<String, String> texts, OptionContext context) {
+    public static OptionValues parse(Map<String, String> texts, OptionContext sessionContext) {
+        String zoneText = texts.get(TIME_ZONE.name());
+        OptionContext context = zoneText == null
+                ? sessionContext
+                : new OptionContext(sessionContext.timeType(), OptionTypes.parseZone(TIME_ZONE.name(), zoneText));
         ImmutableMap.Builder<String, String> arguments = ImmutableMap.builder();
         ImmutableMap.Builder<String, String> defaults = ImmutableMap.builder();
         for (SearchOption<?> option : SearchOptions.ALL) {
@@ -70,6 +76,11 @@ public record OptionValues(ImmutableMap<String, String> arguments, ImmutableMap<
                         .put(option.name(), option.type().encoder().apply(value))
                         .buildKeepingLast(),
                 defaults);
+    }
+
+    public OptionValues withoutDefault(SearchOption<?> option) {
+        return new OptionValues(
+                arguments, ImmutableMap.copyOf(Maps.filterKeys(defaults, name -> !name.equals(option.name()))));
     }
 
     /** Returns whether the values agree in every option that either client gave. The defaults may have changed in between. */

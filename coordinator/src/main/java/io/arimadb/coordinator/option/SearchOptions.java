@@ -8,8 +8,11 @@ import com.google.common.collect.ImmutableList;
 import io.arimadb.coordinator.option.SearchOption.Scope;
 import io.arimadb.model.FitOptions.InitialValues;
 import io.arimadb.model.FitOptions.Method;
+import io.arimadb.model.grid.TimeInterval;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
+import java.time.ZoneId;
+import java.util.Optional;
 
 /**
  * The options of a search. An entry of {@link #ALL} is an argument of the SQL functions, a column of {@code arima_fits}, an option of
@@ -36,7 +39,7 @@ public final class SearchOptions {
             "time_from",
             createTime(/* isLowerBound= */ true),
             Scope.TIMES,
-            "The first time to fit. A time without an offset is in UTC.");
+            "The first time to fit. A time without an offset is in --time-zone.");
 
     public static final SearchOption<Long> TIME_TO =
             new SearchOption<>("time_to", createTime(/* isLowerBound= */ false), Scope.TIMES, "The last time to fit.");
@@ -60,9 +63,39 @@ public final class SearchOptions {
             .withDefault(Method.CSS)
             .withLegacyValue(Method.CSS);
 
+    /** A search without a value is neither checked against a zone nor refused for irregular times. */
+    public static final SearchOption<ZoneId> TIME_ZONE = new SearchOption<>(
+                    "time_zone",
+                    OptionTypes.ZONE,
+                    Scope.TIMES,
+                    "The zone whose clock the times of a timestamptz follow. Default: PGTZ, or UTC.")
+            .withComputedDefault(context -> Optional.of(context.timeZone()));
+
+    public static final SearchOption<TimeInterval> TIME_INTERVAL = new SearchOption<>(
+            "time_interval",
+            TimeIntervals.TYPE,
+            Scope.TIMES,
+            "The interval of the readings, such as '30 minutes' or '1 month'. Default: inferred.");
+
+    public static final SearchOption<Long> TIME_ORIGIN = new SearchOption<>(
+            "time_origin",
+            createTime(/* isLowerBound= */ false),
+            Scope.TIMES,
+            "Any time at which a reading is due. Default: inferred.");
+
     /** Add new options at the end: this is the order of positional arguments and of columns. */
     public static final ImmutableList<SearchOption<?>> ALL = ImmutableList.of(
-            INCLUDE_MEAN, INITIAL_VALUES, REQUEST_ID, TIME_FROM, TIME_TO, ON_DUPLICATE, ON_GAP, METHOD);
+            INCLUDE_MEAN,
+            INITIAL_VALUES,
+            REQUEST_ID,
+            TIME_FROM,
+            TIME_TO,
+            ON_DUPLICATE,
+            ON_GAP,
+            METHOD,
+            TIME_ZONE,
+            TIME_INTERVAL,
+            TIME_ORIGIN);
 
     private SearchOptions() {}
 }

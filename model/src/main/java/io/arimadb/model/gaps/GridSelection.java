@@ -3,7 +3,6 @@ package io.arimadb.model.gaps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
-import io.arimadb.model.grid.GridInference;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Occurrences;
 import io.arimadb.model.readings.Reading;
@@ -21,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record GridSelection(
         TimeGrid grid, @Nullable Long previousKey, @Nullable Long nextKey) {
+    /** A row within this fraction of a step from a grid time is early or late, and not one of another interval. */
+    private static final int TOLERANCE_DIVISOR = 8;
 
     /** Returns whether rows with these statistics are known, without reading them, to be at consecutive grid times. */
     public boolean isComplete(ReadingStatistics rows) {
@@ -127,7 +128,7 @@ public record GridSelection(
     }
 
     private long getTolerance() {
-        return grid.getNominalStep() / GridInference.TOLERANCE_DIVISOR;
+        return grid.getNominalStep() / TOLERANCE_DIVISOR;
     }
 
     /** A row far from its grid time that closely follows one of the previous grid time is a finer reading, and not an early one. */

@@ -2,7 +2,6 @@ package io.arimadb.model.grid;
 
 import com.google.common.primitives.Longs;
 import io.arimadb.model.readings.Readings;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -66,9 +65,5 @@ public record KeySample(List<long[]> windows) {
             }
         }
         return mode;
-    }
-
-    static long countEqual(long[] values, long value) {
-        return Arrays.stream(values).filter(other -> other == value).count();
     }
 }

@@ -2,9 +2,9 @@ package io.arimadb.model.grid;
 
 import com.google.common.math.LongMath;
 import com.google.common.primitives.ImmutableIntArray;
-import io.arimadb.model.readings.SeriesColumns.KeyType;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.readings.TimeGrid.Kind;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,11 +19,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Schedule} that explains the times that the last rows of a series skip. */
 public final class ScheduleInference {
+    /** A schedule is inferred from at most this many of the last rows. */
+    public static final int MAX_ROW_COUNT = 1 << 17;
+
     private static final int MAX_CYCLE_LENGTH = 1 << 20;
     public static final int MAX_RUN_COUNT = 512;
 
     /** All candidates are compared on the same times: at most this many of the longest cycle. */
-    private static final int MAX_CYCLE_COUNT = 8;
+    static final int MAX_CYCLE_COUNT = 8;
 
     /** Without a calendar, the candidates are the distances from the last typical gap to this many earlier ones. */
     private static final int INTEGER_CANDIDATE_COUNT = 16;
@@ -35,44 +38,40 @@ public final class ScheduleInference {
 
     private ScheduleInference() {}
 
-    static boolean hasSchedule(TimeGrid grid, long[] keys, KeyType keyType) {
-        return grid.kind() != Kind.NONE && chooseSchedule(grid, keys, keyType) != null;
-    }
-
-    /** Of equally good candidates, the first wins: a clock that explains an earlier shift of the rows, and the shortest cycle. */
-    public static @Nullable Schedule chooseSchedule(TimeGrid grid, long[] keys, KeyType keyType) {
+    /**
+     * Of equally good candidates, the first wins: the clock of {@code zone}, and the shortest cycle.
+     *
+     * @param zone UTC unless the keys are those of a timestamptz
+     */
+    public static @Nullable Schedule chooseSchedule(TimeGrid grid, long[] keys, ZoneId zone) {
         long[] runStartKeys = findRunStartKeys(grid, keys);
         if (runStartKeys.length == 0) {
             return null;
         }
-        List<Candidate> candidates = new ArrayList<>();
-        if (keyType == KeyType.TIMESTAMPTZ && !grid.hasClockChanges() && grid.kind() != Kind.MONTHS) {
-            ZoneInference.listZones(runStartKeys, TimeGrid.MICROS_PER_DAY).stream()
-                    .findFirst()
-                    .map(zoneId -> moveToZone(grid, zoneId, keys[keys.length - 1]))
-                    .ifPresent(localGrid -> candidates.addAll(listCandidates(localGrid, keys, runStartKeys)));
+        List<TimeGrid> grids = new ArrayList<>(List.of(grid));
+        boolean dividesDay = grid.keysPerDay() > 0 && grid.keysPerDay() % grid.step() == 0;
+        if (grid.isEquallySpaced() && dividesDay && !GridFitter.followsLocalClock(grid.step())) {
+            long lastTime = grid.getKey(grid.getIndex(keys[keys.length - 1]));
+            TimeGrid clock = GridFitter.createClock(grid.keysPerDay(), zone);
+            long phase = Math.floorMod(clock.toLocalKey(lastTime), grid.step());
+            grids.addFirst(new TimeGrid(Kind.FIXED, grid.step(), phase, grid.keysPerDay(), 0, clock.zoneId()));
         }
-        candidates.addAll(listCandidates(grid, keys, runStartKeys));
         // One weekend without rows is too little for a grid or a weekly cycle, but not for rows that skip every night
         // too.
-        if (grid.kind() == Kind.FIXED
-                && grid.keysPerDay() > 0
-                && grid.keysPerDay() % grid.step() == 0
-                && GridInference.countWeekdayWeeks(
-                                grid, Arrays.stream(keys).map(grid::toLocalKey).toArray())
-                        > 1) {
-            TimeGrid weekdays =
-                    new TimeGrid(Kind.WEEKDAYS, grid.step(), grid.phase(), grid.keysPerDay(), 0, grid.zoneId());
-            candidates.addAll(listCandidates(weekdays, keys, runStartKeys));
+        TimeGrid local = grids.getFirst();
+        if (grid.kind() == Kind.FIXED && dividesDay && GridFitter.countWeekdayWeeks(local, Arrays.stream(keys)) > 1) {
+            grids.add(new TimeGrid(Kind.WEEKDAYS, grid.step(), local.phase(), grid.keysPerDay(), 0, local.zoneId()));
         }
-        return candidates.stream()
+        return grids.stream()
+                .distinct()
+                .flatMap(candidate -> listCandidates(candidate, keys, runStartKeys).stream())
                 .min(Comparator.comparingDouble(Candidate::mismatchFraction))
                 .map(Candidate::schedule)
                 .orElse(null);
     }
 
     /** Returns the keys that end the gaps of one length: the one whose repetitions skip the most times. */
-    private static long[] findRunStartKeys(TimeGrid grid, long[] keys) {
+    static long[] findRunStartKeys(TimeGrid grid, long[] keys) {
         return IntStream.range(1, keys.length)
                 .boxed()
                 .collect(Collectors.groupingBy(
@@ -86,12 +85,6 @@ public final class ScheduleInference {
                 .flatMap(entry -> entry.getValue().stream())
                 .mapToLong(row -> keys[row])
                 .toArray();
-    }
-
-    private static TimeGrid moveToZone(TimeGrid grid, String zoneId, long lastKey) {
-        long localKey = TimeGrid.createClock(grid.keysPerDay(), zoneId).toLocalKey(grid.getKey(grid.getIndex(lastKey)));
-        return new TimeGrid(
-                Kind.FIXED, grid.step(), Math.floorMod(localKey, grid.step()), grid.keysPerDay(), 0, zoneId);
     }
 
     private static List<Candidate> listCandidates(TimeGrid grid, long[] keys, long[] runStartKeys) {
@@ -118,8 +111,9 @@ public final class ScheduleInference {
     }
 
     private static LongStream listCycleLengths(TimeGrid grid, long[] runStartKeys) {
-        if (grid.kind() == Kind.MONTHS) {
-            return LongStream.of(12 % grid.step() == 0 ? 12 / grid.step() : 0);
+        if (grid.kind().countsMonths()) {
+            int stepsPerYear = grid.kind() == Kind.HALF_MONTHS ? 24 : 12;
+            return LongStream.of(stepsPerYear % grid.step() == 0 ? stepsPerYear / grid.step() : 0);
         }
         if (grid.keysPerDay() > 0) {
             return LongStream.of(1, grid.kind() == Kind.WEEKDAYS ? 5 : 7)

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds the rows on both sides of weekends by bisection. They show the time zone of a timestamptz on weekdays, but the windows of a
+ * Finds the rows on both sides of weekends by bisection. They show whether a timestamptz keeps to the weekdays of its zone, but the windows of a
  * {@link KeySample} with a short interval rarely contain them.
  */
 final class WeekendSearch {
@@ -41,7 +41,7 @@ final class WeekendSearch {
 
     /** Adds the two rows around the last weekend between each pair of windows, unless {@code sample} has a time on a weekend. */
     static KeySample addWeekends(KeySample sample, long rowCount, KeySample.Reader reader) {
-        if (hasWeekendTime(sample)) {
+        if (hasWeekendTime(sample.getKeys())) {
             return sample;
         }
         List<Window> windows = KeySample.chooseWindows(rowCount);
@@ -72,10 +72,9 @@ final class WeekendSearch {
                 .toList());
     }
 
-    /** Returns whether a time of {@code sample} is on a weekend in every zone. */
-    static boolean hasWeekendTime(KeySample sample) {
-        return Arrays.stream(sample.getKeys())
-                .anyMatch(key -> getWeek(key - WEEKEND_RADIUS) != getWeek(key + WEEKEND_RADIUS));
+    /** Returns whether one of {@code keys} is on a weekend in every zone. */
+    static boolean hasWeekendTime(long[] keys) {
+        return Arrays.stream(keys).anyMatch(key -> getWeek(key - WEEKEND_RADIUS) != getWeek(key + WEEKEND_RADIUS));
     }
 
     private static long getWeek(long key) {

@@ -7,13 +7,13 @@ import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.readings.TimeGrid.Kind;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.StatisticKey;
+import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
 /** Infers the {@link Schedule} of a series from its last rows, and stores it among the series' statistics. */
 public final class ScheduleCache {
-    private static final int MAX_ROW_COUNT = 1 << 17;
 
-    private record CacheKey(TimeGrid grid) implements StatisticKey {
+    private record CacheKey(TimeGrid grid, ZoneId zone) implements StatisticKey {
         @Override
         public long estimateBytes() {
             return 2L * ScheduleInference.MAX_RUN_COUNT * Integer.BYTES;
@@ -37,15 +37,15 @@ public final class ScheduleCache {
                         <= rowCount - 2) {
             return null;
         }
-        int count = (int) Math.min(rowCount, MAX_ROW_COUNT);
+        int count = (int) Math.min(rowCount, ScheduleInference.MAX_ROW_COUNT);
         ChunkedSeries values = series.getValues();
         return values.memoize(
-                        new CacheKey(grid),
+                        new CacheKey(grid, plan.columns().zone()),
                         CacheValue.class,
                         () -> new CacheValue(ScheduleInference.chooseSchedule(
                                 grid,
                                 series.readKeys(rowCount - count, count),
-                                plan.columns().keyType())))
+                                plan.columns().zone())))
                 .schedule();
     }
 }

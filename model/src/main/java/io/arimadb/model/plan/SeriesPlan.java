@@ -37,19 +37,19 @@ public record SeriesPlan(
     /**
      * Infers the grid and applies the gap policy, or throws {@code INVALID_SERIES}.
      *
-     * @param modelGrid the grid of a model that is applied to the rows; its interval overrides theirs
+     * @param modelGrid the grid of a model that is applied to the rows; its interval and zone override theirs
      * @param scanner describes all rows on a grid; not called if they count as consecutive
      */
     public static SeriesPlan create(
             ReadingStatistics rows,
             KeySample.Reader keyReader,
             RowOptions options,
-            SeriesColumns columns,
+            SeriesColumns tableColumns,
             @Nullable TimeGrid modelGrid,
             BiFunction<TimeGrid, GapFill, GridStatistics> scanner) {
         OnGap onGap = options.onGap();
-        TimeGrid inferred = GridInference.inferGrid(rows, keyReader, columns.keyType(), onGap);
-        TimeGrid grid = modelGrid == null || modelGrid.hasSameInterval(inferred) ? inferred : modelGrid;
+        SeriesColumns columns = tableColumns.withZone(options.grid().getZoneOrUtc());
+        TimeGrid grid = new GridInference(rows, keyReader, columns, options.grid(), onGap).inferGrid(modelGrid);
         if (onGap == OnGap.CONSECUTIVE || grid.kind() == TimeGrid.Kind.NONE || rows.keyCount() == 0) {
             boolean irregular = onGap != OnGap.CONSECUTIVE && rows.keyCount() > 1;
             String defect = "the times have no regular interval (the median spacing is %s)"

@@ -1,5 +1,7 @@
 package io.arimadb.model.readings;
 
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.LongFunction;
 
@@ -7,9 +9,14 @@ import java.util.function.LongFunction;
  * What the grid inference and the messages about a series need to know of its table.
  *
  * @param labelColumns the other columns, which may tell rows of one time apart; the likeliest first
+ * @param zone the clock of the times; UTC unless they are of type timestamptz
  */
-public record SeriesColumns(KeyType keyType, LongFunction<String> keyFormatter, List<String> labelColumns) {
+public record SeriesColumns(
+        KeyType keyType, LongFunction<String> keyFormatter, List<String> labelColumns, ZoneId zone) {
     public static final SeriesColumns INTEGER_KEYS = new SeriesColumns(KeyType.INTEGER, Long::toString, List.of());
+
+    public static final String WEEKDAYS_SUFFIX = ", Monday to Friday";
+    public static final String HALF_MONTH = "half a month";
 
     private record Unit(String name, long micros) {}
 
@@ -35,6 +42,14 @@ public record SeriesColumns(KeyType keyType, LongFunction<String> keyFormatter, 
         }
     }
 
+    public SeriesColumns(KeyType keyType, LongFunction<String> keyFormatter, List<String> labelColumns) {
+        this(keyType, keyFormatter, labelColumns, ZoneOffset.UTC);
+    }
+
+    public SeriesColumns withZone(ZoneId value) {
+        return keyType == KeyType.TIMESTAMPTZ ? new SeriesColumns(keyType, keyFormatter, labelColumns, value) : this;
+    }
+
     public String formatKey(long key) {
         return keyFormatter.apply(key);
     }
@@ -51,18 +66,20 @@ public record SeriesColumns(KeyType keyType, LongFunction<String> keyFormatter, 
         return formatCount(distance / unit.micros, unit.name);
     }
 
+    /** Returns the interval of {@code grid} as the option {@code time_interval} takes it. */
     public String formatInterval(TimeGrid grid) {
-        String interval = switch (grid.kind()) {
+        return switch (grid.kind()) {
             case NONE -> "irregular, typically " + formatDistance(grid.step());
             case FIXED -> formatDistance(grid.step());
-            case WEEKDAYS -> formatDistance(grid.step()) + ", Monday to Friday";
-            case MONTHS ->
-                grid.step() % 12 == 0 ? formatCount(grid.step() / 12, "year") : formatCount(grid.step(), "month");
+            case WEEKDAYS -> formatDistance(grid.step()) + WEEKDAYS_SUFFIX;
+            case MONTHS -> formatMonths(grid.step());
+            case HALF_MONTHS -> HALF_MONTH;
+            case BUSINESS_MONTHS -> formatMonths(grid.step()) + WEEKDAYS_SUFFIX;
         };
-        if (grid.zoneId().isEmpty()) {
-            return interval;
-        }
-        return interval + (grid.hasClockChanges() ? ", with the clock changes of " : ", at UTC") + grid.zoneId();
+    }
+
+    private static String formatMonths(long count) {
+        return count % 12 == 0 ? formatCount(count / 12, "year") : formatCount(count, "month");
     }
 
     public static String formatCount(long count, String noun) {

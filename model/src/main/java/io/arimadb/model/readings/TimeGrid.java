@@ -3,6 +3,7 @@ package io.arimadb.model.readings;
 import com.google.common.math.LongMath;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -14,10 +15,10 @@ import java.time.temporal.ChronoUnit;
 /**
  * The times at which a series is expected to have readings, numbered by consecutive indexes.
  *
- * @param step the interval: in months for {@link Kind#MONTHS}, otherwise in keys
+ * @param step the interval: in months or half months if {@link Kind#countsMonths}, otherwise in keys
  * @param phase the remainder of a grid time's local key, or of its month since 1970, modulo {@code step}
  * @param keysPerDay 0 if the keys are plain integers
- * @param offsetInMonth for {@link Kind#MONTHS}, in keys from the start of the month; a day past its end is its last day
+ * @param offsetInMonth if {@link Kind#countsMonths}, in keys from the start of the month; a day past its end is its last day
  * @param zoneId the time zone on whose clock the grid is regular; empty for the keys' own clock
  */
 public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long offsetInMonth, String zoneId) {
@@ -26,6 +27,11 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
 
     /** A clock change of an hour moves the phase only of a step of at least two hours. */
     public static final long MIN_ZONED_STEP = MICROS_PER_DAY / 12;
+
+    /** The day of {@code offsetInMonth} for a grid at the ends of months. */
+    public static final int LAST_DAY_OF_MONTH = 31;
+
+    private static final int MIDDLE_DAY_OF_MONTH = 15;
 
     /** 1970-01-01 was a Thursday. */
     private static final int EPOCH_DAYS_AFTER_MONDAY = 3;
@@ -39,7 +45,15 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
         FIXED,
         /** A fixed interval that divides a day, without Saturdays and Sundays. */
         WEEKDAYS,
-        MONTHS
+        MONTHS,
+        /** The 1st and the 15th, or the 15th and the last day: pandas' SMS and SME. The step is 1. */
+        HALF_MONTHS,
+        /** The first or the last day from Monday to Friday of a month: pandas' BMS and BME. */
+        BUSINESS_MONTHS;
+
+        public boolean countsMonths() {
+            return this == MONTHS || this == HALF_MONTHS || this == BUSINESS_MONTHS;
+        }
     }
 
     public static TimeGrid createIrregular(long step) {
@@ -64,9 +78,12 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
     }
 
     private long getLocalIndex(long localKey) {
-        if (kind == Kind.MONTHS) {
-            long index = Math.floorDiv(getMonth(localKey) - phase, step);
-            index -= getLocalKey(index) > localKey ? 1 : 0;
+        if (kind.countsMonths()) {
+            long month = getMonth(localKey);
+            long index = kind == Kind.HALF_MONTHS ? 2 * month + 1 : Math.floorDiv(month - phase, step);
+            while (getLocalKey(index) > localKey) {
+                index--;
+            }
             return localKey - getLocalKey(index) > getLocalKey(index + 1) - localKey ? index + 1 : index;
         }
         long position = kind == Kind.WEEKDAYS ? removeWeekends(localKey) : localKey;
@@ -115,11 +132,6 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
         return Math.max(0, LongMath.saturatedSubtract(getIndex(nextKey), getIndex(key)) - 1);
     }
 
-    /** Returns whether a model of one grid applies to the other: they differ at most in their phase and zone. */
-    public boolean hasSameInterval(TimeGrid other) {
-        return kind == other.kind && step == other.step;
-    }
-
     /** Returns the grid time at {@code index}. */
     public long getKey(long index) {
         long localKey = getLocalKey(index);
@@ -137,13 +149,34 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
 
     /** Returns the typical distance between two grid times, in keys. */
     public long getNominalStep() {
-        return kind == Kind.MONTHS ? (long) (step * DAYS_PER_MONTH * keysPerDay) : step;
+        double monthCount = kind == Kind.HALF_MONTHS ? 0.5 : step;
+        return kind.countsMonths() ? (long) (monthCount * DAYS_PER_MONTH * keysPerDay) : step;
     }
 
     public long toLocalKey(long key) {
-        return zoneId.isEmpty()
-                ? key
-                : key + toMicros(ZoneId.of(zoneId).getRules().getOffset(toInstant(key)));
+        return zoneId.isEmpty() ? key : toLocalKey(key, getZone());
+    }
+
+    public static long toLocalKey(long key, ZoneId zone) {
+        return key + toMicros(zone.getRules().getOffset(toInstant(key)));
+    }
+
+    public ZoneId getZone() {
+        return zoneId.isEmpty() ? ZoneOffset.UTC : ZoneId.of(zoneId);
+    }
+
+    /** Returns a name that the option {@code time_zone} accepts. An offset is in POSIX's form, which counts westward. */
+    public static String formatZone(ZoneId zone) {
+        if (!(zone instanceof ZoneOffset offset)) {
+            return zone.getId();
+        }
+        return offset.equals(ZoneOffset.UTC)
+                ? "UTC"
+                : "<%s>%s".formatted(offset, ZoneOffset.ofTotalSeconds(-offset.getTotalSeconds()));
+    }
+
+    public static boolean isWeekend(LocalDate date) {
+        return date.getDayOfWeek().compareTo(DayOfWeek.SATURDAY) >= 0;
     }
 
     /** Returns the number of months from January 1970 to {@code localKey}. */
@@ -165,12 +198,24 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
             case NONE, FIXED -> position;
             case WEEKDAYS ->
                 position + (2 * Math.floorDiv(position, 5 * keysPerDay) - EPOCH_DAYS_AFTER_MONDAY) * keysPerDay;
-            case MONTHS -> {
-                YearMonth month = EPOCH_MONTH.plusMonths(position);
-                int day = (int) Math.min(offsetInMonth / keysPerDay + 1, month.lengthOfMonth());
-                yield month.atDay(day).toEpochDay() * keysPerDay + offsetInMonth % keysPerDay;
-            }
+            case MONTHS, HALF_MONTHS, BUSINESS_MONTHS ->
+                getCalendarDate(position).toEpochDay() * keysPerDay + offsetInMonth % keysPerDay;
         };
+    }
+
+    /** Returns the date of the month, or of the half month, that is {@code position} after the start of 1970. */
+    private LocalDate getCalendarDate(long position) {
+        YearMonth month = EPOCH_MONTH.plusMonths(kind == Kind.HALF_MONTHS ? Math.floorDiv(position, 2) : position);
+        int day = (int) (offsetInMonth / keysPerDay + 1);
+        boolean isMonthEnd = day == LAST_DAY_OF_MONTH;
+        if (kind == Kind.HALF_MONTHS && isMonthEnd == (position % 2 == 0)) {
+            return month.atDay(MIDDLE_DAY_OF_MONTH);
+        }
+        LocalDate date = month.atDay(Math.min(day, month.lengthOfMonth()));
+        while (kind == Kind.BUSINESS_MONTHS && isWeekend(date)) {
+            date = date.plusDays(isMonthEnd ? -1 : 1);
+        }
+        return date;
     }
 
     /** Returns the position on an axis of five-day weeks. A weekend collapses onto the start of the next Monday. */

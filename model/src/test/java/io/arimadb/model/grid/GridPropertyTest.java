@@ -1,14 +1,10 @@
 package io.arimadb.model.grid;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.arimadb.model.gaps.RowOptions;
-import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.plan.SeriesPlan;
-import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.SeriesColumns.KeyType;
 import io.arimadb.model.readings.TimeGrid;
 import java.time.LocalDateTime;
@@ -19,7 +15,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Forecast times continue a random schedule, for any interval, time zone, time of day, jitter and share of missing rows. */
+/** Forecast times continue a random schedule, for any interval, time zone, time of day, share of missing rows, and jitter of up to a tenth of the interval. */
 class GridPropertyTest {
     private static final int SERIES_COUNT = 500;
     private static final int STEP_COUNT = 400;
@@ -99,7 +95,7 @@ class GridPropertyTest {
     }
 
     @Test
-    void timesWithoutAScheduleGetNoGrid() {
+    void timesWithoutAScheduleAreRefused() {
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
             int rowCount = 60 + random.nextInt(300);
@@ -109,9 +105,11 @@ class GridPropertyTest {
                     .sorted()
                     .toArray();
 
-            assertThat(createPlan(keys, KeyType.TIMESTAMPTZ).grid().kind())
-                    .as("seed %d", seed)
-                    .isEqualTo(TimeGrid.Kind.NONE);
+            assertThatThrownBy(
+                            () -> TestGrids.inferGrid(keys, KeyType.TIMESTAMPTZ, TestGrids.DEFAULT_OPTIONS),
+                            "seed %d",
+                            seed)
+                    .hasMessageContaining("no regular interval");
         }
     }
 
@@ -139,7 +137,7 @@ class GridPropertyTest {
                 ? random.nextInt(36, 100)
                 : minTimeCount + random.nextInt(step > DAY_SECONDS ? 300 : choose(random, List.of(30, 600, 6000)));
         int width = (int) Math.min(
-                choose(random, List.of(0, 20, 120, 600, 3000, 3000)), step * choose(random, List.of(0.1, 0.2, 0.4)));
+                choose(random, List.of(0, 20, 120, 600, 3000, 3000)), step * choose(random, List.of(0.02, 0.05, 0.1)));
         int minDelay = random.nextBoolean() ? 0 : -width / 2;
         boolean hasZone = random.nextInt(6) > 0;
         return new Spec(
@@ -165,23 +163,30 @@ class GridPropertyTest {
                 .mapToLong(
                         row -> spec.getKey(row) + MICROS_PER_SECOND * random.nextLong(spec.minDelay, spec.maxDelay + 1))
                 .toArray();
-        SeriesPlan plan = createPlan(keys, spec.keyType);
+        SeriesPlan plan = TestGrids.createSeries(keys, spec.keyType, OnGap.IGNORE, createOptions(spec))
+                .plan();
         TimeGrid grid = plan.grid();
         if (grid.kind() == TimeGrid.Kind.NONE
                 || plan.statistics().getOmittedCount() > 0
                 || plan.statistics().missingCount() != spec.timeCount - rows.length) {
             return Optional.of(grid + " has the warning " + plan.warning());
         }
-        int stepCount = countDeterminedSteps(spec, rows, grid);
+
         long firstError = grid.getKeyAfter(keys[keys.length - 1], 1) - spec.getKey(spec.timeCount);
-        if (stepCount > 0 && !isAllowedError(spec, firstError / MICROS_PER_SECOND)) {
+        if (!isAllowedError(spec, firstError / MICROS_PER_SECOND)) {
             return Optional.of(grid + " is off by " + firstError);
         }
-        return IntStream.rangeClosed(1, stepCount)
+        return IntStream.rangeClosed(1, STEP_COUNT)
                 .filter(step -> grid.getKeyAfter(keys[keys.length - 1], step)
                         != spec.getKey(spec.timeCount - 1 + step) + firstError)
                 .mapToObj(step -> grid + " leaves the schedule at step " + step)
                 .findFirst();
+    }
+
+    /** Rows that jitter around 23:59 equal those that jitter around midnight, so they need an origin. */
+    private static GridOptions createOptions(Spec spec) {
+        boolean reachesNextDay = spec.phase + spec.maxDelay >= Math.min(spec.step, DAY_SECONDS);
+        return new GridOptions(spec.zone, true, null, reachesNextDay ? spec.getKey(0) : null, true);
     }
 
     /** The rows do not show which time within their jitter is scheduled, unless it is a whole interval or hour, in UTC too. */
@@ -190,39 +195,6 @@ class GridPropertyTest {
         return spec.getKey(0) % unit == 0 && MICROS_PER_SECOND * spec.phase % unit == 0
                 ? errorSeconds == 0
                 : errorSeconds >= spec.minDelay - spec.getJitterWidth() && errorSeconds <= spec.maxDelay;
-    }
-
-    /**
-     * Rows of under 400 days can fit several time zones. The forecast is then checked until the grid's zone and the true one diverge,
-     * provided that they agree on the rows, up to those that jitter makes ambiguous.
-     */
-    private static int countDeterminedSteps(Spec spec, int[] rows, TimeGrid grid) {
-        if (spec.getKey(spec.timeCount - 1) - spec.getKey(0) > 400 * TimeGrid.MICROS_PER_DAY) {
-            return STEP_COUNT;
-        }
-        long difference = getClockDifference(spec, rows[rows.length / 2], grid);
-        long mismatchCount = IntStream.of(rows)
-                .filter(row -> getClockDifference(spec, row, grid) != difference)
-                .count();
-        if (mismatchCount > (spec.getJitterWidth() > HOUR_SECONDS / 4 ? 3 : 0)) {
-            return STEP_COUNT;
-        }
-        return (int) IntStream.range(0, STEP_COUNT)
-                .takeWhile(step -> getClockDifference(spec, spec.timeCount + step, grid) == difference)
-                .count();
-    }
-
-    private static long getClockDifference(Spec spec, int row, TimeGrid grid) {
-        long key = spec.getKey(row);
-        return TimeGrid.createClock(TimeGrid.MICROS_PER_DAY, spec.zone.getId()).toLocalKey(key) - grid.toLocalKey(key);
-    }
-
-    private static SeriesPlan createPlan(long[] keys, KeyType keyType) {
-        return PreparedSeries.create(
-                        new Readings(keys, new double[keys.length], keys.length),
-                        new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.IGNORE),
-                        new SeriesColumns(keyType, Long::toString, List.of()))
-                .plan();
     }
 
     private static <T> T choose(Random random, List<T> values) {

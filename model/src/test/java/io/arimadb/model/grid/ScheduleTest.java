@@ -1,16 +1,12 @@
 package io.arimadb.model.grid;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.plan.LocalTimedSeries;
-import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.plan.ScheduleCache;
 import io.arimadb.model.plan.TimedSeries;
-import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.SeriesColumns.KeyType;
 import io.arimadb.model.readings.TimeGrid;
 import java.time.LocalDate;
@@ -38,26 +34,33 @@ class ScheduleTest {
     static Stream<Arguments> listSchedules() {
         Predicate<LocalDateTime> saturdayMorning = time -> time.getDayOfWeek().getValue() == 6 && time.getHour() < 12;
         return Stream.of(
-                Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 60, DAYTIME)),
-                Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 60, DAYTIME.and(time -> time.getHour() < 11))),
-                Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 30, DAYTIME.and(WEEKDAY))),
+                Arguments.of(KeyType.TIMESTAMP, "UTC", listKeys("UTC", 60, DAYTIME)),
+                Arguments.of(KeyType.TIMESTAMP, "UTC", listKeys("UTC", 60, DAYTIME.and(time -> time.getHour() < 11))),
+                Arguments.of(KeyType.TIMESTAMP, "UTC", listKeys("UTC", 30, DAYTIME.and(WEEKDAY))),
                 Arguments.of(
                         KeyType.TIMESTAMP,
+                        "UTC",
                         listKeys("UTC", 1, DAYTIME.and(WEEKDAY).and(time -> time.getHour() != 12))),
-                Arguments.of(KeyType.TIMESTAMP, listKeys("UTC", 15, DAYTIME.and(WEEKDAY.or(saturdayMorning)))),
-                Arguments.of(KeyType.TIMESTAMPTZ, listKeys("Europe/Berlin", 30, DAYTIME.and(WEEKDAY))),
-                Arguments.of(KeyType.TIMESTAMPTZ, listKeys("Australia/Sydney", 30, DAYTIME.and(WEEKDAY))),
-                Arguments.of(KeyType.TIMESTAMPTZ, listKeys("Australia/Brisbane", 30, WEEKDAY)),
+                Arguments.of(KeyType.TIMESTAMP, "UTC", listKeys("UTC", 15, DAYTIME.and(WEEKDAY.or(saturdayMorning)))),
+                Arguments.of(KeyType.TIMESTAMPTZ, "Europe/Berlin", listKeys("Europe/Berlin", 30, DAYTIME.and(WEEKDAY))),
+                Arguments.of(
+                        KeyType.TIMESTAMPTZ,
+                        "Australia/Sydney",
+                        listKeys("Australia/Sydney", 30, DAYTIME.and(WEEKDAY))),
+                Arguments.of(KeyType.TIMESTAMPTZ, "Australia/Brisbane", listKeys("Australia/Brisbane", 30, WEEKDAY)),
                 Arguments.of(
                         KeyType.DATE,
+                        "UTC",
                         LongStream.range(0, 400).filter(day -> day % 7 != 3).toArray()),
                 Arguments.of(
                         KeyType.INTEGER,
+                        "UTC",
                         LongStream.range(-5000, 0)
                                 .filter(hour -> -hour % 24 < 9)
                                 .toArray()),
                 Arguments.of(
                         KeyType.INTEGER,
+                        "UTC",
                         LongStream.range(0, 9000)
                                 .filter(hour -> hour % 24 < 9 && hour % 168 < 120)
                                 .toArray()));
@@ -65,7 +68,7 @@ class ScheduleTest {
 
     @ParameterizedTest
     @MethodSource("listSchedules")
-    void continuesTheScheduleDespiteMissingRows(KeyType keyType, long[] keys) {
+    void continuesTheScheduleDespiteMissingRows(KeyType keyType, String zoneId, long[] keys) {
         int rowCount = keys.length / 2 + 3;
         int stepCount = Math.min(5000, keys.length - rowCount);
         Random random = new Random(1);
@@ -74,7 +77,7 @@ class ScheduleTest {
                 .mapToLong(row -> keys[row])
                 .toArray();
 
-        TimedSeries series = toSeries(fittedKeys, keyType, OnGap.CONSECUTIVE);
+        TimedSeries series = toSeries(fittedKeys, keyType, OnGap.CONSECUTIVE, zoneId);
         Schedule schedule = ScheduleCache.inferSchedule(series);
 
         // Rows on all times of the weekdays have a grid of their own, and need no schedule.
@@ -103,16 +106,25 @@ class ScheduleTest {
     void officeHoursKeepTheirOwnClock(String zoneId, int firstHour, int endHour) {
         long[] keys =
                 listKeys(zoneId, 60, WEEKDAY.and(time -> time.getHour() >= firstHour && time.getHour() < endHour));
-        // Auckland differs from Sydney only from the end of September.
+
         int rowCount = keys.length * 4 / 5;
 
         Schedule schedule = ScheduleCache.inferSchedule(
-                toSeries(Arrays.copyOf(keys, rowCount), KeyType.TIMESTAMPTZ, OnGap.CONSECUTIVE));
+                toSeries(Arrays.copyOf(keys, rowCount), KeyType.TIMESTAMPTZ, OnGap.CONSECUTIVE, zoneId));
 
         assertThat(IntStream.rangeClosed(1, keys.length - rowCount)
                         .mapToLong(step -> schedule.getKeyAfter(keys[rowCount - 1], step))
                         .toArray())
                 .isEqualTo(Arrays.copyOfRange(keys, rowCount, keys.length));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Europe/Berlin, 60", "America/New_York, 1", "Australia/Sydney, 30"})
+    void officeHoursOfAnotherZoneAreRefused(String zoneId, int minuteCount) {
+        long[] keys = listKeys(zoneId, minuteCount, DAYTIME);
+
+        assertThatThrownBy(() -> toSeries(keys, KeyType.TIMESTAMPTZ, OnGap.CONSECUTIVE))
+                .hasMessageContaining("set time_zone");
     }
 
     @Test
@@ -159,11 +171,11 @@ class ScheduleTest {
     }
 
     private static TimedSeries toSeries(long[] keys, KeyType keyType, OnGap onGap) {
+        return toSeries(keys, keyType, onGap, "UTC");
+    }
+
+    private static TimedSeries toSeries(long[] keys, KeyType keyType, OnGap onGap, String sessionZoneId) {
         return new LocalTimedSeries(
-                PreparedSeries.create(
-                        new Readings(keys, new double[keys.length], keys.length),
-                        new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, onGap),
-                        new SeriesColumns(keyType, Long::toString, List.of())),
-                1);
+                TestGrids.createSeries(keys, keyType, onGap, TestGrids.createSessionOptions(sessionZoneId)), 1);
     }
 }

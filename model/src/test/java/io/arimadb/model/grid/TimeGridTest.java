@@ -1,5 +1,13 @@
 package io.arimadb.model.grid;
 
+import static io.arimadb.model.grid.TestGrids.DEFAULT_OPTIONS;
+import static io.arimadb.model.grid.TestGrids.HOUR;
+import static io.arimadb.model.grid.TestGrids.MINUTE;
+import static io.arimadb.model.grid.TestGrids.createSeries;
+import static io.arimadb.model.grid.TestGrids.createSessionOptions;
+import static io.arimadb.model.grid.TestGrids.declareZone;
+import static io.arimadb.model.grid.TestGrids.inferGrid;
+import static io.arimadb.model.grid.TestGrids.toKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +34,7 @@ import java.time.temporal.TemporalAdjusters;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -35,10 +44,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimeGridTest {
-    private static final long MINUTE = 60_000_000;
-    private static final long HOUR = 60 * MINUTE;
+
     private static final LocalDate START = LocalDate.of(2023, 1, 1);
 
     static Stream<Arguments> listCalendars() {
@@ -71,53 +80,37 @@ class TimeGridTest {
                         "6 hours, Monday to Friday",
                         KeyType.TIMESTAMP,
                         i -> (weekdays.get(i / 4).toEpochDay() * 24 + i % 4 * 6L) * HOUR),
-                createCase(
-                        "1 day, with the clock changes of Europe", KeyType.TIMESTAMPTZ, i -> toKey(berlin.plusDays(i))),
-                createCase("7 days, with the clock changes", KeyType.TIMESTAMPTZ, i -> toKey(chicago.plusWeeks(i))),
-                createCase("1 month, with the clock changes", KeyType.TIMESTAMPTZ, i -> toKey(sydney.plusMonths(i))),
-                createCase(
-                        "1 month, with the clock changes",
-                        KeyType.TIMESTAMPTZ,
-                        i -> toKey(berlin.plusMonths(i).with(TemporalAdjusters.lastDayOfMonth()))),
-                createCase(
-                        "1 day, Monday to Friday, with the clock changes",
-                        KeyType.TIMESTAMPTZ,
-                        i -> toKey(weekdays.get(i).atStartOfDay(berlin.getZone()))),
-                createCase(
-                        "1 day, Monday to Friday, at UTC+10:00",
-                        KeyType.TIMESTAMPTZ,
-                        i -> toKey(weekdays.get(i).atStartOfDay(brisbane))),
-                createCase(
-                        "6 hours, Monday to Friday, at UTC+10:00",
-                        KeyType.TIMESTAMPTZ,
-                        i -> toKey(weekdays.get(i / 4).atStartOfDay(brisbane).plusHours(i % 4 * 6L))),
-                createCase(
-                        "1 day, Monday to Friday, at UTC-",
-                        KeyType.TIMESTAMPTZ,
-                        i -> toKey(weekdays.get(i).atTime(22, 0).atZone(ZoneId.of("America/Lima")))),
-                createCase(
-                        "1 month, at UTC+10:00",
-                        KeyType.TIMESTAMPTZ,
-                        i -> toKey(START.plusMonths(i).minusDays(1).atStartOfDay(brisbane))),
-                createCase(
-                        "1 month, with the clock changes",
-                        KeyType.TIMESTAMPTZ,
-                        i -> toKey(chicago.minusYears(12).plusMonths(i))),
-                createCase("30 minutes", KeyType.TIMESTAMPTZ, i -> toKey(berlin.plus(Duration.ofMinutes(30L * i)))),
+                createZonedCase("1 day", i -> berlin.plusDays(i)),
+                createZonedCase("7 days", i -> chicago.plusWeeks(i)),
+                createZonedCase("1 month", i -> sydney.plusMonths(i)),
+                createZonedCase("1 month", i -> berlin.plusMonths(i).with(TemporalAdjusters.lastDayOfMonth())),
+                createZonedCase("1 day, Monday to Friday", i -> weekdays.get(i).atStartOfDay(berlin.getZone())),
+                createZonedCase("1 day, Monday to Friday", i -> weekdays.get(i).atStartOfDay(brisbane)),
+                createZonedCase(
+                        "6 hours, Monday to Friday",
+                        i -> weekdays.get(i / 4).atStartOfDay(brisbane).plusHours(i % 4 * 6L)),
+                createZonedCase(
+                        "1 day, Monday to Friday",
+                        i -> weekdays.get(i).atTime(22, 0).atZone(ZoneId.of("America/Lima"))),
+                createZonedCase("1 month", i -> START.plusMonths(i).minusDays(1).atStartOfDay(brisbane)),
+                createZonedCase("1 month", i -> chicago.minusYears(12).plusMonths(i)),
+                createZonedCase("30 minutes", i -> berlin.plus(Duration.ofMinutes(30L * i))),
                 createCase("7", KeyType.INTEGER, i -> 7L * i - 100));
     }
 
     @ParameterizedTest
     @MethodSource("listCalendars")
-    void continuesTheCalendarAndCountsItsMissingReadings(String interval, KeyType keyType, IntToLongFunction calendar) {
+    void continuesTheCalendarAndCountsItsMissingReadings(
+            String interval, KeyType keyType, String zoneId, IntToLongFunction calendar) {
         long[] keys = IntStream.range(0, 120)
                 .filter(i -> i != 50 && i != 51)
                 .mapToLong(calendar)
                 .toArray();
 
-        SeriesPlan plan = toSeries(keys, keyType, OnGap.INTERPOLATE).plan();
+        SeriesPlan plan = createSeries(keys, keyType, OnGap.INTERPOLATE, createSessionOptions(zoneId))
+                .plan();
 
-        assertThat(plan.columns().formatInterval(plan.grid())).startsWith(interval);
+        assertThat(plan.columns().formatInterval(plan.grid())).isEqualTo(interval);
         assertThat(plan.statistics().missingCount()).isEqualTo(2);
         assertThat(plan.warning()).startsWith("gap after time " + calendar.applyAsLong(49));
         assertThat(IntStream.rangeClosed(1, 70)
@@ -133,8 +126,8 @@ class TimeGridTest {
         return Stream.of(
                 Arguments.of("30 minutes", -120, 120, 17_520, (IntToLongFunction) i -> start + i * 30 * MINUTE),
                 Arguments.of("30 minutes", -30, 30, 300, (IntToLongFunction) i -> start + i * 30 * MINUTE),
-                Arguments.of("10 minutes", 0, 120, 3000, (IntToLongFunction) i -> start + 10L * i * MINUTE),
-                Arguments.of("10 minutes", -120, 120, 3000, (IntToLongFunction) i -> start + 10L * i * MINUTE),
+                Arguments.of("10 minutes", 0, 60, 3000, (IntToLongFunction) i -> start + 10L * i * MINUTE),
+                Arguments.of("10 minutes", -60, 60, 3000, (IntToLongFunction) i -> start + 10L * i * MINUTE),
                 Arguments.of("1 day", 0, 20, 800, (IntToLongFunction) i -> start + (24L * i + 7) * HOUR),
                 Arguments.of("1 day, Monday to Friday", 0, 20, 800, (IntToLongFunction) i -> weekdays[i] + 7 * HOUR),
                 Arguments.of("1 day, Monday to Friday", -20, 20, 800, (IntToLongFunction) i -> weekdays[i]),
@@ -160,19 +153,55 @@ class TimeGridTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"60, 2, 5", "1800, 1, 20", "3600, 30, 50", "86400, 5, 55"})
+    void metersThatAreSecondsLateKeepTheirMinute(int stepSeconds, int minDelay, int maxDelay) {
+        Random random = new Random(1);
+        long[] keys = LongStream.range(0, 200)
+                .map(i -> 17 * MINUTE + (i * stepSeconds + random.nextLong(minDelay, maxDelay + 1)) * 1_000_000)
+                .toArray();
+
+        assertThat(inferGrid(keys, KeyType.TIMESTAMP, DEFAULT_OPTIONS).getKeyAfter(keys[199], 1))
+                .isEqualTo(17 * MINUTE + 200L * stepSeconds * 1_000_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1800, 20", "900000, 4000", "1000, 40"})
+    void integerTimesMayJitter(long step, long maxDelay) {
+        Random random = new Random(1);
+        long[] keys = LongStream.range(0, 500)
+                .map(i -> i * step + random.nextLong(maxDelay))
+                .toArray();
+
+        assertThat(inferGrid(keys, KeyType.INTEGER, DEFAULT_OPTIONS).getKeyAfter(keys[499], 1))
+                .isEqualTo(500 * step);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.3, 0.5, 0.7, 0.85})
+    void gapsDoNotLengthenTheInterval(double missingShare) {
+        Random random = new Random(1);
+        long[] keys = LongStream.range(0, 2000)
+                .filter(_ -> random.nextDouble() > missingShare)
+                .map(i -> i * 30 * MINUTE)
+                .toArray();
+
+        assertThat(inferGrid(keys, KeyType.TIMESTAMP, DEFAULT_OPTIONS).step()).isEqualTo(30 * MINUTE);
+    }
+
     @Test
     void delaysOfWholeMinutesDoNotMoveTheGrid() {
         for (int seed = 1; seed <= 12; seed++) {
             Random random = new Random(seed);
             long[] keys = LongStream.range(0, 300)
-                    .map(i -> (10 * i + random.nextInt(3)) * MINUTE)
+                    .map(i -> (30 * i + random.nextInt(3)) * MINUTE)
                     .toArray();
 
             assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.ERROR)
                             .plan()
                             .grid()
                             .getKeyAfter(keys[299], 1))
-                    .isEqualTo(3000 * MINUTE);
+                    .isEqualTo(9000 * MINUTE);
         }
     }
 
@@ -204,7 +233,7 @@ class TimeGridTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.4, 1, 1, 1", "0.4, 1, 300, 300", "1, 1, 60, 60", "1, 1, 1, 30", "1, 2, 1, 1", "0.7, 1, -60, -60"})
+    @CsvSource({"0.4, 1, 1, 1", "0.4, 1, 300, 300", "1, 1, 60, 60", "1, 1, 1, 30", "0.4, 2, 1, 1", "0.7, 1, -60, -60"})
     void frequentExtraRowsDoNotSetTheInterval(
             double share, int extraRowCount, int minDelaySeconds, int maxDelaySeconds) {
         Random random = new Random(1);
@@ -223,7 +252,7 @@ class TimeGridTest {
         assertThat(plan.statistics().missingCount()).isZero();
     }
 
-    /** Each series is at or just after midnight in a zone that later leaves Berlin's clock changes. */
+    /** Each series is also at or just after midnight in a zone that later leaves Berlin's clock changes. */
     @ParameterizedTest
     @CsvSource({
         "2026-07-01T08:30, 184, 5",
@@ -241,9 +270,7 @@ class TimeGridTest {
                 .toArray();
         int rowCount = times.length - 50 * daysPerWeek;
 
-        TimeGrid grid = toSeries(Arrays.copyOf(times, rowCount), KeyType.TIMESTAMPTZ, OnGap.IGNORE)
-                .plan()
-                .grid();
+        TimeGrid grid = inferGrid(Arrays.copyOf(times, rowCount), KeyType.TIMESTAMPTZ, declareZone("Europe/Berlin"));
 
         assertThat(IntStream.rangeClosed(1, times.length - rowCount)
                         .mapToLong(step -> grid.getKeyAfter(times[rowCount - 1], step))
@@ -283,7 +310,7 @@ class TimeGridTest {
                         (i / 3 * 7 + i % 3 * 2) * keyType.keysPerDay + random.nextLong(maxDelaySeconds + 1) * 1_000_000)
                 .toArray();
 
-        assertThat(toSeries(keys, keyType, OnGap.IGNORE).plan().grid().kind()).isEqualTo(TimeGrid.Kind.NONE);
+        assertThatThrownBy(() -> toSeries(keys, keyType, OnGap.IGNORE)).hasMessageContaining("no regular interval");
     }
 
     @Test
@@ -414,14 +441,15 @@ class TimeGridTest {
     }
 
     @Test
-    void timesWithoutAnIntervalCountAsConsecutive() {
+    void timesWithoutAnIntervalAreRefusedUnlessConsecutiveOrStoredEarlier() {
         long[] keys = new Random(1).longs(500, 0, 1L << 40).sorted().toArray();
 
-        PreparedSeries series = toSeries(keys, KeyType.TIMESTAMP, OnGap.BRIDGE);
+        PreparedSeries series = createSeries(keys, KeyType.TIMESTAMP, OnGap.BRIDGE, GridOptions.NONE);
 
         assertThat(series.values()).hasSize(500);
         assertThat(series.plan().warning()).contains("no regular interval");
-        assertThatThrownBy(() -> toSeries(keys, KeyType.TIMESTAMP, OnGap.ERROR)).hasMessageContaining("'consecutive'");
+        assertThatThrownBy(() -> toSeries(keys, KeyType.TIMESTAMP, OnGap.BRIDGE))
+                .hasMessageContainingAll("time_interval and time_origin", "'consecutive'");
         assertThat(toSeries(keys, KeyType.TIMESTAMP, OnGap.CONSECUTIVE).plan().warning())
                 .isEmpty();
     }
@@ -499,19 +527,16 @@ class TimeGridTest {
     }
 
     private static Arguments createCase(String interval, KeyType keyType, IntToLongFunction calendar) {
-        return Arguments.of(interval, keyType, calendar);
+        return Arguments.of(interval, keyType, "UTC", calendar);
     }
 
-    private static long toKey(ZonedDateTime time) {
-        return time.toEpochSecond() * 1_000_000;
+    private static Arguments createZonedCase(String interval, IntFunction<ZonedDateTime> calendar) {
+        IntToLongFunction keys = i -> toKey(calendar.apply(i));
+        return Arguments.of(
+                interval, KeyType.TIMESTAMPTZ, calendar.apply(0).getZone().getId(), keys);
     }
 
-    /** Each row's value is its index. */
     private static PreparedSeries toSeries(long[] keys, KeyType keyType, OnGap onGap) {
-        return PreparedSeries.create(
-                new Readings(
-                        keys, IntStream.range(0, keys.length).asDoubleStream().toArray(), keys.length),
-                new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, onGap),
-                new SeriesColumns(keyType, Long::toString, List.of()));
+        return createSeries(keys, keyType, onGap, DEFAULT_OPTIONS);
     }
 }

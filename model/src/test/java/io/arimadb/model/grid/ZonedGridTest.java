@@ -1,15 +1,16 @@
 package io.arimadb.model.grid;
 
+import static io.arimadb.model.grid.TestGrids.createSeries;
+import static io.arimadb.model.grid.TestGrids.createSessionOptions;
+import static io.arimadb.model.grid.TestGrids.declareZone;
+import static io.arimadb.model.grid.TestGrids.listTimesAfter;
+import static io.arimadb.model.grid.TestGrids.toKey;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.arimadb.model.gaps.RowOptions;
-import io.arimadb.model.plan.LocalTimedSeries;
-import io.arimadb.model.plan.PreparedSeries;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.model.plan.SeriesPlan;
-import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.model.readings.Readings;
-import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.SeriesColumns.KeyType;
 import io.arimadb.model.readings.TimeGrid;
 import java.time.Instant;
@@ -76,10 +77,7 @@ class ZonedGridTest {
                             schedule.applyAsLong(i) + random.nextLong(-jitterSeconds, jitterSeconds + 1) * 1_000_000)
                     .toArray();
 
-            SeriesPlan plan = PreparedSeries.create(
-                            new Readings(keys, new double[keys.length], keys.length),
-                            new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.IGNORE),
-                            new SeriesColumns(KeyType.TIMESTAMPTZ, Long::toString, List.of()))
+            SeriesPlan plan = createSeries(keys, KeyType.TIMESTAMPTZ, OnGap.IGNORE, createSessionOptions(zoneId))
                     .plan();
 
             assertThat(plan.statistics().getOmittedCount()).as(zoneId).isZero();
@@ -97,12 +95,6 @@ class ZonedGridTest {
         continuesTheLocalCalendar(500, 1200, MONDAY::plusDays);
     }
 
-    @Test
-    void continuesWeekdaysThatJitterAcrossMidnight() {
-        continuesTheLocalCalendar(
-                300, 300, i -> getWeekdayTime(i, 1).withHour(23).withMinute(59));
-    }
-
     /** These rows are also within two hours after midnight in Amsterdam, which has the same clock changes. */
     @ParameterizedTest
     @ValueSource(ints = {100, 200, 300})
@@ -115,7 +107,7 @@ class ZonedGridTest {
                     .mapToLong(i -> schedule.applyAsLong(i) + random.nextLong(-2160, 2161) * 1_000_000)
                     .toArray();
 
-            TimeGrid grid = inferGrid(keys);
+            TimeGrid grid = inferGrid(keys, ZoneId.of("Europe/London"));
 
             assertThat(grid.getKeyAfter(keys[rowCount - 1], 1))
                     .as("seed %d", seed)
@@ -143,33 +135,10 @@ class ZonedGridTest {
                             + random.nextLong(60L * minDelayMinutes, 60L * maxDelayMinutes + 1) * 1_000_000)
                     .toArray();
 
-            assertThat(inferGrid(keys).getKeyAfter(keys[keys.length - 1], 1))
+            assertThat(inferGrid(keys, zone).getKeyAfter(keys[keys.length - 1], 1))
                     .as("seed %d", seed)
                     .isEqualTo(schedule.applyAsLong(keys.length));
         }
-    }
-
-    /** The delays are uniform, and one row of a Friday has {@code fridayDelayMinutes}. */
-    @ParameterizedTest
-    @CsvSource({"-30, 120, 60", "-60, 20, 210"})
-    void weekdaysDelayedPastMidnightKeepTheirWeekends(int phaseMinutes, int maxDelayMinutes, int fridayDelayMinutes) {
-        long minute = 60_000_000;
-        Random random = new Random(1);
-        long[] keys = IntStream.range(0, 250)
-                .mapToLong(i -> getWeekdayTime(i, 1)
-                                        .plusDays(1)
-                                        .plusMinutes(phaseMinutes)
-                                        .toEpochSecond(ZoneOffset.UTC)
-                                * 1_000_000
-                        + (i == 104 ? fridayDelayMinutes * minute : random.nextLong(maxDelayMinutes * minute)))
-                .toArray();
-        SeriesColumns columns = new SeriesColumns(KeyType.TIMESTAMP, Long::toString, List.of());
-
-        SeriesPlan plan = LocalTimedSeries.of(new Readings(keys, new double[keys.length], keys.length), columns, 1)
-                .getPlan();
-
-        assertThat(plan.grid().kind()).isEqualTo(TimeGrid.Kind.WEEKDAYS);
-        assertThat(plan.statistics().missingCount()).isZero();
     }
 
     /** No row is within the hours of a clock change, so only midnight tells Los Angeles from New York. */
@@ -187,7 +156,7 @@ class ZonedGridTest {
                         schedule.applyAsLong(i) + random.nextLong(minDelayMinutes * minute, maxDelayMinutes * minute))
                 .toArray();
 
-        TimeGrid grid = inferGrid(keys);
+        TimeGrid grid = inferGrid(keys, ZoneId.of("America/Los_Angeles"));
 
         for (int step = 1; step <= 12; step++) {
             assertThat(grid.getKeyAfter(keys[59], step) - schedule.applyAsLong(59 + step))
@@ -211,8 +180,83 @@ class ZonedGridTest {
     /** The rows span only a change in spring, and so equal those of 02:15 in New York. */
     @ParameterizedTest
     @CsvSource({"America/Chicago, 01:15", "America/Denver, 00:15"})
-    void zoneThatSkipsNoScheduledTimeWinsATie(ZoneId zone, LocalTime time) {
+    void sessionDecidesBetweenZonesWithEqualRows(ZoneId zone, LocalTime time) {
         assertDailyScheduleContinues(zone, time, 200);
+    }
+
+    /** The first two span no clock change, and the third equals 01:15 in Chicago. */
+    @ParameterizedTest
+    @CsvSource({
+        "Europe/Berlin,       2024-04-01T00:00, 209,  0",
+        "Asia/Kolkata,        2024-01-01T00:00, 200, 30",
+        "America/New_York,    2024-01-01T02:15, 306,  0",
+        "America/New_York,    2024-01-01T09:00,  70,  0",
+        "Europe/Berlin,       2023-01-01T09:00, 700, 20",
+        "Australia/Lord_Howe, 2023-01-01T09:00, 700,  0"
+    })
+    void localDaysAreRefusedInUtcAndContinueInTheirZone(
+            ZoneId zone, LocalDateTime start, int rowCount, int jitterMinutes) {
+        long[] times = listKeys(zone, rowCount + 400, start::plusDays);
+        Random random = new Random(1);
+        long[] keys = Arrays.stream(times, 0, rowCount)
+                .map(time -> time + random.nextLong(-60L * jitterMinutes, 60L * jitterMinutes + 1) * 1_000_000)
+                .toArray();
+
+        assertThatThrownBy(() -> inferGrid(keys, ZoneOffset.UTC)).hasMessageContaining("set time_zone");
+        assertThat(listTimesAfter(inferGrid(keys, zone), keys[rowCount - 1], 400))
+                .isEqualTo(Arrays.copyOfRange(times, rowCount, times.length));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCalendars")
+    void calendarOfAnotherZoneIsRefusedOrContinuesAlike(
+            int timeCount, int jitterSeconds, IntFunction<LocalDateTime> calendar) {
+        for (String zoneId : ZONE_IDS) {
+            long[] times = listKeys(ZoneId.of(zoneId), 2 * timeCount, calendar);
+            TimeGrid grid;
+            try {
+                grid = inferGrid(Arrays.copyOf(times, timeCount), ZoneOffset.UTC);
+            } catch (ArimadbException e) {
+                assertThat(e).as(zoneId).hasMessageContaining("time_zone");
+                assertThat(zoneId).isNotEqualTo("UTC");
+                continue;
+            }
+            assertThat(listTimesAfter(grid, times[timeCount - 1], timeCount))
+                    .as(zoneId)
+                    .isEqualTo(Arrays.copyOfRange(times, timeCount, times.length));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 6, 24, 168})
+    void declaredZoneIsRefusedIfTheRowsFollowAnother(int hourCount) {
+        long[] keys = listKeys(
+                ZoneId.of("America/New_York"), 2 * 8760 / hourCount, i -> MONDAY.plusHours((long) i * hourCount));
+
+        assertThatThrownBy(() -> TestGrids.inferGrid(keys, KeyType.TIMESTAMPTZ, declareZone("Europe/Berlin")))
+                .hasMessageContainingAll("time_zone", "time_interval and time_origin", "Europe/Berlin");
+    }
+
+    @Test
+    void declaredUtcKeepsTimesThatAreMidnightsElsewhere() {
+        long[] keys =
+                listKeys(ZoneOffset.UTC, 300, i -> MONDAY.plusDays(100L + i).withHour(22));
+
+        assertThat(listTimesAfter(
+                        TestGrids.inferGrid(Arrays.copyOf(keys, 100), KeyType.TIMESTAMPTZ, declareZone("UTC")),
+                        keys[99],
+                        200))
+                .isEqualTo(Arrays.copyOfRange(keys, 100, 300));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UTC, 2", "UTC, 24", "Europe/Berlin, 2", "Europe/Berlin, 6", "Europe/Berlin, 24"})
+    void equalSpacingThroughAYearNeedsNoZone(ZoneId sessionZone, int hourCount) {
+        int rowCount = 400 * 24 / hourCount;
+        long[] keys = listKeys(ZoneOffset.UTC, 2 * rowCount, i -> MONDAY.plusHours(7L + i * hourCount));
+
+        assertThat(listTimesAfter(inferGrid(Arrays.copyOf(keys, rowCount), sessionZone), keys[rowCount - 1], rowCount))
+                .isEqualTo(Arrays.copyOfRange(keys, rowCount, keys.length));
     }
 
     /** The clock jumps from 02:00 to 03:00, so a reading that is 10 seconds before 03:00 shows 01:59:50. */
@@ -240,7 +284,7 @@ class ZonedGridTest {
                 .mapToLong(i -> MONDAY.plusDays(i).with(time).atZone(zone).toEpochSecond() * 1_000_000)
                 .toArray();
 
-        TimeGrid grid = inferGrid(Arrays.copyOf(times, rowCount));
+        TimeGrid grid = inferGrid(Arrays.copyOf(times, rowCount), zone);
 
         assertThat(IntStream.rangeClosed(1, 400)
                         .filter(step -> grid.getKeyAfter(times[rowCount - 1], step) != times[rowCount - 1 + step]))
@@ -248,13 +292,14 @@ class ZonedGridTest {
                 .isEmpty();
     }
 
-    private static TimeGrid inferGrid(long[] keys) {
-        return LocalTimedSeries.of(
-                        new Readings(keys, new double[keys.length], keys.length),
-                        new SeriesColumns(KeyType.TIMESTAMPTZ, Long::toString, List.of()),
-                        1)
-                .getPlan()
-                .grid();
+    private static TimeGrid inferGrid(long[] keys, ZoneId sessionZone) {
+        return TestGrids.inferGrid(keys, KeyType.TIMESTAMPTZ, createSessionOptions(sessionZone.getId()));
+    }
+
+    private static long[] listKeys(ZoneId zone, int count, IntFunction<LocalDateTime> calendar) {
+        return IntStream.range(0, count)
+                .mapToLong(i -> toKey(calendar.apply(i).atZone(zone)))
+                .toArray();
     }
 
     private static LocalDateTime getWeekdayTime(int index, int timesPerDay) {

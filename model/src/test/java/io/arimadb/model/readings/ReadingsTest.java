@@ -54,7 +54,7 @@ class ReadingsTest {
 
     @Test
     void refusesToInterpolateMostOfASeries() {
-        var sparse = new Readings(new long[] {Long.MIN_VALUE, 1, 2, Long.MAX_VALUE}, new double[4], 4);
+        var sparse = new Readings(new long[] {Long.MIN_VALUE, 1, 2, 3, 4, 5, 6, Long.MAX_VALUE}, new double[8], 8);
         assertThatThrownBy(() -> toSeries(sparse, OnDuplicate.ERROR, OnGap.INTERPOLATE))
                 .hasMessageContaining("at most half");
     }

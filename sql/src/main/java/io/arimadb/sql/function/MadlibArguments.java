@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.token.Token;
@@ -68,9 +69,11 @@ final class MadlibArguments {
                 "zero",
                 "on_gap",
                 "consecutive");
+        // MADlib has no argument for a zone, and its forecasts have no times.
         return SearchArguments.createRequest(
-                new FunctionCall(call.scope(), arguments),
-                Order.of(orders.get(0), orders.get(1), orders.get(2)).toString());
+                        new FunctionCall(call.scope(), arguments),
+                        Order.of(orders.get(0), orders.get(1), orders.get(2)).toString())
+                .withoutDefault(SearchOptions.TIME_ZONE);
     }
 
     private static void checkTimeColumn(TableDescription table, String columnName) {

@@ -74,7 +74,9 @@ public final class FitColumns {
             .withColumn(
                     "time_interval",
                     PgType.TEXT,
-                    fromResult(result -> result.rows().interval()))
+                    fit -> fit.result() == null
+                            ? fromOption(SearchOptions.TIME_INTERVAL).getValue(fit)
+                            : fit.result().rows().interval())
             .withColumn("warning", PgType.TEXT, FitRow::getWarning)
             .withColumn("source_table_dropped", PgType.BOOL, fit -> fit.sourceTableId() == null)
             .withColumn(

@@ -21,7 +21,9 @@ import java.time.Instant;
 import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
@@ -131,6 +133,30 @@ class FitCommandTest {
                 .filter(color -> color.getBlue() > color.getRed())
                 .count();
         assertThat(bluePixelCount).as("height of the interval").isGreaterThan(image.getHeight() / 4);
+    }
+
+    @Test
+    void localDaysFitInTheZoneOfTheOptionOrOfPgtz() throws IOException, SQLException {
+        try (Connection connection = ProcessCluster.getShared().connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute(
+                    "CREATE TABLE fit_days AS SELECT (timestamp '2024-04-01' + i * interval '1 day') AT TIME ZONE 'Europe/Berlin' AS ts, sin(i * i) AS mwh FROM generate_series(0, 208) s(i)");
+        }
+        String command = "fit --table fit_days --value-column mwh --orders (1,0,0) --json";
+        Map<String, String> environment =
+                new HashMap<>(ProcessCluster.getShared().getClientEnvironment());
+        environment.put("PGTZ", "Europe/Berlin");
+
+        assertThat(runCommand(command + " --sequential").stderr()).contains("set --time-zone to", "--time-zone UTC");
+        for (Programs.Result result : List.of(
+                runCommand(command + " --sequential --time-zone Europe/Berlin"),
+                Arimadb.runCommand(environment, command))) {
+            assertThat(Arimadb.parseRows(result).getFirst().get("time_zone").getAsString())
+                    .isEqualTo("Europe/Berlin");
+        }
+        assertThat(Arimadb.parseRows(runCommand("forecast --table fit_days --steps 2 --json")))
+                .map(step -> step.get("time").getAsString())
+                .containsExactly("2024-10-26 22:00:00+00", "2024-10-27 23:00:00+00");
     }
 
     @Test

@@ -1,0 +1,31 @@
+package io.arimadb.model.grid;
+
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a search declares of its time grid. The rest is inferred.
+ *
+ * @param zone the clock of a timestamptz; null for UTC, without a check that the rows follow it
+ * @param isZoneDeclared false if {@code zone} is only the session's
+ * @param origin the key of any grid time
+ * @param requiresGrid whether rows without a regular interval are refused, unless they count as consecutive
+ */
+public record GridOptions(
+        @Nullable ZoneId zone,
+        boolean isZoneDeclared,
+        @Nullable TimeInterval interval,
+        @Nullable Long origin,
+        boolean requiresGrid) {
+    /** Declares and refuses nothing, as the searches of releases up to 0.5.2 did. */
+    public static final GridOptions NONE = new GridOptions(null, false, null, null, false);
+
+    public ZoneId getZoneOrUtc() {
+        return zone == null ? ZoneOffset.UTC : zone;
+    }
+
+    public GridOptions withoutRequiredGrid() {
+        return new GridOptions(zone, isZoneDeclared, interval, origin, false);
+    }
+}
