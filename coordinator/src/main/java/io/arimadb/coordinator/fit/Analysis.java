@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.model.FitOptions;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
@@ -106,9 +107,9 @@ final class Analysis {
             long fittedRowCount,
             Function<BlockReservation, BlockTarget> blockReserver) {
         AnalysisResponse response = switch (request.getKindCase()) {
-            case FORECAST -> callWithFilterMemory(series, () -> computeForecast(table, series));
+            case FORECAST -> callWithFilterMemory(series, series.getRowCount(), () -> computeForecast(table, series));
             case BACKTEST ->
-                AnalysisResults.toResponse(callWithFilterMemory(series, () -> runBacktest(series, fittedRowCount)));
+                AnalysisResults.toResponse(callWithFilterMemory(series, fittedRowCount, () -> runBacktest(series, fittedRowCount)));
             case CORRELOGRAM_MAX_LAG -> AnalysisResults.toResponse(computeCorrelogram(series));
             case WRITE_RESIDUALS -> writeResiduals(series, () -> blockReserver.apply(request.getWriteResiduals()));
             case MAX_DEFECT_COUNT -> AnalysisResults.toResponse(series.listDefects(request.getMaxDefectCount()));
@@ -123,8 +124,8 @@ final class Analysis {
                 .build();
     }
 
-    private <T> T callWithFilterMemory(TableSeries series, Supplier<T> action) {
-        return series.hasGaps()
+    private <T> T callWithFilterMemory(TableSeries series, long rowCount, Supplier<T> action) {
+        return Forecaster.needsFilter(getFit().model(), series, rowCount)
                 ? series.callWithMemory(
                         "a Kalman filter", Forecaster.estimateFilterBytes(getFit().model(), series), action)
                 : action.get();
@@ -176,7 +177,7 @@ final class Analysis {
     private List<CorrelogramLag> computeCorrelogram(TableSeries series) {
         int maxLag = request.getCorrelogramMaxLag();
         return request.hasFit()
-                ? Correlogram.ofResiduals(getFit().model(), (TimedSeries) series, maxLag)
+                ? Correlogram.ofResiduals(getFit().model(), series, getMethod(), maxLag)
                 : Correlogram.ofSeries((TimedSeries) series, order, maxLag);
     }
 
@@ -190,14 +191,18 @@ final class Analysis {
         FittedModel model = getFit().model();
         TableSeries rows = series.hasGaps() ? series.markGaps(Forecaster.getPeriod(model)) : series;
         AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
-        if (series.hasGaps()) {
-            GapResiduals task = GapResiduals.createTask(model, rows.getRowCount());
+        if (series.hasGaps() || getMethod() != FitOptions.Method.CSS) {
+            GapResiduals task = GapResiduals.createTask(model, rows.getRowCount()).withMethod(getMethod());
             return response.addAllBlocks(rows.writeOutputs(task, List.of(), targetSupplier))
                     .build();
         }
         ResidualPlan plan = ResidualPlan.prepare(series, order, model.coefficients());
         return response.addAllBlocks(rows.writeOutputs(plan.task(), plan.chunkInputs(), targetSupplier))
                 .build();
+    }
+
+    private FitOptions.Method getMethod() {
+        return selection.fitOptions().method();
     }
 
     private FitResult getFit() {

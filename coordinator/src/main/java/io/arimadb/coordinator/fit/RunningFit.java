@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.model.FitOptions;
 import com.google.common.collect.EvictingQueue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -38,12 +39,14 @@ final class RunningFit implements FitListener {
     private final long fitId;
     private final Order order;
     private final CommonRows commonRows;
+    private final FitOptions.Method method;
     private final ResolvedOptions options;
     private final Queue<StoredPass> passes = EvictingQueue.create(MAX_STORED_PASS_COUNT);
     private final StoredPass.Builder nextPass = StoredPass.newBuilder().setPass(1);
     private volatile FitPhase phase = FitPhase.QUEUED;
 
-    private RunningFit(long fitId, Order order, CommonRows commonRows, ResolvedOptions options) {
+    private RunningFit(long fitId, Order order, CommonRows commonRows, FitOptions.Method method, ResolvedOptions options) {
+this.method = method;
         this.fitId = fitId;
         this.order = order;
         this.commonRows = commonRows;
@@ -58,7 +61,7 @@ final class RunningFit implements FitListener {
                 search.definition().getOrdersList().stream().map(Order::parse).toList(), request.fitOptions());
         ResolvedOptions options = new ResolvedOptions(search);
         return fitIds.stream()
-                .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId)), commonRows, options))
+                .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId)), commonRows, request.fitOptions().method(), options))
                 .collect(Collectors.groupingBy(
                         fit -> series.withOnGap(options.getOnGap(fit.fitId)).resolveFor(fit.order)));
     }
@@ -80,7 +83,7 @@ final class RunningFit implements FitListener {
             Forecaster.EndState endState = Forecaster.computeEndState(
                     FitResult.toForecastModel(
                             model, series.getPlan().statistics().readingCount()),
-                    series);
+                    series, method);
             FitResult result = new FitResult(
                     model,
                     RankScores.compute(

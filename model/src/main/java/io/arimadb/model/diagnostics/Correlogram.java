@@ -1,5 +1,6 @@
 package io.arimadb.model.diagnostics;
 
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.Arguments;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
@@ -42,17 +43,17 @@ public final class Correlogram {
     }
 
     /** Returns the correlogram of the residuals of {@code model} on {@code series}, without the conditioning rows. */
-    public static List<CorrelogramLag> ofResiduals(FittedModel model, TimedSeries series, int maxLag) {
-        if (!series.hasGaps()) {
+    public static List<CorrelogramLag> ofResiduals(FittedModel model, TimedSeries series, FitOptions.Method method, int maxLag) {
+        if (method == FitOptions.Method.CSS && !series.hasGaps()) {
             return ofResiduals(model, series.getValues(), maxLag);
         }
         checkArguments(series.getValues(), model.order().getConditioningRowCount(), maxLag);
         return buildLags(
-                GapProducts.ofResiduals(series.markGaps(Forecaster.getPeriod(model)), model, maxLag),
+                GapProducts.ofResiduals(series.markGaps(Forecaster.getPeriod(model)), model, method, maxLag),
                 model.order().getCoefficientCount());
     }
 
-    /** As {@link #ofResiduals(FittedModel, TimedSeries, int)} for a series without gaps. */
+    /** As {@link #ofResiduals(FittedModel, TimedSeries, FitOptions.Method, int)} for a conditional sum of squares without gaps. */
     public static List<CorrelogramLag> ofResiduals(FittedModel model, ChunkedSeries series, int maxLag) {
         checkArguments(series, model.order().getConditioningRowCount(), maxLag);
         SeriesSummary summary = new Residuals(model, series).computeSummary(maxLag + 1);

@@ -1,5 +1,6 @@
 package io.arimadb.model.diagnostics;
 
+import io.arimadb.model.FitOptions;
 import com.google.common.primitives.Doubles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -36,8 +37,8 @@ public record GapProducts(
         return toAutocovariances(sums, roundingError);
     }
 
-    static Autocovariances ofResiduals(ChunkedSeries series, FittedModel model, int maxLag) {
-        GapResiduals residuals = GapResiduals.createTask(model, series.getRowCount());
+    static Autocovariances ofResiduals(ChunkedSeries series, FittedModel model, FitOptions.Method method, int maxLag) {
+        GapResiduals residuals = GapResiduals.createTask(model, series.getRowCount()).withMethod(method);
         return toAutocovariances(new GapProducts(Differencing.NONE, residuals, maxLag + 1, 0).computeSums(series), 0);
     }
 
@@ -48,7 +49,9 @@ public record GapProducts(
 
     @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
-        return TaskSize.ofDoubles(3L * historyLength(), 0, 6L * rowCount + 20L * historyLength());
+        TaskSize size = TaskSize.ofDoubles(3L * historyLength(), 0, 6L * rowCount + 20L * historyLength());
+        long filterBytes = residuals == null ? 0 : residuals.estimateSize(1, 0).workingBytes();
+        return new TaskSize(size.sumBytes(), 0, size.workingBytes() + filterBytes);
     }
 
     @Override

@@ -54,7 +54,7 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
         checkTestedRowCount(reader.countRemaining());
         ModelEquation equation = ModelEquation.of(model);
         ForecastOrigin start = ForecastOrigin.read(model, series, fittedRowCount);
-        KalmanFilter filter = start.filter();
+        SegmentFilter filter = start.filter();
         ResidualWindow residuals = start.residuals();
         RecentVariance recentVariance = RecentVariance.POOLED;
         long nextUpdateCount = 0;

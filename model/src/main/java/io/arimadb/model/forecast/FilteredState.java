@@ -3,10 +3,10 @@ package io.arimadb.model.forecast;
 import java.util.Arrays;
 
 /**
- * Where a forecast starts if recent readings are missing.
+ * Where a forecast starts if a Kalman filter gives its state.
  *
  * @param contributions what the rows so far contribute to each of the next values
- * @param gapVariances what the missing readings add to the variance of the first steps, in residual variances; later
+ * @param gapVariances what the uncertainty of the state adds to the variance of the first steps, in residual variances; later
  *     steps repeat the last season
  */
 public record FilteredState(double[] contributions, double[] gapVariances) {

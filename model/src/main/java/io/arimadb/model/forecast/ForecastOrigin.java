@@ -4,15 +4,16 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.plan.TimedSeries;
 
 /** A filter that is positioned after some reading, and the residuals up to that reading. */
-record ForecastOrigin(KalmanFilter filter, ResidualWindow residuals) {
+record ForecastOrigin(SegmentFilter filter, ResidualWindow residuals) {
     /** Returns the origin after the first {@code rowCount} readings of {@code series}. */
     static ForecastOrigin read(FittedModel model, TimedSeries series, long rowCount) {
-        if (series.hasGaps()) {
+        ForecastState.checkRowCount(model, rowCount);
+        if (Forecaster.needsFilter(model, series, rowCount)) {
             return RecentReadings.readForModel(series, rowCount, model).filterValues(model);
         }
         ForecastState state = ForecastState.read(model, series.getValues(), rowCount);
         return new ForecastOrigin(
-                KalmanFilter.resume(ModelEquation.of(model), state),
+                SegmentFilter.resume(ModelEquation.of(model), state),
                 TailResiduals.readWindow(model, series.getValues(), rowCount, state.lastResiduals()));
     }
 }

@@ -10,7 +10,6 @@ import java.util.Arrays;
 record ForecastState(double[] lastValues, double[] lastResiduals) {
     /** Returns the state after the first {@code rowCount} rows of {@code series}. */
     static ForecastState read(FittedModel model, ChunkedSeries series, long rowCount) {
-        checkRowCount(model, rowCount);
         int valueCount = model.order().getConditioningRowCount();
         int residualCount = model.order().getMaLag();
         return new ForecastState(

@@ -1,5 +1,6 @@
 package io.arimadb.model.forecast;
 
+import io.arimadb.model.FitOptions;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
@@ -22,12 +23,12 @@ public final class Forecaster {
     /** Steps whose intervals use the pooled variance, and the variance at their origin. */
     public record PooledForecast(List<ForecastStep> steps, RecentVariance recentVariance) {}
 
-    /** @param filteredState null unless a gap is recent enough to matter */
+    /** @param filteredState null if the last values and residuals of the model start its forecasts */
     public record EndState(@Nullable FilteredState filteredState, RecentVariance recentVariance) {}
 
     private Forecaster() {}
 
-    /** Forecasts from the end of the rows that {@code model} was fitted on, if the last of them have no gaps. */
+    /** Forecasts from the end of the rows that {@code model} was fitted on, if {@link #computeEndState} gave no state. */
     public static List<ForecastStep> forecast(FittedModel model, int stepCount, double level) {
         return forecast(model, new ForecastState(model.lastValues(), model.lastResiduals()), stepCount, level);
     }
@@ -44,7 +45,8 @@ public final class Forecaster {
     public static PooledForecast forecastFromEnd(FittedModel model, TimedSeries series, int stepCount, double level) {
         checkArguments(stepCount, level);
         long rowCount = series.getValues().getRowCount();
-        if (!series.hasGaps()) {
+        if (!needsFilter(model, series, rowCount)) {
+            ForecastState.checkRowCount(model, rowCount);
             ForecastState state = ForecastState.read(model, series.getValues(), rowCount);
             return new PooledForecast(
                     forecast(model, state, stepCount, level),
@@ -57,10 +59,11 @@ public final class Forecaster {
                 origin.residuals().estimateVariance(stepCount));
     }
 
-    /** Returns what a fit must store besides {@code model}, which was fitted on {@code series}. */
-    public static EndState computeEndState(FittedModel model, TimedSeries series) {
+    /** Returns what a fit must store besides {@code model}, which {@code method} fitted on {@code series}. */
+    public static EndState computeEndState(FittedModel model, TimedSeries series, FitOptions.Method method) {
         ChunkedSeries values = series.getValues();
-        if (!series.hasGaps()) {
+        // Only a conditional sum of squares gives the last residuals.
+        if (method == FitOptions.Method.CSS && !needsFilter(model, series, values.getRowCount())) {
             return new EndState(
                     null,
                     TailResiduals.readWindow(model, values, values.getRowCount(), model.lastResiduals())
@@ -71,24 +74,25 @@ public final class Forecaster {
     }
 
     private static EndState filterToEnd(FittedModel model, TimedSeries series) {
-        RecentReadings recent = RecentReadings.readEnd(series, model);
-        if (!recent.hasGaps()) {
-            return new EndState(
-                    null,
-                    TailResiduals.computeWindow(model, recent, model.lastResiduals())
-                            .estimateVariance(MAX_STEP_COUNT));
-        }
         int stepCount =
                 Math.max(MIN_STORED_STEP_COUNT, 2 * ModelEquation.of(model).getStateLength());
-        ForecastOrigin origin = recent.filterValues(model);
+        ForecastOrigin origin = RecentReadings.readEnd(series, model).filterValues(model);
         return new EndState(
                 origin.filter().getState(stepCount).trimVariances(getPeriod(model)),
                 origin.residuals().estimateVariance(MAX_STEP_COUNT));
     }
 
-    /** Returns a bound on the heap that filtering up to a forecast origin takes on a series with gaps. */
+    /**
+     * Returns whether a forecast from the first {@code rowCount} readings needs a Kalman filter. Otherwise the recurrence of the
+     * conditional sum of squares has the same state.
+     */
+    public static boolean needsFilter(FittedModel model, TimedSeries series, long rowCount) {
+        return series.hasGaps() || !ModelEquation.of(model).forgetsStart(rowCount);
+    }
+
+    /** Returns a bound on the heap that filtering up to a forecast origin takes. */
     public static long estimateFilterBytes(FittedModel model, TimedSeries series) {
-        return KalmanFilter.estimateBytes(ModelEquation.of(model)) + RecentReadings.estimateBytes(series, model);
+        return KalmanFilter.estimateBytes(model.order()) + RecentReadings.estimateBytes(series, model);
     }
 
     /** Returns the model's longest period. */

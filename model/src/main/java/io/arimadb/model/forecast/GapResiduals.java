@@ -1,5 +1,7 @@
 package io.arimadb.model.forecast;
 
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.FitOptions;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.FittedModel;
@@ -12,35 +14,39 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The residuals of a series whose missing readings are NaN: the Kalman filter's prediction errors, scaled to the residual
- * variance. Each chunk starts its own filter on the rows before it, so all chunks run at once.
+ * The residuals of the likelihood on a series whose missing readings are NaN: the Kalman filter's prediction errors, scaled to the
+ * residual variance. Each chunk starts its own filter on the rows before it, so all chunks run at once.
  *
- * @param historyLength the {@link ModelEquation#computeWarmUpLength} of the equation that the last three components form
+ * @param historyLength the model's {@link ModelEquation#computeWarmUpLength}
  */
 public record GapResiduals(
-        long seriesRowCount,
-        int historyLength,
-        ImmutableDoubleArray valuePolynomial,
-        ImmutableDoubleArray residualPolynomial,
-        double intercept)
+        LikelihoodSpec spec, ImmutableDoubleArray coefficients, int historyLength, long seriesRowCount)
         implements ChunkTask {
     /** Over all chunks. A weekly model of half hours runs at full rank on up to 300,000 rows. */
     static final long OPERATION_COUNT = 1L << 36;
 
-    /** Returns the task whose output is each chunk's residuals: zero on the conditioning rows, and NaN where missing. */
+    /** Returns the task whose output is each chunk's residuals: zero on the lag rows of each segment, and NaN where missing. */
     public static GapResiduals createTask(FittedModel model, long rowCount) {
-        ModelEquation equation = ModelEquation.of(model);
         return new GapResiduals(
-                rowCount,
-                equation.computeWarmUpLength(),
-                ImmutableDoubleArray.copyOf(equation.valuePolynomial().coefficients()),
-                ImmutableDoubleArray.copyOf(equation.residualPolynomial().coefficients()),
-                equation.intercept());
+                new LikelihoodSpec(model.order(), false),
+                ImmutableDoubleArray.copyOf(model.coefficients()),
+                ModelEquation.of(model).computeWarmUpLength(),
+                rowCount);
+    }
+
+    /** Returns this task with the start of {@code method}. */
+    public GapResiduals withMethod(FitOptions.Method method) {
+        return new GapResiduals(
+                new LikelihoodSpec(spec.order(), method == FitOptions.Method.ML),
+                coefficients,
+                historyLength,
+                seriesRowCount);
     }
 
     @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
-        return TaskSize.ofResiduals(rowCount, historyLength);
+        long rowBytes = TaskSize.ofResiduals(rowCount, historyLength).workingBytes();
+        return new TaskSize(0, 0, rowBytes + KalmanFilter.estimateBytes(spec.order()));
     }
 
     @Override
@@ -57,21 +63,15 @@ public record GapResiduals(
      * @param conditioningResidual stands for the residual of each reading on which the filter conditions
      */
     public double[] computeResiduals(double[] values, TaskInput input, double conditioningResidual) {
-        ModelEquation equation = new ModelEquation(
-                new SparsePolynomial(valuePolynomial.toArray()),
-                new SparsePolynomial(residualPolynomial.toArray()),
-                intercept);
-        int conditioningCount = equation.valuePolynomial().getDegree();
+        boolean startsSeries = input.firstRowIndex() == input.history().length;
+        SegmentFilter filter = new SegmentFilter(
+                ModelEquation.of(spec.order(), coefficients.toArray()),
+                startsSeries ? spec.hasStationaryStart() : historyLength == ModelEquation.MAX_WARM_UP_LENGTH,
+                conditioningResidual);
+        filter.limitWork(OPERATION_COUNT, seriesRowCount);
         double[] residuals = new double[values.length];
-        Arrays.setAll(residuals, row -> Double.isNaN(values[row]) ? Double.NaN : conditioningResidual);
-        if (values.length > conditioningCount) {
-            boolean unknownResiduals =
-                    input.firstRowIndex() > input.history().length && historyLength == ModelEquation.MAX_WARM_UP_LENGTH;
-            KalmanFilter filter = KalmanFilter.condition(equation, values, unknownResiduals);
-            filter.limitWork(OPERATION_COUNT, seriesRowCount);
-            for (int row = conditioningCount; row < values.length; row++) {
-                residuals[row] = filter.consumeValue(values[row]);
-            }
+        for (int row = 0; row < values.length; row++) {
+            residuals[row] = filter.consumeValue(values[row]);
         }
         return residuals;
     }

@@ -1,18 +1,28 @@
 package io.arimadb.model.forecast;
 
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.ExpandedModel;
+import io.arimadb.model.series.GapRule;
+import io.arimadb.model.LagPolynomials;
+import io.arimadb.model.Order;
+import org.jspecify.annotations.Nullable;
+import org.apache.commons.numbers.core.DD;
+import com.google.common.primitives.Doubles;
 import io.arimadb.common.Blocking;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Applies a model to values of which some are missing (NaN). Element {@code i} of its state is what the rows so far
- * contribute to the value {@code i} steps ahead. While nothing is missing the state is known exactly, and the filter is
- * the recurrence of the conditional sum of squares. Variances are in residual variances.
+ * Applies a model to one segment of values, of which some are missing (NaN). Element {@code i} of its state is what the rows so far
+ * contribute to the value {@code i} steps ahead. Once the start and the gaps are forgotten the state is known exactly,
+ * and the filter is the recurrence of the conditional sum of squares. Variances are in residual variances.
  */
 final class KalmanFilter {
-    /** The standard deviation of a missing conditioning value. Its square is R's diffuse prior. */
-    private static final double DIFFUSE_DEVIATION = 1000;
+    private static final double LAG_DEVIATION = Math.sqrt(LikelihoodSpec.LAG_VARIANCE);
+
+    /** A double-double number with its reference. */
+    private static final int BYTES_PER_DD = 40;
 
     private static final int MIN_RANK = 32;
     private static final int MAX_FACTOR_ELEMENT_COUNT = 1 << 22;
@@ -29,6 +39,10 @@ final class KalmanFilter {
     /** A ring buffer that starts at {@link #head}, as do the columns of the covariance. */
     private final double[] state;
 
+    /** Stands for {@link #covariance} from a stationary start up to the first missing reading. */
+    private @Nullable StartCovariance startCovariance;
+
+    private int startRowCount;
     private int head;
     private int maxRank;
     private boolean workLimited;
@@ -48,36 +62,55 @@ final class KalmanFilter {
         return filter;
     }
 
-    /**
-     * Conditions on the first of {@code values}, as many as the value polynomial's degree.
-     *
-     * @param unknownResiduals whether the residuals before the next row are unknown, instead of zero
-     */
-    static KalmanFilter condition(ModelEquation equation, double[] values, boolean unknownResiduals) {
+    /** Conditions on the first of {@code values}, as many as the value polynomial's degree, and on zero residuals. */
+    static KalmanFilter startConditional(ModelEquation equation, double[] values) {
         KalmanFilter filter = new KalmanFilter(equation);
-        double lastReading =
-                Arrays.stream(values).filter(Double::isFinite).findFirst().orElse(0);
-        int firstRow = equation.valuePolynomial().getDegree() - filter.state.length;
-        for (int row = firstRow; row < firstRow + filter.state.length; row++) {
-            boolean missing = row >= 0 && Double.isNaN(values[row]);
-            lastReading = row < 0 || missing ? lastReading : values[row];
+        double[] lags = interpolateLags(values, equation.valuePolynomial().getDegree());
+        for (int row = 0; row < lags.length; row++) {
             filter.covariance.getColumns().forEach(column -> column[filter.head] = 0);
-            filter.advanceState(lastReading, 0);
-            if (missing) {
-                filter.addColumn(DIFFUSE_DEVIATION, 0);
-            }
-            if (unknownResiduals) {
-                filter.addColumn(0, 1);
+            filter.advanceState(lags[row], 0);
+            if (Double.isNaN(values[row]) && row >= equation.order().getArLag()) {
+                filter.addColumn(LAG_DEVIATION, 0);
             }
             filter.covariance.compactColumns(filter.maxRank, false);
         }
         return filter;
     }
 
-    /** Returns a bound on the heap that the covariance of a filter of {@code equation} takes. */
-    static long estimateBytes(ModelEquation equation) {
-        long length = equation.getStateLength();
-        return Double.BYTES * Math.min(2 * length * length + 16 * length, MAX_FACTOR_ELEMENT_COUNT + 2 * length);
+    /**
+     * Conditions on the first of {@code values} that the differences consume. The differenced series has its stationary distribution.
+     *
+     * @param firstRow from {@link ModelEquation#computeStationaryRow}
+     */
+    static KalmanFilter startStationary(ModelEquation equation, double[] values, DD[] firstRow) {
+        KalmanFilter filter = new KalmanFilter(equation);
+        filter.startCovariance = new StartCovariance(equation.expandModel(), firstRow);
+        double[] lags = interpolateLags(values, equation.order().getDifferencingLag());
+        double[] predictions = filter.predictFromLags(lags, equation.getMean());
+        Arrays.setAll(filter.state, i -> predictions[i] - equation.intercept());
+        for (int row = 0; row < lags.length; row++) {
+            if (Double.isNaN(values[row])) {
+                filter.factorStartCovariance();
+                double[] errors = new double[lags.length];
+                errors[row] = LAG_DEVIATION;
+                filter.covariance.getColumns().add(filter.predictFromLags(errors, 0));
+                filter.covariance.compactColumns(filter.maxRank, false);
+            }
+        }
+        return filter;
+    }
+
+    static boolean canSkipRows(ModelEquation equation) {
+        return equation.getStateLength() <= MAX_SKIPPING_STATE_LENGTH;
+    }
+
+    /** Returns a bound on the heap that the covariances of a filter of {@code order} take. */
+    static long estimateBytes(Order order) {
+        long length = ExpandedModel.getStateSize(order);
+        long factorSize = Math.min(length, StartCovariance.MAX_FACTOR_SIZE);
+        long arLag = order.getArLag();
+        return Double.BYTES * Math.min(2 * length * length + 16 * length, MAX_FACTOR_ELEMENT_COUNT + 2 * length)
+                + Math.max(Double.BYTES * factorSize * factorSize, BYTES_PER_DD * (arLag * arLag / 2 + 16 * length));
     }
 
     /** Limits the covariance's rank, so that {@code rowCount} more rows take at most about {@code operationCount} operations. */
@@ -90,8 +123,12 @@ final class KalmanFilter {
     /** Moves past one row. Returns its prediction error scaled to the residual variance, or NaN if it is missing. */
     double consumeValue(double value) {
         double prediction = equation.intercept() + state[head];
-        List<double[]> columns = covariance.getColumns();
         boolean missing = Double.isNaN(value);
+        if (startCovariance != null && !missing) {
+            return consumeStartValue(startCovariance, value, value - prediction);
+        }
+        factorStartCovariance();
+        List<double[]> columns = covariance.getColumns();
         if (columns.isEmpty() && !missing) {
             advanceState(value, value - prediction);
             return value - prediction;
@@ -124,12 +161,12 @@ final class KalmanFilter {
      */
     int skipRows(double[] values, int start, int end) {
         int row = start;
-        while (row < end && state.length <= MAX_SKIPPING_STATE_LENGTH) {
+        while (row < end && canSkipRows(equation)) {
             int blockEnd = row;
             while (blockEnd < Math.min(end, row + MAX_BLOCK_LENGTH) && !Double.isNaN(values[blockEnd])) {
                 blockEnd++;
             }
-            if (blockEnd - row >= MIN_BLOCK_LENGTH) {
+            if (blockEnd - row >= MIN_BLOCK_LENGTH && startCovariance == null) {
                 consumeBlock(values, row, blockEnd - row);
                 row = blockEnd;
             } else {
@@ -143,6 +180,7 @@ final class KalmanFilter {
 
     /** Returns the state, with the variance that its error adds to each of the next {@code stepCount} forecasts. */
     FilteredState getState(int stepCount) {
+        factorStartCovariance();
         double[] variances = new double[stepCount];
         for (double[] column : covariance.getColumns()) {
             double[] errors = FilteredState.extrapolate(equation, unroll(column, stepCount), 0, stepCount);
@@ -151,6 +189,53 @@ final class KalmanFilter {
             }
         }
         return new FilteredState(unroll(state, stepCount), variances);
+    }
+
+    private double consumeStartValue(StartCovariance start, double value, double error) {
+        double residual = error / Math.sqrt(start.getVariance());
+        advanceState(value, 0);
+        start.addCorrection(state, head, error);
+        start.advanceRow();
+        if (++startRowCount % state.length == 0) {
+            Blocking.checkInterrupted();
+            startCovariance = start.isNegligible() ? null : start;
+        }
+        return residual;
+    }
+
+    private void factorStartCovariance() {
+        if (startCovariance != null) {
+            for (double[] column : startCovariance.computeFactor(MAX_FACTOR_ELEMENT_COUNT / state.length)) {
+                Doubles.rotate(column, head);
+                covariance.getColumns().add(column);
+            }
+            startCovariance = null;
+        }
+    }
+
+    /** Returns the state, with the intercept, after the lag rows of a stationary start whose differences have {@code mean}. */
+    private double[] predictFromLags(double[] lags, double mean) {
+        SparsePolynomial differencing = new SparsePolynomial(LagPolynomials.expandDifferencing(equation.order()));
+        SparsePolynomial ar = new SparsePolynomial(LagPolynomials.expandAr(equation.order(), equation.coefficients()));
+        double[] padded = Arrays.copyOf(lags, lags.length + state.length);
+        double[] contributions = new double[state.length];
+        Arrays.setAll(contributions, step -> mean - differencing.applyToPast(padded, lags.length + step));
+        double[] predictions = new double[state.length];
+        Arrays.setAll(predictions, step -> contributions[step] + ar.applyToPast(contributions, step));
+        return predictions;
+    }
+
+    /** Returns the first {@code count} values with a straight line across each gap. The first value must be a reading. */
+    private static double[] interpolateLags(double[] values, int count) {
+        double[] lines = values.clone();
+        for (int start = 1, end = 1; start < count; start = ++end) {
+            while (end < values.length && Double.isNaN(values[end])) {
+                end++;
+            }
+            double before = lines[start - 1];
+            GapRule.drawLine(lines, start, end - start, before, end < values.length ? values[end] : before);
+        }
+        return Arrays.copyOf(lines, count);
     }
 
     /**

@@ -1,5 +1,11 @@
 package io.arimadb.model.forecast;
 
+import io.arimadb.model.likelihood.filter.StationaryCovariance;
+import io.arimadb.model.likelihood.ExpandedModel;
+import io.arimadb.model.ModelSpec;
+import io.arimadb.model.DoubleDoubles;
+import org.apache.commons.numbers.core.DD;
+import java.util.Optional;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
@@ -10,19 +16,55 @@ import java.util.Arrays;
  *
  * @param valuePolynomial the product of the AR and the differencing polynomials
  */
-record ModelEquation(SparsePolynomial valuePolynomial, SparsePolynomial residualPolynomial, double intercept) {
+record ModelEquation(Order order, double[] coefficients, SparsePolynomial valuePolynomial, SparsePolynomial residualPolynomial, double intercept) {
     /** The most rows that a filter reads to forget its start. */
     static final int MAX_WARM_UP_LENGTH = 1 << 18;
 
     private static final double DECAY_TOLERANCE = 1e-10;
 
+    /** What remains of the start in a forecast that counts as independent of it, in standard errors. */
+    private static final double START_TOLERANCE = 1e-8;
+
+    /** Compensated arithmetic subtracts a larger variance with an error of over 1e-10. */
+    private static final double MAX_STATIONARY_VARIANCE = 1e22;
+
     static ModelEquation of(FittedModel model) {
-        Order order = model.order();
-        double[] phi = LagPolynomials.expandAr(order, model.coefficients());
+        return of(model.order(), model.coefficients());
+    }
+
+    static ModelEquation of(Order order, double[] coefficients) {
+        double[] phi = LagPolynomials.expandAr(order, coefficients);
         return new ModelEquation(
+                order,
+                coefficients,
                 new SparsePolynomial(LagPolynomials.multiply(LagPolynomials.expandDifferencing(order), phi)),
-                new SparsePolynomial(LagPolynomials.expandMa(order, model.coefficients())),
-                model.getMean() * Arrays.stream(phi).sum());
+                new SparsePolynomial(LagPolynomials.expandMa(order, coefficients)),
+                getMean(order, coefficients) * Arrays.stream(phi).sum());
+    }
+
+    double getMean() {
+        return getMean(order, coefficients);
+    }
+
+    ExpandedModel expandModel() {
+        return new ExpandedModel(order, DoubleDoubles.fromDoubles(coefficients));
+    }
+
+    /**
+     * Returns the first row of the state's stationary covariance, or nothing if AR roots are practically on the unit circle. The first
+     * values then say nothing about the residuals, so a filter conditions on them.
+     */
+    Optional<DD[]> computeStationaryRow() {
+        return Optional.of(new StationaryCovariance(expandModel()).getFirstRow())
+                .filter(row -> row[0].hi() >= 0 && row[0].hi() <= MAX_STATIONARY_VARIANCE);
+    }
+
+    /** Returns whether the state after {@code rowCount} rows without gaps is the same for every start. */
+    boolean forgetsStart(long rowCount) {
+        double decayLength = (double) (rowCount - order.getConditioningRowCount() - order.getMaLag());
+        return order.getMaPolynomials().stream()
+                .allMatch(ma -> LagPolynomials.findInverseRoots(ma.copyFrom(coefficients)).stream()
+                        .allMatch(root -> StrictMath.pow(root.norm(), decayLength / ma.period()) < START_TOLERANCE));
     }
 
     int getStateLength() {
@@ -64,5 +106,9 @@ record ModelEquation(SparsePolynomial valuePolynomial, SparsePolynomial residual
             variances[step] = energy;
         }
         return variances;
+    }
+
+    private static double getMean(Order order, double[] coefficients) {
+        return ModelSpec.inferLayout(order, coefficients.length).getMean(coefficients);
     }
 }

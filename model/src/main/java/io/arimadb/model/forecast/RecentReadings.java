@@ -1,5 +1,6 @@
 package io.arimadb.model.forecast;
 
+import io.arimadb.model.series.GapRule;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GapLayout;
@@ -50,9 +51,12 @@ record RecentReadings(double[] values, boolean startsSeries) {
                 : new RecentReadings(series.getValues().readValues(endRowIndex - count, count), count == endRowIndex);
     }
 
-    /** As {@link #readForModel} at the end of a series with gaps. Its fits share a short and a long read. */
+    /** As {@link #readForModel} at the end of a series. If it has gaps, its fits share a short and a long read. */
     static RecentReadings readEnd(TimedSeries series, FittedModel model) {
         ChunkedSeries values = series.getValues();
+        if (!series.hasGaps()) {
+            return readForModel(series, values.getRowCount(), model);
+        }
         int count = countReadings(model);
         int sharedCount = count <= SHORT_READING_COUNT
                 ? SHORT_READING_COUNT
@@ -109,23 +113,29 @@ record RecentReadings(double[] values, boolean startsSeries) {
         return ModelEquation.of(model).computeWarmUpLength() + ResidualWindow.getCapacity(model);
     }
 
-    boolean hasGaps() {
-        return Arrays.stream(values).anyMatch(Double::isNaN);
-    }
-
     /** Returns a filter that is positioned after these readings, and their last residuals. */
     ForecastOrigin filterValues(FittedModel model) {
-        ForecastState.checkRowCount(model, values.length);
         ModelEquation equation = ModelEquation.of(model);
-        KalmanFilter filter = KalmanFilter.condition(
-                equation, values, !startsSeries && equation.computeWarmUpLength() == ModelEquation.MAX_WARM_UP_LENGTH);
-        int row = filter.skipRows(
-                values, model.order().getConditioningRowCount(), findLastReadings(ResidualWindow.getCapacity(model)));
+        boolean dependsOnStart = startsSeries || equation.computeWarmUpLength() == ModelEquation.MAX_WARM_UP_LENGTH;
+        SegmentFilter filter = new SegmentFilter(equation, dependsOnStart, Double.NaN);
+        int capacity = ResidualWindow.getCapacity(model);
+        int firstRow = findLongGap(
+                GapRule.of(model.order()), findLastReadings(capacity + model.order().getConditioningRowCount()));
+        int row = filter.skipRows(values, firstRow, findLastReadings(capacity));
         ResidualWindow residuals = new ResidualWindow(model, values, row);
         for (; row < values.length; row++) {
             filter.limitWork(OPERATION_COUNT, values.length - row);
             residuals.addResidual(values[row], filter.consumeValue(values[row]));
         }
         return new ForecastOrigin(filter, residuals);
+    }
+
+    /** Returns a row from which the last gap before {@code endRow} that is long still is, or 0. No earlier row affects those after it. */
+    private int findLongGap(GapRule rule, int endRow) {
+        int row = endRow;
+        for (int missingCount = 0; row > 0 && !rule.isLong(missingCount); ) {
+            missingCount = Double.isNaN(values[--row]) ? missingCount + 1 : 0;
+        }
+        return row;
     }
 }

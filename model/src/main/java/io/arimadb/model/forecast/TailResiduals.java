@@ -41,11 +41,11 @@ final class TailResiduals {
         return computeWindow(model, new RecentReadings(values, count == endRowIndex), lastResiduals);
     }
 
-    static ResidualWindow computeWindow(FittedModel model, RecentReadings readings, double[] lastResiduals) {
+    private static ResidualWindow computeWindow(FittedModel model, RecentReadings readings, double[] lastResiduals) {
         int length = readings.values().length;
         double[] values = Arrays.copyOfRange(readings.values(), Math.max(0, length - getRowCount(model)), length);
         int conditioningCount = model.order().getConditioningRowCount();
-        KalmanFilter filter = KalmanFilter.condition(ModelEquation.of(model), values, false);
+        KalmanFilter filter = KalmanFilter.startConditional(ModelEquation.of(model), values);
         double[] residuals = new double[values.length - conditioningCount];
         for (int i = 0; i < residuals.length; i++) {
             residuals[i] = filter.consumeValue(values[conditioningCount + i]);

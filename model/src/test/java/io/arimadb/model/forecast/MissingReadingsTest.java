@@ -1,5 +1,6 @@
 package io.arimadb.model.forecast;
 
+import io.arimadb.model.FitOptions.Method;
 import static io.arimadb.model.readings.TestReadings.toTimedSeries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -47,7 +48,7 @@ class MissingReadingsTest {
         values[2997] = MISSING;
         TimedSeries series = toTimedSeries(values, 3);
 
-        FilteredState state = Forecaster.computeEndState(model, series).filteredState();
+        FilteredState state = Forecaster.computeEndState(model, series, Method.CSS).filteredState();
 
         assertThat(state.gapVariances()).hasSizeLessThan(200);
         assertThat(Forecaster.forecast(model, state, 5000, 0.9))
@@ -58,13 +59,17 @@ class MissingReadingsTest {
     }
 
     @Test
-    void anOldGapLeavesTheModelsOwnState() {
+    void anOldGapDoesNotChangeTheStoredState() {
+        FittedModel model = createModel("(1,0,1)", 0.5, 0.3);
         double[] values = TestSeries.simulateAr1(5000, 1);
+        ForecastStep expected = Forecaster.forecastFromEnd(model, toTimedSeries(values, 1), 1, 0.9).steps().getFirst();
         values[100] = MISSING;
 
-        assertThat(Forecaster.computeEndState(createModel("(1,0,1)", 0.5, 0.3), toTimedSeries(values, 1))
-                        .filteredState())
-                .isNull();
+        FilteredState state = Forecaster.computeEndState(model, toTimedSeries(values, 1), Method.CSS).filteredState();
+
+        assertThat(state.gapVariances()).containsExactly(0);
+        assertThat(Forecaster.forecast(model, state, 1, 0.9).getFirst().forecast())
+                .isCloseTo(expected.forecast(), within(1e-12));
     }
 
     @Test
@@ -100,12 +105,12 @@ class MissingReadingsTest {
         double[] values = simulateWithGaps(20_000, 0.2);
         FittedModel model = createModel("(1,1,0)", 0.6);
 
-        List<CorrelogramLag> lags = Correlogram.ofResiduals(model, toTimedSeries(values, 1), 20);
+        List<CorrelogramLag> lags = Correlogram.ofResiduals(model, toTimedSeries(values, 1), Method.CSS, 20);
 
         assertThat(lags.getLast().pValue()).isGreaterThan(0.01);
-        assertThat(Correlogram.ofResiduals(model, toTimedSeries(values, 37), 20))
+        assertThat(Correlogram.ofResiduals(model, toTimedSeries(values, 37), Method.CSS, 20))
                 .zipSatisfy(lags, (lag, expected) -> assertThat(lag.acf()).isCloseTo(expected.acf(), within(1e-10)));
-        assertThat(Correlogram.ofResiduals(createModel("(1,1,0)", 0.4), toTimedSeries(values, 1), 20)
+        assertThat(Correlogram.ofResiduals(createModel("(1,1,0)", 0.4), toTimedSeries(values, 1), Method.CSS, 20)
                         .getLast()
                         .pValue())
                 .isLessThan(1e-9);
@@ -119,8 +124,8 @@ class MissingReadingsTest {
         double[] values = Arrays.stream(complete)
                 .map(value -> random.nextInt(50) == 0 ? MISSING : value)
                 .toArray();
-        KalmanFilter exact = KalmanFilter.condition(equation, values, false);
-        KalmanFilter limited = KalmanFilter.condition(equation, values, false);
+        KalmanFilter exact = KalmanFilter.startConditional(equation, values);
+        KalmanFilter limited = KalmanFilter.startConditional(equation, values);
         limited.limitWork(1, 1);
 
         double meanSquaredDifference = Arrays.stream(values, 49, values.length)
@@ -166,7 +171,7 @@ class MissingReadingsTest {
     }
 
     /** Returns a model whose residual variance is 1. */
-    private static FittedModel createModel(String text, double... coefficients) {
+    static FittedModel createModel(String text, double... coefficients) {
         Order order = Order.parse(text);
         double[] none = {};
         return new FittedModel(

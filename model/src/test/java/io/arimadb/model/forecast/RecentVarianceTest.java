@@ -1,5 +1,6 @@
 package io.arimadb.model.forecast;
 
+import io.arimadb.model.FitOptions.Method;
 import static io.arimadb.model.FitAssertions.fitSequential;
 import static io.arimadb.model.TestSeries.applyFactor;
 import static io.arimadb.model.TestSeries.simulateAr1;
@@ -140,7 +141,7 @@ class RecentVarianceTest {
         FittedModel model = fitSequential(values, "(0,1,0)");
 
         RecentVariance variance =
-                Forecaster.computeEndState(model, toTimedSeries(values, 1)).recentVariance();
+                Forecaster.computeEndState(model, toTimedSeries(values, 1), Method.CSS).recentVariance();
 
         assertThat(variance.quantiles().asList()).isNotEmpty().allMatch(quantile -> quantile > 0);
         assertThat(variance.ratios().asList()).allMatch(ratio -> ratio > 0);
@@ -163,7 +164,7 @@ class RecentVarianceTest {
         Arrays.fill(values, 7000, values.length, 1);
         FittedModel model = fitSequential(values, "(0,1,0)");
 
-        assertThat(Forecaster.computeEndState(model, toTimedSeries(values, 1)).recentVariance())
+        assertThat(Forecaster.computeEndState(model, toTimedSeries(values, 1), Method.CSS).recentVariance())
                 .isEqualTo(RecentVariance.POOLED);
     }
 
@@ -181,7 +182,7 @@ class RecentVarianceTest {
                 Arrays.setAll(gappedValues, row -> row % 100 == 99 ? Double.NaN : values[row]);
 
                 for (double[] readings : List.of(values, gappedValues)) {
-                    RecentVariance variance = Forecaster.computeEndState(model, toTimedSeries(readings, 1))
+                    RecentVariance variance = Forecaster.computeEndState(model, toTimedSeries(readings, 1), Method.CSS)
                             .recentVariance();
 
                     assertThat(IntStream.rangeClosed(1, 48)

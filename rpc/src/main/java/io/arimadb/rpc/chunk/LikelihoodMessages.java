@@ -1,5 +1,7 @@
 package io.arimadb.rpc.chunk;
 
+import io.arimadb.rpc.proto.GapResidualsMessage;
+import io.arimadb.model.forecast.GapResiduals;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSpec;
@@ -55,6 +57,23 @@ final class LikelihoodMessages {
                 GapSolverTask.Phase.valueOf(message.getPhase().name()),
                 message.getHistoryLength(),
                 message.getFilledRowCount());
+    }
+
+    static GapResidualsMessage toMessage(GapResiduals task) {
+        return GapResidualsMessage.newBuilder()
+                .setSpec(toMessage(task.spec()))
+                .addAllCoefficients(task.coefficients().asList())
+                .setHistoryLength(task.historyLength())
+                .setSeriesRowCount(task.seriesRowCount())
+                .build();
+    }
+
+    static GapResiduals toTask(GapResidualsMessage message) {
+        return new GapResiduals(
+                toSpec(message.getSpec()),
+                ImmutableDoubleArray.copyOf(message.getCoefficientsList()),
+                message.getHistoryLength(),
+                message.getSeriesRowCount());
     }
 
     private static LikelihoodSpecMessage toMessage(LikelihoodSpec spec) {

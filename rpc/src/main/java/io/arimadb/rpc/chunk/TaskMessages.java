@@ -70,14 +70,14 @@ public final class TaskMessages {
                         .setCenter(task.center());
             case FilterTask task -> message.setFilter(LikelihoodMessages.toMessage(task));
             case GapSolverTask task -> message.setGapSolver(LikelihoodMessages.toMessage(task));
-            case GapResiduals task -> message.setGapResiduals(encodeGapResiduals(task));
+            case GapResiduals task -> message.setGapResiduals(LikelihoodMessages.toMessage(task));
             case GapProducts task -> {
                 message.getGapProductsBuilder()
                         .addAllDifferencing(task.differencing().periods())
                         .setLagCount(task.lagCount())
                         .setCenter(task.center());
                 if (task.residuals() != null) {
-                    message.getGapProductsBuilder().setResiduals(encodeGapResiduals(task.residuals()));
+                    message.getGapProductsBuilder().setResiduals(LikelihoodMessages.toMessage(task.residuals()));
                 }
             }
             default -> throw new IllegalArgumentException("no message for task class " + chunkTask.getClass());
@@ -116,12 +116,12 @@ public final class TaskMessages {
             }
             case FILTER -> LikelihoodMessages.toTask(message.getFilter());
             case GAP_SOLVER -> LikelihoodMessages.toTask(message.getGapSolver());
-            case GAP_RESIDUALS -> decodeGapResiduals(message.getGapResiduals());
+            case GAP_RESIDUALS -> LikelihoodMessages.toTask(message.getGapResiduals());
             case GAP_PRODUCTS -> {
                 GapProductsMessage task = message.getGapProducts();
                 yield new GapProducts(
                         decodeDifferencing(task.getDifferencingList()),
-                        task.hasResiduals() ? decodeGapResiduals(task.getResiduals()) : null,
+                        task.hasResiduals() ? LikelihoodMessages.toTask(task.getResiduals()) : null,
                         task.getLagCount(),
                         task.getCenter());
             }
@@ -163,25 +163,6 @@ public final class TaskMessages {
                 RecurrenceTask.Seeding.valueOf(task.getSeeding().name()),
                 RecurrenceTask.Output.valueOf(task.getOutput().name()),
                 new ChunkGroups(task.getGroupLength(), task.getSkippedChunkCount()));
-    }
-
-    private static GapResidualsMessage encodeGapResiduals(GapResiduals task) {
-        return GapResidualsMessage.newBuilder()
-                .setSeriesRowCount(task.seriesRowCount())
-                .setHistoryLength(task.historyLength())
-                .addAllValuePolynomial(task.valuePolynomial().asList())
-                .addAllResidualPolynomial(task.residualPolynomial().asList())
-                .setIntercept(task.intercept())
-                .build();
-    }
-
-    private static GapResiduals decodeGapResiduals(GapResidualsMessage task) {
-        return new GapResiduals(
-                task.getSeriesRowCount(),
-                task.getHistoryLength(),
-                ImmutableDoubleArray.copyOf(task.getValuePolynomialList()),
-                ImmutableDoubleArray.copyOf(task.getResidualPolynomialList()),
-                task.getIntercept());
     }
 
     private static Differencing decodeDifferencing(List<Integer> periods) {

@@ -39,7 +39,7 @@ class TaskMessagesTest {
         RecurrenceTask planTask =
                 createTask(DerivativeOrder.VALUE, Precision.DOUBLE).withOutput(Output.RESIDUALS);
         GapResiduals residuals = new GapResiduals(
-                1L << 33, 1100, ImmutableDoubleArray.of(1, -0.5), ImmutableDoubleArray.of(1, -0.0, 0.4), 2.5);
+                new LikelihoodSpec(ORDER, true), ImmutableDoubleArray.of(-0.0, 0.4, 2.5), 1100, 1L << 33);
         List<ChunkTask> tasks = List.of(
                 new SummaryTask(differencing, 64, -0.0, null),
                 new SummaryTask(differencing, 1024, 1.5, new FixedPoint(0)),

@@ -1,5 +1,6 @@
 package io.arimadb.testing.search;
 
+import io.arimadb.model.FitOptions.Method;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -97,7 +98,7 @@ class MissingReadingsTest {
             assertColumn(
                     session,
                     "acf FROM arima_residual_acf(" + fitId + ", 30)",
-                    Correlogram.ofResiduals(model, early, 30),
+                    Correlogram.ofResiduals(model, early, Method.CSS, 30),
                     CorrelogramLag::acf);
             session.execute("SELECT * FROM arima_residuals(" + fitId + ", '%s_residuals')");
             assertThat(query(session, "SELECT count(*), count(value) FROM %s_residuals LEFT JOIN %s USING (ts)").values)

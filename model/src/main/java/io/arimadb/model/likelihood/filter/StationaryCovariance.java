@@ -1,5 +1,7 @@
 package io.arimadb.model.likelihood.filter;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import static io.arimadb.model.likelihood.filter.Matrices.copyFrom;
 
 import io.arimadb.model.DoubleDoubles;
@@ -11,24 +13,37 @@ import org.apache.commons.numbers.core.DD;
  * The covariance of the state of a stationary ARMA process: the solution of {@code P = T P T' + v v'}, where {@code T} is the
  * companion matrix of {@code phi} and {@code v = phi + b}. It is NaN if the process is not stationary.
  */
-final class StationaryCovariance {
+public final class StationaryCovariance {
     private final DD[] arWeights;
     private final DD[] noiseWeights;
     private final YuleWalker equations;
     private final int size;
-    private final DD[][] covariance;
+    private final DD[] firstRow;
+    private final Supplier<DD[][]> matrix = Suppliers.memoize(this::computeMatrix);
 
     /** {@code T P e0}: the covariance of the next state with the prediction, apart from the next residual. */
     private final DD[] propagatedColumn;
 
-    StationaryCovariance(ExpandedModel model) {
+    public StationaryCovariance(ExpandedModel model) {
         arWeights = model.getArWeights();
         size = arWeights.length;
         noiseWeights = Matrices.add(arWeights, model.getMaWeights());
         equations = new YuleWalker(arWeights, model.getOrder().getArLag());
-        DD[] firstRow = computeFirstRow(model.getMaWeights());
+        firstRow = computeFirstRow(model.getMaWeights());
         propagatedColumn = Matrices.addMultiple(copyFrom(firstRow, 1), arWeights, firstRow[0]);
-        covariance = new DD[size][size];
+    }
+
+    /** Does not need the memory of the matrix. */
+    public DD[] getFirstRow() {
+        return firstRow;
+    }
+
+    DD[][] getMatrix() {
+        return matrix.get();
+    }
+
+    private DD[][] computeMatrix() {
+        DD[][] covariance = new DD[size][size];
         for (int i = size - 1; i >= 0; i--) {
             for (int j = i; j < size; j++) {
                 covariance[i][j] = (j + 1 < size ? covariance[i + 1][j + 1] : DD.ZERO)
@@ -38,9 +53,6 @@ final class StationaryCovariance {
                 covariance[j][i] = covariance[i][j];
             }
         }
-    }
-
-    DD[][] getMatrix() {
         return covariance;
     }
 
@@ -70,14 +82,14 @@ final class StationaryCovariance {
         DD[] rightSide = new DD[size + 1];
         Arrays.setAll(rightSide, lag -> noiseCovariances[lag].add(lag == 0 ? DD.ONE : maWeights[lag - 1]));
         DD[] covariances = Arrays.copyOfRange(equations.solve(rightSide), 1, size + 1);
-        DD[] firstRow = new DD[size];
+        DD[] row = new DD[size];
         Arrays.setAll(
-                firstRow,
+                row,
                 j -> equations.isStationary()
                         ? DoubleDoubles.computeDot(copyFrom(arWeights, j), covariances)
                                 .add(noiseCovariances[j])
                         : DD.of(Double.NaN));
-        return firstRow;
+        return row;
     }
 
     /** Solves {@code L = T' L T + M}. {@code L} is a Toeplitz matrix plus the running sums of {@code M}'s diagonals. */

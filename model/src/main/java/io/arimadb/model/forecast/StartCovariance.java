@@ -1,0 +1,164 @@
+package io.arimadb.model.forecast;
+
+import io.arimadb.common.Blocking;
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.likelihood.ExpandedModel;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.commons.numbers.core.DD;
+
+/**
+ * The covariance {@code P} of a filter's state from a stationary start, for as long as no reading is missing. Each reading lowers
+ * it by a matrix {@code m L L'} of rank one, so a row takes linear time (the Chandrasekhar recursion). The arithmetic is compensated,
+ * because the first rows subtract nearly all of the stationary variance, and MA roots at 1 never damp an error.
+ */
+final class StartCovariance {
+    /** The rows and columns of {@code P} that {@link #computeFactor} covers. */
+    static final int MAX_FACTOR_SIZE = 2048;
+
+    /** A change of {@code P} in residual variances, below which {@code P} counts as zero. */
+    private static final double NEGLIGIBLE_CHANGE = 1e-20;
+
+    /** Leaving out a variance changes later forecasts by about as many standard errors. */
+    private static final double NEGLIGIBLE_VARIANCE = 1e-9;
+
+    private static final double ROUNDING_ERROR = 1e-14;
+
+    private final int size;
+    private final double[] maWeights;
+
+    /** The gain times {@link #variance}, and {@code L}. Each has a high and a low part, and ends with one more zero. */
+    private final double[] gainHigh;
+
+    private final double[] gainLow;
+    private final double[] changeHigh;
+    private final double[] changeLow;
+
+    private DD variance;
+    private DD changeScale;
+
+    /** @param firstRow that of the stationary covariance of {@code model} */
+    StartCovariance(ExpandedModel model, DD[] firstRow) {
+        size = firstRow.length;
+        maWeights = DoubleDoubles.getHighParts(model.getMaWeights());
+        variance = firstRow[0].add(1);
+        changeScale = variance;
+        DD[] gain = DoubleDoubles.createZeros(size + 1);
+        DD[] change = DoubleDoubles.createZeros(size + 1);
+        for (int i = 0; i < size; i++) {
+            gain[i] = model.getMaWeights()[i].add(i + 1 < size ? firstRow[i + 1] : DD.ZERO);
+            change[i] = model.getArWeights()[i].add(gain[i].divide(variance));
+        }
+        gainHigh = DoubleDoubles.getHighParts(gain);
+        gainLow = DoubleDoubles.getLowParts(gain);
+        changeHigh = DoubleDoubles.getHighParts(change);
+        changeLow = DoubleDoubles.getLowParts(change);
+    }
+
+    /** Returns the variance of the next prediction error, in residual variances. */
+    double getVariance() {
+        return variance.hi();
+    }
+
+    /** Adds the gain times the next prediction's {@code error} to a state in a ring buffer that starts at {@code head}. */
+    void addCorrection(double[] ring, int head, double error) {
+        double scale = error / variance.hi();
+        for (int i = 0; i < size - head; i++) {
+            ring[head + i] += scale * gainHigh[i];
+        }
+        for (int i = 0; i < head; i++) {
+            ring[i] += scale * gainHigh[size - head + i];
+        }
+    }
+
+    /** Moves past one reading. */
+    void advanceRow() {
+        DD first = DD.ofSum(changeHigh[0], changeLow[0]);
+        DD gainFactor = changeScale.multiply(first).negate();
+        DD changeFactor = first.divide(variance).negate();
+        DD nextVariance = variance.add(gainFactor.multiply(first));
+        changeScale = changeScale.multiply(variance).divide(nextVariance);
+        variance = nextVariance;
+        System.arraycopy(changeHigh, 1, changeHigh, 0, size);
+        System.arraycopy(changeLow, 1, changeLow, 0, size);
+        if (first.isZero()) {
+            return;
+        }
+        for (int i = 0; i < size; i++) {
+            double high = gainHigh[i];
+            double low = gainLow[i];
+            addProduct(gainHigh, gainLow, i, gainFactor, changeHigh[i], changeLow[i]);
+            addProduct(changeHigh, changeLow, i, changeFactor, high, low);
+        }
+    }
+
+    boolean isNegligible() {
+        return changeScale.hi() * CovarianceFactor.computeSquaredNorm(changeHigh) < NEGLIGIBLE_CHANGE;
+    }
+
+    /** Returns the up to {@code maxRank} columns of a pivoted Cholesky factor of {@code P}. */
+    List<double[]> computeFactor(int maxRank) {
+        double[][] matrix = computeMatrix();
+        double[] diagonal = new double[matrix.length];
+        Arrays.setAll(diagonal, i -> matrix[i][i]);
+        List<double[]> columns = new ArrayList<>();
+        double largest = diagonal[findLargest(diagonal)];
+        while (largest >= NEGLIGIBLE_VARIANCE && columns.size() < maxRank) {
+            Blocking.checkInterrupted();
+            int pivot = findLargest(diagonal);
+            if (diagonal[pivot] < ROUNDING_ERROR * (variance.hi() + largest)) {
+                break;
+            }
+            double[] row = matrix[pivot];
+            columns.forEach(column -> CovarianceFactor.addScaled(row, -column[pivot], column));
+            double scale = 1 / Math.sqrt(diagonal[pivot]);
+            for (int i = 0; i < row.length; i++) {
+                row[i] *= scale;
+                diagonal[i] -= row[i] * row[i];
+            }
+            diagonal[pivot] = 0;
+            columns.add(row);
+        }
+        return columns.stream()
+                .map(column -> column.length == size ? column : Arrays.copyOf(column, size))
+                .toList();
+    }
+
+    /** The filter's update and {@code -m L L'} describe the same change of {@code P}, which determines each of its diagonals. */
+    private double[][] computeMatrix() {
+        int length = Math.min(size, MAX_FACTOR_SIZE);
+        double[][] matrix = new double[length][length];
+        for (int distance = 0; distance < length; distance++) {
+            double sum = 0;
+            for (int j = size - 1, i = j - distance; i >= 0; i--, j--) {
+                sum += maWeights[i] * maWeights[j]
+                        - gainHigh[i] * gainHigh[j] / variance.hi()
+                        + changeScale.hi() * changeHigh[i] * changeHigh[j];
+                if (j < length) {
+                    matrix[i][j] = sum;
+                    matrix[j][i] = sum;
+                }
+            }
+        }
+        return matrix;
+    }
+
+    private static int findLargest(double[] values) {
+        int largest = 0;
+        for (int i = 1; i < values.length; i++) {
+            largest = values[i] > values[largest] ? i : largest;
+        }
+        return largest;
+    }
+
+    private static void addProduct(double[] highs, double[] lows, int index, DD factor, double high, double low) {
+        double product = factor.hi() * high;
+        double sum = highs[index] + product;
+        double error = lows[index]
+                + DoubleDoubles.getSumError(highs[index], product)
+                + DoubleDoubles.getProductError(factor.hi(), factor.lo(), high, low);
+        highs[index] = sum + error;
+        lows[index] = DoubleDoubles.getSumError(sum, error);
+    }
+}
