@@ -118,7 +118,7 @@ A cell has the mean shift and the scatter of single fits, in standard errors, wi
 | Treating the drawn values before the first residual as uncertain | -0.9 instead of 0.7 there, for a second way to assemble the matrix |
 
 **The scatter is mostly in the readings.** With 9% missing, the exact likelihood of `(0,1,1)`, maximized in SciPy, scatters by 1.8, 3.8 and 7.8 standard errors at 0.9, 0.95 and 0.98.
-So a mean of 20 seeds cannot show a bias of 1. On the 20 of `draw_bias_positive_ma`, that estimator is off by 0.4 and 1.5, and the draws by 1.1 and 0.7, so both fail the case. With 200 seeds, the draws are off by 0.5 and -0.2. The reported standard errors [now include that scatter](../../bug-gap-standard-errors.md); those in this file do not.
+So a mean of 20 seeds cannot show a bias of 1. On the 20 of `draw_bias_positive_ma`, that estimator is off by 0.4 and 1.5, and the draws by 1.1 and 0.7, so both fail the case. With 200 seeds, the draws are off by 0.5 and -0.2. The reported standard errors now include an approximation of that scatter (`GapInformation`); those in this file do not.
 
 **Tests.** `GapSamplerTest.gapsDoNotBiasASlowRealMaRoot` and `gapsDoNotBiasASlowMaRootOfASeasonalOrder`, and `DrawnReadingsTest.fitsMatchTheSequentialFitWithASlowMaRoot`.
 

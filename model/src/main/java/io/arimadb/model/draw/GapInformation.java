@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /**
  * Approximates the Fisher information that gaps take from a model's coefficients. Scattered gaps act like added white noise, which fills in
- * the spectrum where it is near 0. Those frequencies hold most of the information about a slow MA root. See journal/bug-gap-standard-errors.md.
+ * the spectrum where it is near 0. Those frequencies hold most of the information about a slow MA root.
  */
 public final class GapInformation {
     /** A prime above {@link Order#MAX_LAG}, so that the frequencies sample a polynomial of any period evenly. */

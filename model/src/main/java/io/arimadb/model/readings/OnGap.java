@@ -16,5 +16,5 @@ public enum OnGap {
     DRAW;
 
     /** The policy of a search that names none. */
-    public static final OnGap DEFAULT = DRAW;
+    public static final OnGap DEFAULT = LIKELIHOOD;
 }

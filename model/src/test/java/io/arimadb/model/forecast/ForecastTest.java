@@ -54,15 +54,16 @@ class ForecastTest {
         }
     }
 
+    /** The series is long enough for its end not to depend on the start of the filter. */
     @ParameterizedTest
     @ValueSource(ints = {1, 7, 1000})
     void forecastFromNewerRowsContinuesTheStoredState(int chunkCount) {
-        double[] values = applyFactor(simulateAr1(4000, 1), 12, 1, -0.98);
+        double[] values = applyFactor(simulateAr1(8000, 1), 12, 1, -0.98);
         FittedModel model = fitSequential(Arrays.copyOf(values, 3000), "(1,0,1)(0,1,1)[12]");
         ModelEquation equation = ModelEquation.of(model);
         KalmanFilter filter =
                 KalmanFilter.resume(equation, new ForecastState(model.lastValues(), model.lastResiduals()));
-        Arrays.stream(values, 3000, 4000).forEach(filter::consumeValue);
+        Arrays.stream(values, 3000, values.length).forEach(filter::consumeValue);
 
         List<ForecastStep> steps = Forecaster.forecastFromEnd(model, toTimedSeries(values, chunkCount), 30, 0.9)
                 .steps();

@@ -93,7 +93,7 @@ class RealSeriesTest {
         assertThat(queryText("SELECT error" + fit + ")"))
                 .contains("2014-11-02 02:00:00", "4 duplicated", "on_duplicate");
         assertThat(queryText("SELECT status, row_count, on_gap" + fit + ", on_duplicate => 'mean')"))
-                .isEqualTo("complete|121269|draw");
+                .isEqualTo("complete|121269|likelihood");
         assertThat(queryText("SELECT error" + fit + ", on_duplicate => 'mean', on_gap => 'error')"))
                 .contains("2004-10-31 01:00:00", "27 gaps", "on_gap");
         String fitId = queryText("SELECT fit_id" + fit + ", on_duplicate => 'mean', on_gap => 'interpolate')");

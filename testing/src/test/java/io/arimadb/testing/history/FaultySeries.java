@@ -29,9 +29,9 @@ final class FaultySeries implements ChunkedSeries {
     private final MergeFault fault;
     private final Map<List<Object>, double[]> firstSumsByTaskShape = new HashMap<>();
 
-    FaultySeries(double[] values, int chunkCount, MergeFault fault) {
-        this.series = LocalSeries.of(values, chunkCount);
-        this.firstChunk = ChunkValues.copyOf(Arrays.copyOf(values, series.getChunkRowCount(0)));
+    FaultySeries(SeriesRows rows, int chunkCount, MergeFault fault) {
+        this.series = LocalSeries.of(rows, chunkCount);
+        this.firstChunk = ChunkValues.copyOf(rows.slice(0, series.getChunkRowCount(0)));
         this.fault = fault;
     }
 

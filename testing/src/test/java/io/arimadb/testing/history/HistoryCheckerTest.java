@@ -321,7 +321,7 @@ class HistoryCheckerTest {
         PreparedSeries series = spec.selectSeries(rows, order);
         FittedModel model = series.plan()
                 .adjustRowCount(Estimator.fit(
-                        new FaultySeries(series.values(), CHUNK_COUNT, fault),
+                        new FaultySeries(series.rows(), CHUNK_COUNT, fault),
                         order,
                         spec.getFitOptions(),
                         FitListener.NONE));

@@ -84,11 +84,24 @@ class FitMemoryTest {
                 "SELECT * FROM arima_generate('%s', 130000, ar => ARRAY[0.5])",
                 "DELETE FROM %s WHERE ts >= 70000 AND ts < 94576");
 
-        Fit fit = runSearches(chunkRows, statements, List.of("(1,0,0)(0,1,0)[4096]"))
+        Fit fit = runSearches(chunkRows, statements, List.of("(1,0,0)(0,1,0)[4096]"), "on_gap => 'draw'")
                 .getFirst()
                 .getFirst();
 
         assertThat(fit.error()).contains("missing readings together needs", "MiB", "on_gap");
+    }
+
+    @Test
+    void outageWhoseLikelihoodExceedsTheHeapIsRefused() throws SQLException {
+        List<String> statements = List.of(
+                "SELECT * FROM arima_generate('%s', 130000, ar => ARRAY[0.5])",
+                "DELETE FROM %s WHERE ts >= 70000 AND ts < 94576");
+
+        Fit fit = runSearches(80_000, statements, List.of("(1,0,0)(0,1,0)[4096]"))
+                .getFirst()
+                .getFirst();
+
+        assertThat(fit.error()).contains("MiB", "heap");
     }
 
     @Test
@@ -178,23 +191,23 @@ class FitMemoryTest {
     }
 
     /** Runs the statements on a new cluster and then the searches, concurrently. Its processes must survive them. */
-    private static List<List<Fit>> runSearches(int chunkRows, List<String> statements, List<String> orderLists)
+    private static List<List<Fit>> runSearches(int chunkRows, List<String> statements, List<String> orderLists, String... options)
             throws SQLException {
         try (ProcessCluster cluster = startCluster(chunkRows, "-Xmx256m");
                 SearchSession session = openSession(cluster)) {
             for (String statement : statements) {
                 session.execute(statement);
             }
-            List<List<Fit>> searches = TaskGroup.mapConcurrently(orderLists, orders -> runSearch(cluster, orders));
+            List<List<Fit>> searches = TaskGroup.mapConcurrently(orderLists, orders -> runSearch(cluster, orders, options));
             assertThat(cluster.getCoordinators()).allMatch(ProcessNode::isRunning);
             assertThat(cluster.getWorkers()).allMatch(ProcessNode::isRunning);
             return searches;
         }
     }
 
-    private static List<Fit> runSearch(ProcessCluster cluster, String orders) {
+    private static List<Fit> runSearch(ProcessCluster cluster, String orders, String... options) {
         try (SearchSession session = openSession(cluster)) {
-            return session.runSearch(orders);
+            return session.runSearch(orders, options);
         } catch (SQLException e) {
             throw new AssertionError(e);
         }

@@ -1,5 +1,10 @@
 package io.arimadb.testing.search;
 
+import io.arimadb.cli.client.Client;
+import static org.awaitility.Awaitility.await;
+import com.google.common.collect.Lists;
+import java.util.concurrent.FutureTask;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -55,7 +60,43 @@ class LikelihoodSearchTest {
         try (var session = new SearchSession(ProcessCluster.getShared().connect(), "likelihood_" + gaps.ordinal())) {
             session.loadShuffled(readings, 1);
 
-            assertSequentialFits(session.runSearch(ORDERS, "on_gap => 'likelihood'"), readings, FitOptions.DEFAULT);
+            assertSequentialFits(session.runSearch(ORDERS), readings, FitOptions.DEFAULT);
+        }
+    }
+
+    @Test
+    void exactLikelihoodMatchesTheSequentialFitWithAndWithoutGaps() throws Exception {
+        FitOptions options = FitOptions.DEFAULT.withMethod(FitOptions.Method.ML);
+        for (Readings readings : List.of(SearchSession.generateReadings(3000), createReadings(Gaps.SEGMENTS))) {
+            try (var session = new SearchSession(ProcessCluster.getShared().connect(), "exact_" + readings.count())) {
+                session.loadShuffled(readings, 1);
+
+                assertSequentialFits(session.runSearch("(1,1,1); (1,1,0)(1,0,0)[12]", "method => 'ml'"), readings, options);
+            }
+        }
+    }
+
+    /** The worker is killed after the first pass of the second search, which takes dozens. */
+    @Test
+    void workerThatIsKilledDuringTheFitChangesNoBit() throws Exception {
+        String orders = "(2,1,1); (1,1,0)(0,1,1)[12]";
+        try (var cluster = ProcessCluster.start(1, 3);
+                var session = new SearchSession(cluster.connect(), "readings");
+                var observer = new Client(cluster.connect())) {
+            session.loadShuffled(createReadings(Gaps.SEGMENTS), 1);
+            List<SearchSession.Fit> expected = session.runSearch(orders);
+            var search = new FutureTask<>(() -> session.runSearch(orders));
+
+            Thread.startVirtualThread(search);
+            await().atMost(Duration.ofMinutes(1))
+                    .pollInterval(Duration.ofMillis(5))
+                    .until(() -> observer.executeQuery("SELECT DISTINCT search_id FROM arima_iterations").rows().size() == 2);
+            cluster.getWorkers().get(0).kill();
+
+            assertThat(expected).allMatch(fit -> fit.error() == null);
+            assertThat(search.get())
+                    .extracting(SearchSession.Fit::estimates)
+                    .isEqualTo(Lists.transform(expected, SearchSession.Fit::estimates));
         }
     }
 
@@ -74,7 +115,7 @@ class LikelihoodSearchTest {
                     model.getArCoefficients(0), model.getMaCoefficients(0), new double[] {model.getLogLikelihood()});
 
             assertThat(fit.error()).as(fit.model()).isNull();
-            assertThat(fit.rowCount()).isEqualTo(model.rowCount());
+            assertThat(fit.rowCount()).isEqualTo(readings.count());
             assertThat(fit.estimates()).hasSameSizeAs(expected);
             for (int i = 0; i < expected.length; i++) {
                 assertThat(fit.estimates().get(i))

@@ -48,7 +48,7 @@ class MissingReadingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"8, DRAW", "500, DRAW", "100000, DRAW", "8, BRIDGE", "500, BRIDGE"})
+    @CsvSource({"8, LIKELIHOOD", "100000, LIKELIHOOD", "8, DRAW", "500, DRAW", "100000, DRAW", "8, BRIDGE", "500, BRIDGE"})
     void everyFunctionMatchesTheLocalComputationInAnyChunks(int chunkRows, OnGap onGap) throws Exception {
         Readings readings = generateIrregularReadings();
         long lastKey = readings.keys()[5000];
@@ -65,7 +65,7 @@ class MissingReadingsTest {
             Result fit = query(
                     session,
                     "SELECT fit_id, row_count, log_likelihood FROM arima_fit('%s', 'value', '(1,1,1)', time_to => "
-                            + lastKey + (onGap == OnGap.DRAW ? ")" : ", on_gap => 'bridge')"));
+                            + lastKey + (onGap == OnGap.LIKELIHOOD ? ")" : ", on_gap => '" + onGap + "')"));
             String fitId = fit.values.getFirst();
 
             assertThat(fit.warnings).containsOnlyOnce(fitted.plan().warning());
