@@ -33,6 +33,7 @@ final class FitGroup {
     private final Queue<RunningFit> unstartedFits;
     private final AtomicInteger unfinishedCount;
     private volatile SeriesPhase seriesPhase = SeriesPhase.Step.PLANNING;
+    private volatile String durationNotice = "";
 
     FitGroup(List<RunningFit> fits, FitOptions options, Consumer<FitOutcome> outcomeListener) {
         this.fits = fits;
@@ -74,13 +75,18 @@ final class FitGroup {
         SeriesPhase phase = seriesPhase;
         for (RunningFit fit : fits) {
             ProgressResponse.Fit.Builder progress = fit.getProgress(includePasses);
-            response.putFits(
-                    fit.getFitId(),
-                    (phase == SeriesPhase.Step.FITTING ? progress : progress.setPhase(phase.getDescription())).build());
+            progress.setPhase(
+                    phase == SeriesPhase.Step.FITTING ? progress.getPhase() + durationNotice : phase.getDescription());
+            response.putFits(fit.getFitId(), progress.build());
         }
     }
 
     private void runThreads(TableSeries series) {
+        durationNotice = LikelihoodDuration.formatNotice(
+                fits.stream().map(RunningFit::getOrder).toList(),
+                series.getRowCount(),
+                series.getFilledRowCount(),
+                series.getCoreCount());
         long bytesPerThread = unstartedFits.stream()
                 .mapToLong(fit -> Estimator.estimateThreadBytes(fit.getOrder()))
                 .max()

@@ -47,6 +47,7 @@ final class DistributedSeries implements TableSeries {
             PassBatcher batcher,
             SeriesMemory memory,
             int workerCount,
+            int coreCount,
             Supplier<int[]> defaultChunkRowCounts) {}
 
     private DistributedSeries(
@@ -154,6 +155,11 @@ final class DistributedSeries implements TableSeries {
     @Override
     public long getBytesRedistributed() {
         return shared.runner.context().getBytesRedistributed();
+    }
+
+    @Override
+    public int getCoreCount() {
+        return Math.max(1, Math.min(shared.coreCount, getChunkCount()));
     }
 
     @Override

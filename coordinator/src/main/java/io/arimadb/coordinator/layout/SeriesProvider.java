@@ -134,6 +134,7 @@ public final class SeriesProvider implements SeriesSource {
                                 new PassBatcher(runner::startPass, passDuration),
                                 memory,
                                 workers.size(),
+countCores(workers),
                                 () -> defaultRowCounts.get(() -> countDefaultChunkRows(context, assembler, sequence)));
                     },
                     () -> {
@@ -202,9 +203,13 @@ public final class SeriesProvider implements SeriesSource {
         return workers;
     }
 
+    private static int countCores(Collection<WorkerStatus> workers) {
+        return workers.stream().mapToInt(WorkerStatus::coreCount).sum();
+    }
+
     /** A fit waits for the others at most as long as a pass of its own would take. */
     private static Duration estimatePassDuration(long rowCount, int chunkCount, Collection<WorkerStatus> workers) {
-        int coreCount = workers.stream().mapToInt(WorkerStatus::coreCount).sum();
+        int coreCount = countCores(workers);
         long scanNanos = SCAN_NANOS_PER_ROW * rowCount / Math.max(1, Math.min(coreCount, chunkCount));
         long fanOutNanos = MESSAGE_NANOS * Math.min(workers.size(), chunkCount);
         return Duration.ofNanos(Math.clamp(scanNanos + fanOutNanos, MIN_COLLECTION_NANOS, MAX_COLLECTION_NANOS));

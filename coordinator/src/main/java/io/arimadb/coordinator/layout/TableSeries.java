@@ -34,6 +34,9 @@ public interface TableSeries extends ChunkedSeries, TimedSeries, AutoCloseable {
 
     long getBytesRedistributed();
 
+    /** Returns the number of the workers' cores that a pass can use. */
+    int getCoreCount();
+
     /** Reserves {@code bytesPerThread} for at most {@code maxCount} threads until the close, and returns how many may run. */
     int reserveThreads(int maxCount, long bytesPerThread);
 

@@ -165,6 +165,11 @@ final class LocalSeriesSource implements SeriesSource {
         }
 
         @Override
+        public int getCoreCount() {
+            return 1;
+        }
+
+        @Override
         public long getRowCount() {
             return rows.getRowCount();
         }

@@ -1,5 +1,6 @@
 package io.arimadb.testing.history;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.common.ArimadbException;
@@ -22,15 +23,20 @@ public final class Workload implements AutoCloseable {
     private static final int TABLE_COUNT = 5;
     private static final int RECENT_SEARCH_COUNT = 8;
     private static final Duration OVERLAP_INTERVAL = Duration.ofMillis(500);
+    private static final Duration GAP_SEARCH_INTERVAL = Duration.ofSeconds(5);
+    private static final int GAPPED_ROW_COUNT = 4000;
 
     private final Endpoint endpoint;
     private final WorkloadOptions options;
     private final SplittableRandom seeds;
     private final SplittableRandom overlapRandom;
+    private final SplittableRandom gapRandom;
+    private final WorkloadTable gappedTable;
     private final TableNames names = new TableNames();
     private final Queue<Event> events = new ConcurrentLinkedQueue<>();
     private final List<WorkloadTable> tables = new CopyOnWriteArrayList<>();
     private final List<Event.Submission> searches = new CopyOnWriteArrayList<>();
+    private final List<Event.Submission> gapSearches = new CopyOnWriteArrayList<>();
 
     /** Creates and loads the tables. */
     public Workload(Endpoint endpoint, WorkloadOptions options) {
@@ -40,11 +46,20 @@ public final class Workload implements AutoCloseable {
         this.overlapRandom = new SplittableRandom(~options.seed());
         try (WorkloadClient client = new WorkloadClient(endpoint, events::add, seeds.split())) {
             for (int index = 0; index < TABLE_COUNT; index++) {
-                tables.add(client.createTable(names::createName, getRowCount(index), LoadOrder.SHUFFLED_ROWS)
-                        .orElseThrow(() -> new ArimadbException(
-                                ErrorCode.UNAVAILABLE, "cannot create a table: " + Iterables.getLast(events))));
+                tables.add(createShuffledTable(client, getRowCount(index)));
             }
         }
+        gapRandom = new SplittableRandom(Long.reverse(options.seed()) + 1);
+        try (WorkloadClient client = new WorkloadClient(endpoint, events::add, gapRandom.split())) {
+            gappedTable = createShuffledTable(client, GAPPED_ROW_COUNT);
+            client.commitGapsWithRetries(gappedTable);
+        }
+    }
+
+    private WorkloadTable createShuffledTable(WorkloadClient client, int rowCount) {
+        return client.createTable(names::createName, rowCount, LoadOrder.SHUFFLED_ROWS)
+                .orElseThrow(() ->
+                        new ArimadbException(ErrorCode.UNAVAILABLE, "cannot create a table: " + Iterables.getLast(events)));
     }
 
     /** Returns once the duration has passed and each client's last operation has ended. */
@@ -69,6 +84,7 @@ public final class Workload implements AutoCloseable {
             }
         }));
         clients.add(() -> runOverlappingWrites(condition));
+        clients.add(() -> runSearchesWithGaps(condition));
         Concurrently.applyToEach(clients, clients.size(), Runnable::run);
     }
 
@@ -79,6 +95,19 @@ public final class Workload implements AutoCloseable {
             while (condition.getAsBoolean()) {
                 writes.runRound();
                 Blocking.sleep(OVERLAP_INTERVAL);
+            }
+        }
+    }
+
+    /** The other tables have few gaps, and most of their searches name another policy than the default. */
+    private void runSearchesWithGaps(BooleanSupplier condition) {
+        try (WorkloadClient client = new WorkloadClient(endpoint, events::add, gapRandom.split())) {
+            for (long dueNanos = Interval.readClock(); condition.getAsBoolean(); Blocking.sleep(OVERLAP_INTERVAL)) {
+                if (Interval.readClock() >= dueNanos) {
+                    client.submitSearch(gappedTable, gappedTable.createDefaultSearch(gapRandom))
+                            .ifPresent(gapSearches::add);
+                    dueNanos = Interval.readClock() + GAP_SEARCH_INTERVAL.toNanos();
+                }
             }
         }
     }
@@ -112,8 +141,9 @@ public final class Workload implements AutoCloseable {
                                     .distinct()
                                     .toList(),
                     client::scanTableWithRetries);
-            runUntilTimeout(searches, client::readFinalState);
-            client.listFits(searches);
+            List<Event.Submission> allSearches = ImmutableList.copyOf(Iterables.concat(searches, gapSearches));
+            runUntilTimeout(allSearches, client::readFinalState);
+            client.listFits(allSearches);
         }
         return new History(events);
     }

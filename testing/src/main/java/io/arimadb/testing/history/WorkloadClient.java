@@ -91,6 +91,10 @@ final class WorkloadClient implements AutoCloseable {
         }
     }
 
+    void commitGapsWithRetries(WorkloadTable table) {
+        session.sendWithRetries(table.getName(), () -> runTransaction(table, table.createGaps(random), Ending.COMMIT));
+    }
+
     void commitEmptyChangeWithRetries(WorkloadTable table) {
         session.sendWithRetries(
                 table.getName(), () -> runTransaction(table, Optional.of(table.createEmptyChange()), Ending.COMMIT));

@@ -34,6 +34,9 @@ public final class WorkloadTable {
 
     private static final int MAX_SETTLED_DAY_COUNT = 8000;
 
+    private static final int GAP_COUNT = 40;
+    private static final int LONG_GAP_LENGTH = 300;
+
     private final String name;
     private final int initialRowCount;
     private final double[] series;
@@ -66,6 +69,17 @@ public final class WorkloadTable {
 
     synchronized Change createInitialChange(RandomGenerator random) {
         return lockChange(Change.Kind.APPEND, List.of(Range.closedOpen(0, initialRowCount)), random);
+    }
+
+    /** Deletes single keys and runs of keys all over the series, and one run that is long enough to end a segment. */
+    synchronized Optional<Change> createGaps(RandomGenerator random) {
+        RangeSet<Integer> gaps = TreeRangeSet.create();
+        for (int index = 0; index < GAP_COUNT; index++) {
+            int length = index == 0 ? LONG_GAP_LENGTH : index % 4 == 0 ? 1 + random.nextInt(2 * PERIOD) : 1;
+            int firstKey = random.nextInt(endKey - length);
+            gaps.add(Range.closedOpen(firstKey, firstKey + length));
+        }
+        return tryLockChange(Change.Kind.DELETE, gaps.asRanges().stream(), random);
     }
 
     /** Returns empty if the chosen keys are locked. */
@@ -107,6 +121,11 @@ public final class WorkloadTable {
                     default -> OnGap.IGNORE;
                 },
                 random.nextInt(3) != 0);
+    }
+
+    /** Returns a search with the default gap policy. */
+    SearchSpec createDefaultSearch(RandomGenerator random) {
+        return new SearchSpec(ORDER_LISTS.get(random.nextInt(ORDER_LISTS.size())), 0, null, true);
     }
 
     private Optional<Change> createRangeChange(RandomGenerator random) {

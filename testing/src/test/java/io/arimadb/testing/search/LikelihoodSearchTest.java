@@ -1,5 +1,6 @@
 package io.arimadb.testing.search;
 
+import org.junit.jupiter.api.Test;
 import io.arimadb.cli.client.Client;
 import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Lists;
