@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.fit;
 
-import io.arimadb.model.FitOptions;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
@@ -14,6 +13,7 @@ import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.coordinator.table.LoggedTransactions;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.Correlogram;
@@ -109,7 +109,8 @@ final class Analysis {
         AnalysisResponse response = switch (request.getKindCase()) {
             case FORECAST -> callWithFilterMemory(series, series.getRowCount(), () -> computeForecast(table, series));
             case BACKTEST ->
-                AnalysisResults.toResponse(callWithFilterMemory(series, fittedRowCount, () -> runBacktest(series, fittedRowCount)));
+                AnalysisResults.toResponse(
+                        callWithFilterMemory(series, fittedRowCount, () -> runBacktest(series, fittedRowCount)));
             case CORRELOGRAM_MAX_LAG -> AnalysisResults.toResponse(computeCorrelogram(series));
             case WRITE_RESIDUALS -> writeResiduals(series, () -> blockReserver.apply(request.getWriteResiduals()));
             case MAX_DEFECT_COUNT -> AnalysisResults.toResponse(series.listDefects(request.getMaxDefectCount()));
@@ -192,7 +193,8 @@ final class Analysis {
         TableSeries rows = series.hasGaps() ? series.markGaps(Forecaster.getPeriod(model)) : series;
         AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
         if (series.hasGaps() || getMethod() != FitOptions.Method.CSS) {
-            GapResiduals task = GapResiduals.createTask(model, rows.getRowCount()).withMethod(getMethod());
+            GapResiduals task =
+                    GapResiduals.createTask(model, rows.getRowCount()).withMethod(getMethod());
             return response.addAllBlocks(rows.writeOutputs(task, List.of(), targetSupplier))
                     .build();
         }

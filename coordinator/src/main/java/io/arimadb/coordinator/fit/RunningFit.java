@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.fit;
 
-import io.arimadb.model.FitOptions;
 import com.google.common.collect.EvictingQueue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -9,6 +8,7 @@ import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.coordinator.pass.PassReport;
 import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitPhase;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
@@ -45,8 +45,9 @@ final class RunningFit implements FitListener {
     private final StoredPass.Builder nextPass = StoredPass.newBuilder().setPass(1);
     private volatile FitPhase phase = FitPhase.QUEUED;
 
-    private RunningFit(long fitId, Order order, CommonRows commonRows, FitOptions.Method method, ResolvedOptions options) {
-this.method = method;
+    private RunningFit(
+            long fitId, Order order, CommonRows commonRows, FitOptions.Method method, ResolvedOptions options) {
+        this.method = method;
         this.fitId = fitId;
         this.order = order;
         this.commonRows = commonRows;
@@ -61,7 +62,12 @@ this.method = method;
                 search.definition().getOrdersList().stream().map(Order::parse).toList(), request.fitOptions());
         ResolvedOptions options = new ResolvedOptions(search);
         return fitIds.stream()
-                .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId)), commonRows, request.fitOptions().method(), options))
+                .map(fitId -> new RunningFit(
+                        fitId,
+                        Order.parse(search.getOrder(fitId)),
+                        commonRows,
+                        request.fitOptions().method(),
+                        options))
                 .collect(Collectors.groupingBy(
                         fit -> series.withOnGap(options.getOnGap(fit.fitId)).resolveFor(fit.order)));
     }
@@ -83,7 +89,8 @@ this.method = method;
             Forecaster.EndState endState = Forecaster.computeEndState(
                     FitResult.toForecastModel(
                             model, series.getPlan().statistics().readingCount()),
-                    series, method);
+                    series,
+                    method);
             FitResult result = new FitResult(
                     model,
                     RankScores.compute(

@@ -134,7 +134,7 @@ public final class SeriesProvider implements SeriesSource {
                                 new PassBatcher(runner::startPass, passDuration),
                                 memory,
                                 workers.size(),
-countCores(workers),
+                                countCores(workers),
                                 () -> defaultRowCounts.get(() -> countDefaultChunkRows(context, assembler, sequence)));
                     },
                     () -> {

@@ -53,7 +53,10 @@ public final class SearchOptions {
 
     /** The default can depend on the order, so a search stores it for each fit. */
     public static final SearchOption<OnGap> ON_GAP = new SearchOption<>(
-            "on_gap", createEnum(OnGap.class), Scope.VALUES, "How the fit treats missing readings. Default: draw.");
+            "on_gap",
+            createEnum(OnGap.class),
+            Scope.VALUES,
+            "How the fit treats missing readings. Default: likelihood.");
 
     public static final SearchOption<Method> METHOD = new SearchOption<>(
                     "method",

@@ -21,6 +21,7 @@ class LikelihoodDurationTest {
         assertThat(LikelihoodDuration.formatNotice(WEEKLY, 52_608, 526, 1)).isEmpty();
         assertThat(LikelihoodDuration.formatNotice(OrderList.parse("(0..3,1,0..2)"), 100_000_000, 1_000_000, 32))
                 .isEmpty();
-        assertThat(LikelihoodDuration.formatNotice(WEEKLY, 3_000_000_000L, 0, 1)).isEmpty();
+        assertThat(LikelihoodDuration.formatNotice(WEEKLY, 3_000_000_000L, 0, 1))
+                .isEmpty();
     }
 }

@@ -1,7 +1,7 @@
 package io.arimadb.model.diagnostics;
 
-import io.arimadb.model.FitOptions;
 import io.arimadb.model.Arguments;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.Forecaster;
@@ -43,7 +43,8 @@ public final class Correlogram {
     }
 
     /** Returns the correlogram of the residuals of {@code model} on {@code series}, without the conditioning rows. */
-    public static List<CorrelogramLag> ofResiduals(FittedModel model, TimedSeries series, FitOptions.Method method, int maxLag) {
+    public static List<CorrelogramLag> ofResiduals(
+            FittedModel model, TimedSeries series, FitOptions.Method method, int maxLag) {
         if (method == FitOptions.Method.CSS && !series.hasGaps()) {
             return ofResiduals(model, series.getValues(), maxLag);
         }

@@ -1,10 +1,10 @@
 package io.arimadb.model.diagnostics;
 
-import io.arimadb.model.FitOptions;
 import com.google.common.primitives.Doubles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.GapResiduals;
@@ -38,7 +38,8 @@ public record GapProducts(
     }
 
     static Autocovariances ofResiduals(ChunkedSeries series, FittedModel model, FitOptions.Method method, int maxLag) {
-        GapResiduals residuals = GapResiduals.createTask(model, series.getRowCount()).withMethod(method);
+        GapResiduals residuals =
+                GapResiduals.createTask(model, series.getRowCount()).withMethod(method);
         return toAutocovariances(new GapProducts(Differencing.NONE, residuals, maxLag + 1, 0).computeSums(series), 0);
     }
 

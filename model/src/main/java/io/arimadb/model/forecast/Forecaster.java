@@ -1,9 +1,9 @@
 package io.arimadb.model.forecast;
 
-import io.arimadb.model.FitOptions;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.series.ChunkedSeries;

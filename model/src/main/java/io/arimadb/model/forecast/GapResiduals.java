@@ -1,10 +1,10 @@
 package io.arimadb.model.forecast;
 
-import io.arimadb.model.likelihood.LikelihoodSpec;
-import io.arimadb.model.FitOptions;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
+import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;

@@ -1,17 +1,17 @@
 package io.arimadb.model.forecast;
 
-import io.arimadb.model.likelihood.LikelihoodSpec;
-import io.arimadb.model.likelihood.ExpandedModel;
-import io.arimadb.model.series.GapRule;
-import io.arimadb.model.LagPolynomials;
-import io.arimadb.model.Order;
-import org.jspecify.annotations.Nullable;
-import org.apache.commons.numbers.core.DD;
 import com.google.common.primitives.Doubles;
 import io.arimadb.common.Blocking;
+import io.arimadb.model.LagPolynomials;
+import io.arimadb.model.Order;
+import io.arimadb.model.likelihood.ExpandedModel;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.series.GapRule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.commons.numbers.core.DD;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a model to one segment of values, of which some are missing (NaN). Element {@code i} of its state is what the rows so far

@@ -1,22 +1,27 @@
 package io.arimadb.model.forecast;
 
-import io.arimadb.model.likelihood.filter.StationaryCovariance;
-import io.arimadb.model.likelihood.ExpandedModel;
-import io.arimadb.model.ModelSpec;
 import io.arimadb.model.DoubleDoubles;
-import org.apache.commons.numbers.core.DD;
-import java.util.Optional;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.LagPolynomials;
+import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
+import io.arimadb.model.likelihood.ExpandedModel;
+import io.arimadb.model.likelihood.filter.StationaryCovariance;
 import java.util.Arrays;
+import java.util.Optional;
+import org.apache.commons.numbers.core.DD;
 
 /**
  * A model on the undifferenced series: {@code valuePolynomial(B) y = intercept + residualPolynomial(B) e}.
  *
  * @param valuePolynomial the product of the AR and the differencing polynomials
  */
-record ModelEquation(Order order, double[] coefficients, SparsePolynomial valuePolynomial, SparsePolynomial residualPolynomial, double intercept) {
+record ModelEquation(
+        Order order,
+        double[] coefficients,
+        SparsePolynomial valuePolynomial,
+        SparsePolynomial residualPolynomial,
+        double intercept) {
     /** The most rows that a filter reads to forget its start. */
     static final int MAX_WARM_UP_LENGTH = 1 << 18;
 

@@ -1,6 +1,5 @@
 package io.arimadb.model.forecast;
 
-import io.arimadb.model.series.GapRule;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GapLayout;
@@ -9,6 +8,7 @@ import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
 
@@ -120,7 +120,8 @@ record RecentReadings(double[] values, boolean startsSeries) {
         SegmentFilter filter = new SegmentFilter(equation, dependsOnStart, Double.NaN);
         int capacity = ResidualWindow.getCapacity(model);
         int firstRow = findLongGap(
-                GapRule.of(model.order()), findLastReadings(capacity + model.order().getConditioningRowCount()));
+                GapRule.of(model.order()),
+                findLastReadings(capacity + model.order().getConditioningRowCount()));
         int row = filter.skipRows(values, firstRow, findLastReadings(capacity));
         ResidualWindow residuals = new ResidualWindow(model, values, row);
         for (; row < values.length; row++) {

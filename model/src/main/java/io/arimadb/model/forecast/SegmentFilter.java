@@ -1,6 +1,7 @@
 package io.arimadb.model.forecast;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import io.arimadb.model.Arguments;
 import io.arimadb.model.series.GapRule;

@@ -11,10 +11,10 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.TestSeries;
 import io.arimadb.model.estimator.Estimator;
-import io.arimadb.model.readings.TestReadings;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.RowFilter;
 import io.arimadb.model.plan.TimedSeries;
+import io.arimadb.model.readings.TestReadings;
 import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.SeriesRows;
 import java.util.Arrays;
@@ -27,12 +27,21 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Forecasts and residuals start each segment as the likelihood does. */
 class ForecastStartTest {
-    private static final double[] MONTHS = {232.7, 239.7, 220.5, 181.2, 166.2, 161.7, 155.7, 156.4, 176.7, 186, 210.7, 223.2, 229.4, 223.1, 193.5, 181, 161.6, 147.4, 137.1, 150.3, 169.5, 175, 208.4, 211.5, 217.7, 218.6, 199.8, 180.5, 143.5, 141.6, 134.9, 137.9, 152.4, 171.9, 192.4, 208.7, 214.6, 205.6, 205.3, 162.8, 148.8, 129.2, 127.9, 133.3, 156.6, 179.3, 200.2, 213.7};
+    private static final double[] MONTHS = {
+        232.7, 239.7, 220.5, 181.2, 166.2, 161.7, 155.7, 156.4, 176.7, 186, 210.7, 223.2, 229.4, 223.1, 193.5, 181,
+        161.6, 147.4, 137.1, 150.3, 169.5, 175, 208.4, 211.5, 217.7, 218.6, 199.8, 180.5, 143.5, 141.6, 134.9, 137.9,
+        152.4, 171.9, 192.4, 208.7, 214.6, 205.6, 205.3, 162.8, 148.8, 129.2, 127.9, 133.3, 156.6, 179.3, 200.2, 213.7
+    };
 
     /** R's {@code predict} on {@code arima(x, c(0, 1, 1), list(order = c(0, 1, 1), period = 12), method = "CSS", kappa = 1e10)}. */
-    private static final double[] R_FORECASTS = {212.2228, 209.1682, 194.7710, 164.9803, 143.6991, 132.4723, 127.1101, 132.6393, 152.2812, 168.3024, 192.3007, 204.2474, 207.1309, 204.0763};
+    private static final double[] R_FORECASTS = {
+        212.2228, 209.1682, 194.7710, 164.9803, 143.6991, 132.4723, 127.1101, 132.6393, 152.2812, 168.3024, 192.3007,
+        204.2474, 207.1309, 204.0763
+    };
 
-    private static final double[] R_STANDARD_ERRORS = {8.0837, 8.2257, 8.3653, 8.5027, 8.6378, 8.7709, 8.9020, 9.0311, 9.1585, 9.2841, 9.4080, 9.5303, 10.5115, 10.7061};
+    private static final double[] R_STANDARD_ERRORS = {
+        8.0837, 8.2257, 8.3653, 8.5027, 8.6378, 8.7709, 8.9020, 9.0311, 9.1585, 9.2841, 9.4080, 9.5303, 10.5115, 10.7061
+    };
 
     @Test
     void shortSeasonalSeriesForecastsAsInR() {
@@ -115,7 +124,10 @@ class ForecastStartTest {
                 .getFirst();
 
         assertThat(Arrays.stream(residuals).filter(Double::isFinite).toArray())
-                .containsExactly(expected, within(1e-6 * Arrays.stream(expected).map(Math::abs).max().orElseThrow()));
+                .containsExactly(
+                        expected,
+                        within(1e-6
+                                * Arrays.stream(expected).map(Math::abs).max().orElseThrow()));
         if (method == FitOptions.Method.ML) {
             int lastRow = rows.getRowCount() - 1;
             ForecastStep step = forecastStep(model, Arrays.copyOf(values, values.length - 1));

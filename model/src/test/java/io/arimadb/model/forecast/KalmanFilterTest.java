@@ -1,10 +1,10 @@
 package io.arimadb.model.forecast;
 
-import com.google.common.primitives.Doubles;
-import io.arimadb.model.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.primitives.Doubles;
+import io.arimadb.model.Order;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;

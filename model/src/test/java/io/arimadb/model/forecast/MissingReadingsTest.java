@@ -1,11 +1,11 @@
 package io.arimadb.model.forecast;
 
-import io.arimadb.model.FitOptions.Method;
 import static io.arimadb.model.readings.TestReadings.toTimedSeries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.arimadb.model.FitOptions.Method;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.TestSeries;
@@ -48,7 +48,8 @@ class MissingReadingsTest {
         values[2997] = MISSING;
         TimedSeries series = toTimedSeries(values, 3);
 
-        FilteredState state = Forecaster.computeEndState(model, series, Method.CSS).filteredState();
+        FilteredState state =
+                Forecaster.computeEndState(model, series, Method.CSS).filteredState();
 
         assertThat(state.gapVariances()).hasSizeLessThan(200);
         assertThat(Forecaster.forecast(model, state, 5000, 0.9))
@@ -62,10 +63,13 @@ class MissingReadingsTest {
     void anOldGapDoesNotChangeTheStoredState() {
         FittedModel model = createModel("(1,0,1)", 0.5, 0.3);
         double[] values = TestSeries.simulateAr1(5000, 1);
-        ForecastStep expected = Forecaster.forecastFromEnd(model, toTimedSeries(values, 1), 1, 0.9).steps().getFirst();
+        ForecastStep expected = Forecaster.forecastFromEnd(model, toTimedSeries(values, 1), 1, 0.9)
+                .steps()
+                .getFirst();
         values[100] = MISSING;
 
-        FilteredState state = Forecaster.computeEndState(model, toTimedSeries(values, 1), Method.CSS).filteredState();
+        FilteredState state = Forecaster.computeEndState(model, toTimedSeries(values, 1), Method.CSS)
+                .filteredState();
 
         assertThat(state.gapVariances()).containsExactly(0);
         assertThat(Forecaster.forecast(model, state, 1, 0.9).getFirst().forecast())

@@ -1,6 +1,5 @@
 package io.arimadb.model.forecast;
 
-import io.arimadb.model.FitOptions.Method;
 import static io.arimadb.model.FitAssertions.fitSequential;
 import static io.arimadb.model.TestSeries.applyFactor;
 import static io.arimadb.model.TestSeries.simulateAr1;
@@ -11,6 +10,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.FitOptions.Method;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.generator.SeriesGenerator;
@@ -140,8 +140,8 @@ class RecentVarianceTest {
         }
         FittedModel model = fitSequential(values, "(0,1,0)");
 
-        RecentVariance variance =
-                Forecaster.computeEndState(model, toTimedSeries(values, 1), Method.CSS).recentVariance();
+        RecentVariance variance = Forecaster.computeEndState(model, toTimedSeries(values, 1), Method.CSS)
+                .recentVariance();
 
         assertThat(variance.quantiles().asList()).isNotEmpty().allMatch(quantile -> quantile > 0);
         assertThat(variance.ratios().asList()).allMatch(ratio -> ratio > 0);
@@ -164,7 +164,8 @@ class RecentVarianceTest {
         Arrays.fill(values, 7000, values.length, 1);
         FittedModel model = fitSequential(values, "(0,1,0)");
 
-        assertThat(Forecaster.computeEndState(model, toTimedSeries(values, 1), Method.CSS).recentVariance())
+        assertThat(Forecaster.computeEndState(model, toTimedSeries(values, 1), Method.CSS)
+                        .recentVariance())
                 .isEqualTo(RecentVariance.POOLED);
     }
 

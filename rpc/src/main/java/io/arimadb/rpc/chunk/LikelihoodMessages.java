@@ -1,13 +1,13 @@
 package io.arimadb.rpc.chunk;
 
-import io.arimadb.rpc.proto.GapResidualsMessage;
-import io.arimadb.model.forecast.GapResiduals;
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.FilterTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.rpc.proto.FilterTaskMessage;
+import io.arimadb.rpc.proto.GapResidualsMessage;
 import io.arimadb.rpc.proto.GapSolverTaskMessage;
 import io.arimadb.rpc.proto.LikelihoodSpecMessage;
 import io.arimadb.rpc.proto.RecurrenceMessage;

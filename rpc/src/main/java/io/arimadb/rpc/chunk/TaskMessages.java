@@ -21,7 +21,6 @@ import io.arimadb.model.summary.ResidualSummaryTask;
 import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.proto.ChunkTaskMessage;
 import io.arimadb.rpc.proto.GapProductsMessage;
-import io.arimadb.rpc.proto.GapResidualsMessage;
 import io.arimadb.rpc.proto.RecurrenceMessage;
 import io.arimadb.rpc.proto.RecurrenceTaskMessage;
 import io.arimadb.rpc.proto.ResidualRangeTaskMessage;

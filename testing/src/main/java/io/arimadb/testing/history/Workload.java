@@ -58,8 +58,8 @@ public final class Workload implements AutoCloseable {
 
     private WorkloadTable createShuffledTable(WorkloadClient client, int rowCount) {
         return client.createTable(names::createName, rowCount, LoadOrder.SHUFFLED_ROWS)
-                .orElseThrow(() ->
-                        new ArimadbException(ErrorCode.UNAVAILABLE, "cannot create a table: " + Iterables.getLast(events)));
+                .orElseThrow(() -> new ArimadbException(
+                        ErrorCode.UNAVAILABLE, "cannot create a table: " + Iterables.getLast(events)));
     }
 
     /** Returns once the duration has passed and each client's last operation has ended. */

@@ -191,14 +191,15 @@ class FitMemoryTest {
     }
 
     /** Runs the statements on a new cluster and then the searches, concurrently. Its processes must survive them. */
-    private static List<List<Fit>> runSearches(int chunkRows, List<String> statements, List<String> orderLists, String... options)
-            throws SQLException {
+    private static List<List<Fit>> runSearches(
+            int chunkRows, List<String> statements, List<String> orderLists, String... options) throws SQLException {
         try (ProcessCluster cluster = startCluster(chunkRows, "-Xmx256m");
                 SearchSession session = openSession(cluster)) {
             for (String statement : statements) {
                 session.execute(statement);
             }
-            List<List<Fit>> searches = TaskGroup.mapConcurrently(orderLists, orders -> runSearch(cluster, orders, options));
+            List<List<Fit>> searches =
+                    TaskGroup.mapConcurrently(orderLists, orders -> runSearch(cluster, orders, options));
             assertThat(cluster.getCoordinators()).allMatch(ProcessNode::isRunning);
             assertThat(cluster.getWorkers()).allMatch(ProcessNode::isRunning);
             return searches;

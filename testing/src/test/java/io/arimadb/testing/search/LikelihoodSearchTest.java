@@ -1,15 +1,12 @@
 package io.arimadb.testing.search;
 
-import org.junit.jupiter.api.Test;
-import io.arimadb.cli.client.Client;
-import static org.awaitility.Awaitility.await;
-import com.google.common.collect.Lists;
-import java.util.concurrent.FutureTask;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
+import io.arimadb.cli.client.Client;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
@@ -21,12 +18,15 @@ import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.testing.ProcessCluster;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -72,7 +72,8 @@ class LikelihoodSearchTest {
             try (var session = new SearchSession(ProcessCluster.getShared().connect(), "exact_" + readings.count())) {
                 session.loadShuffled(readings, 1);
 
-                assertSequentialFits(session.runSearch("(1,1,1); (1,1,0)(1,0,0)[12]", "method => 'ml'"), readings, options);
+                assertSequentialFits(
+                        session.runSearch("(1,1,1); (1,1,0)(1,0,0)[12]", "method => 'ml'"), readings, options);
             }
         }
     }
@@ -91,7 +92,10 @@ class LikelihoodSearchTest {
             Thread.startVirtualThread(search);
             await().atMost(Duration.ofMinutes(1))
                     .pollInterval(Duration.ofMillis(5))
-                    .until(() -> observer.executeQuery("SELECT DISTINCT search_id FROM arima_iterations").rows().size() == 2);
+                    .until(() -> observer.executeQuery("SELECT DISTINCT search_id FROM arima_iterations")
+                                    .rows()
+                                    .size()
+                            == 2);
             cluster.getWorkers().get(0).kill();
 
             assertThat(expected).allMatch(fit -> fit.error() == null);

@@ -1,12 +1,12 @@
 package io.arimadb.testing.search;
 
-import io.arimadb.model.FitOptions.Method;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.FitOptions.Method;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.Correlogram;
@@ -48,7 +48,15 @@ class MissingReadingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"8, LIKELIHOOD", "100000, LIKELIHOOD", "8, DRAW", "500, DRAW", "100000, DRAW", "8, BRIDGE", "500, BRIDGE"})
+    @CsvSource({
+        "8, LIKELIHOOD",
+        "100000, LIKELIHOOD",
+        "8, DRAW",
+        "500, DRAW",
+        "100000, DRAW",
+        "8, BRIDGE",
+        "500, BRIDGE"
+    })
     void everyFunctionMatchesTheLocalComputationInAnyChunks(int chunkRows, OnGap onGap) throws Exception {
         Readings readings = generateIrregularReadings();
         long lastKey = readings.keys()[5000];

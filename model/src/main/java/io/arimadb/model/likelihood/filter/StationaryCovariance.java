@@ -1,12 +1,12 @@
 package io.arimadb.model.likelihood.filter;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import static io.arimadb.model.likelihood.filter.Matrices.copyFrom;
 
+import com.google.common.base.Suppliers;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.likelihood.ExpandedModel;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.apache.commons.numbers.core.DD;
 
 /**
