@@ -29,7 +29,7 @@ final class FollowerLink {
     private long firstScannedIndex;
 
     private String transferId = "";
-    private SnapshotBatcher batcher = new SnapshotBatcher(System::nanoTime);
+    private SnapshotBatcher batcher = new SnapshotBatcher();
 
     FollowerLink(LogAppender appender) {
         this.appender = appender;
@@ -46,7 +46,7 @@ final class FollowerLink {
     synchronized SnapshotBatcher getBatcher(String partTransferId) {
         if (!transferId.equals(partTransferId)) {
             transferId = partTransferId;
-            batcher = new SnapshotBatcher(System::nanoTime);
+            batcher = new SnapshotBatcher();
         }
         return batcher;
     }

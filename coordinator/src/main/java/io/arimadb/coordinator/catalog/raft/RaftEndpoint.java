@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import io.arimadb.rpc.proto.PartReply;
+import io.arimadb.rpc.proto.RequestPart;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -34,6 +36,7 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     private final DiskHistoryStore history;
     private final Admission admission;
     private final SnapshotReceiver snapshotReceiver;
+    private final PartReceiver partReceiver = new PartReceiver(this::handleEntries, this::handleSnapshot);
     private final Function<CatalogPosition, CompletableFuture<?>> positionWatcher;
 
     /** {@code positionWatcher} returns a future of the local state that includes a position. */
@@ -52,47 +55,27 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
 
     @Override
     public void requestVote(RatisMessage message, StreamObserver<RatisMessage> observer) {
-        respondFromRatis(message, observer, content -> {
+        RpcCalls.respond(observer, () -> callRatis(message, content -> {
             RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
             return request.getPreVote()
                     ? handleVote(request)
                     : node.getTransport().runVote(() -> handleVote(request));
-        });
+        }));
     }
 
     @Override
     public void appendEntries(RatisMessage message, StreamObserver<RatisMessage> observer) {
-        respondFromRatis(message, observer, content -> {
-            AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(content);
-            // A keepalive must overtake the slow append for which it is sent.
-            boolean isKeepalive = request.equals(RaftTransport.toKeepalive(request))
-                    && request.getLeaderTerm() == node.getDivision().getInfo().getCurrentTerm();
-            return handleMessage(!isKeepalive, division -> {
-                long term = division.getInfo().getCurrentTerm();
-                // Ratis itself refuses an earlier term than its own, with a reply that makes that leader step down.
-                admission.checkLeader(Math.max(request.getLeaderTerm(), term));
-                if (request.getLeaderTerm() >= term) {
-                    node.getRollbackGuard().checkEntries(division, request.getEntriesList());
-                }
-                if (request.getEntriesCount() > 0) {
-                    removeLogBound(request.getServerRequest());
-                }
-                return division.getRaftServer().appendEntries(limitCommitIndex(request));
-            });
-        });
+        RpcCalls.respond(observer, () -> handleEntries(message));
     }
 
     @Override
     public void installSnapshot(RatisMessage message, StreamObserver<RatisMessage> observer) {
-        respondFromRatis(message, observer, content -> {
-            InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(content);
-            return handleMessage(true, division -> {
-                admission.checkLeader(
-                        Math.max(request.getLeaderTerm(), division.getInfo().getCurrentTerm()));
-                removeLogBound(request.getServerRequest());
-                return snapshotReceiver.receivePart(division, request);
-            });
-        });
+        RpcCalls.respond(observer, () -> handleSnapshot(message));
+    }
+
+    @Override
+    public StreamObserver<RequestPart> sendParts(StreamObserver<PartReply> replies) {
+        return partReceiver.openStream(replies);
     }
 
     @Override
@@ -123,6 +106,39 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
         CompletableFuture<?> watch = positionWatcher.apply(position);
         ((ServerCallStreamObserver<Acknowledgement>) observer).setOnCancelHandler(() -> watch.cancel(false));
         var _ = watch.thenRun(() -> RpcCalls.respond(observer, Acknowledgement::getDefaultInstance));
+    }
+
+    private RatisMessage handleEntries(RatisMessage message) throws IOException {
+        return callRatis(message, content -> {
+            AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(content);
+            // A keepalive must overtake the slow append for which it is sent.
+            boolean isKeepalive = request.equals(RaftTransport.toKeepalive(request))
+                    && request.getLeaderTerm() == node.getDivision().getInfo().getCurrentTerm();
+            return handleMessage(!isKeepalive, division -> {
+                long term = division.getInfo().getCurrentTerm();
+                // Ratis itself refuses an earlier term than its own, with a reply that makes that leader step down.
+                admission.checkLeader(Math.max(request.getLeaderTerm(), term));
+                if (request.getLeaderTerm() >= term) {
+                    node.getRollbackGuard().checkEntries(division, request.getEntriesList());
+                }
+                if (request.getEntriesCount() > 0) {
+                    removeLogBound(request.getServerRequest());
+                }
+                return division.getRaftServer().appendEntries(limitCommitIndex(request));
+            });
+        });
+    }
+
+    private RatisMessage handleSnapshot(RatisMessage message) throws IOException {
+        return callRatis(message, content -> {
+            InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(content);
+            return handleMessage(true, division -> {
+                admission.checkLeader(
+                        Math.max(request.getLeaderTerm(), division.getInfo().getCurrentTerm()));
+                removeLogBound(request.getServerRequest());
+                return snapshotReceiver.receivePart(division, request);
+            });
+        });
     }
 
     /** Ratis takes a missing previous entry for entry 0, and would commit that entry without having compared it. */
@@ -157,17 +173,11 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
                 : handler.apply(division);
     }
 
-    private void respondFromRatis(
-            RatisMessage request,
-            StreamObserver<RatisMessage> observer,
-            CheckedFunction<byte[], MessageLite, IOException> handler) {
-        RpcCalls.respond(observer, () -> {
-            history.checkClusterId(request.getClusterId());
-            node.checkNotWithdrawn();
-            byte[] reply = handler.apply(request.getContent().toByteArray()).toByteArray();
-            return RatisMessage.newBuilder()
-                    .setContent(ByteString.copyFrom(reply))
-                    .build();
-        });
+    private RatisMessage callRatis(RatisMessage request, CheckedFunction<byte[], MessageLite, IOException> handler)
+            throws IOException {
+        history.checkClusterId(request.getClusterId());
+        node.checkNotWithdrawn();
+        byte[] reply = handler.apply(request.getContent().toByteArray()).toByteArray();
+        return RatisMessage.newBuilder().setContent(ByteString.copyFrom(reply)).build();
     }
 }

@@ -34,7 +34,8 @@ final class RaftSettings {
     /** The slowest link over which a large request still arrives in time. */
     private static final long MIN_BYTES_PER_SECOND = 64 << 10;
 
-    static final int SNAPSHOT_PART_BYTES = (int) (MIN_BYTES_PER_SECOND * HEARTBEAT_INTERVAL.toMillis() / 1000);
+    /** The unit of a large request or a snapshot. The slowest link carries one in a heartbeat interval. */
+    static final int PART_BYTES = (int) (MIN_BYTES_PER_SECOND * HEARTBEAT_INTERVAL.toMillis() / 1000);
 
     private RaftSettings() {}
 
@@ -81,8 +82,7 @@ final class RaftSettings {
         RaftServerConfigKeys.Log.setPreallocatedSize(properties, SEGMENT_BYTES);
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
-        // Keepalives queue behind a part, and a leader that steps down meanwhile begins the transfer again.
-        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(SNAPSHOT_PART_BYTES));
+        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(PART_BYTES));
         RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
         // Ratis can only count entries, so it asks after each batch, and RaftStateMachine decides.
         RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);

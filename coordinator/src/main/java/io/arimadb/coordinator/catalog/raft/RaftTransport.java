@@ -67,6 +67,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final DiskHistoryStore history;
     private final RaftNode node;
     private final Map<RaftPeerId, FollowerLink> links = new ConcurrentHashMap<>();
+    private final Map<Integer, RequestSender> sendersByPeerId = new ConcurrentHashMap<>();
     /** The peers that have answered the latest pre-vote. */
     private final Set<Integer> responsivePeerIds = ConcurrentHashMap.newKeySet();
 
@@ -109,6 +110,11 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     long getLastSentTransactionId(int recipientId, CatalogState state) {
         FollowerLink link = links.get(LocalRaftServer.toPeerId(recipientId));
         return link == null ? Long.MAX_VALUE : link.getLastSentTransactionId(state);
+    }
+
+    /** See {@link SnapshotProgress}. */
+    boolean isSendingSnapshot(int recipientId) {
+        return getSender(recipientId).getSnapshotProgress().isInTransfer();
     }
 
     /** See {@link Catalog#raiseCatchUpIndex}. */
@@ -159,7 +165,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         }
         Stopwatch delay = Stopwatch.createStarted();
         ListenableFuture<RatisMessage> reply =
-                peers.createStub(peerId, RaftSettings.VOTE_TIMEOUT).requestVote(wrapRequest(request));
+                getSender(peerId).sendVoteRequest(request);
         // The candidate's own vote must be durable only before it counts the others.
         node.syncVote(request);
         byte[] content = waitForReply(reply, () -> {
@@ -180,7 +186,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
 
     @Override
-    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto fullRequest) throws IOException {
+        AppendEntriesRequestProto request = getSender(fullRequest.getServerRequest()).limitEntries(fullRequest);
         boolean hasEntries = request.getEntriesCount() > 0;
         FollowerLink link = prepareLink(
                 request.getServerRequest(),
@@ -255,10 +262,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                         .setSnapshotIndex(snapshot.lastEntry().getIndex());
                 throw new IOException("the snapshot of log index %d has been superseded".formatted(lastIndex));
             }
-            return InstallSnapshotReplyProto.parseFrom(waitForDelivery(
-                    link,
-                    createStub(request.getServerRequest(), request).installSnapshot(wrapRequest(request)),
-                    () -> sendKeepalive(keepalive, link)));
+            return exchangeSnapshotBatch(request, keepalive, link);
         } catch (IOException e) {
             if (part.getDone()) {
                 suspectFiles.add(SuspectFile.SNAPSHOT);
@@ -360,7 +364,27 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private AppendEntriesReplyProto exchangeEntries(AppendEntriesRequestProto request, FollowerLink link)
             throws IOException {
         return AppendEntriesReplyProto.parseFrom(
-                waitForDelivery(link, sendEntries(request), () -> sendKeepalive(request, link)));
+                waitForDelivery(link, getSender(request.getServerRequest()).sendEntries(request, link::recordKeepalive), () -> sendKeepalive(request, link)));
+    }
+
+    private InstallSnapshotReplyProto exchangeSnapshotBatch(
+            InstallSnapshotRequestProto request, AppendEntriesRequestProto keepalive, FollowerLink link)
+            throws IOException {
+        RequestSender sender = getSender(request.getServerRequest());
+        SnapshotProgress progress = sender.getSnapshotProgress();
+        long lastIndex = request.getSnapshotChunk().getTermIndex().getIndex();
+        progress.recordPart(lastIndex, -1);
+        InstallSnapshotReplyProto reply = InstallSnapshotReplyProto.parseFrom(waitForDelivery(
+                link,
+                sender.sendSnapshotBatch(request, keepalive, link::recordKeepalive),
+                () -> sendKeepalive(keepalive, link)));
+        if (reply.getServerReply().getSuccess()) {
+            progress.recordPart(lastIndex, reply.getRequestIndex());
+            if (request.getSnapshotChunk().getDone()) {
+                progress.recordInstallation();
+            }
+        }
+        return reply;
     }
 
     private static AppendEntriesRequestProto createKeepalive(RaftRpcRequestProto header, long term) {
@@ -377,6 +401,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             link.recordDelivery();
             return content;
         } catch (IOException e) {
+            reply.cancel(false);
             link.recordFailure();
             throw e;
         }
@@ -401,8 +426,16 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         return Integer.parseInt(header.getReplyId().toStringUtf8());
     }
 
+    private RequestSender getSender(RaftRpcRequestProto header) {
+        return getSender(getRecipientId(header));
+    }
+
+    private RequestSender getSender(int peerId) {
+        return sendersByPeerId.computeIfAbsent(peerId, _ -> new RequestSender(peers, peerId, history::getClusterId));
+    }
+
     private ListenableFuture<RatisMessage> sendEntries(AppendEntriesRequestProto request) {
-        return createStub(request.getServerRequest(), request).appendEntries(wrapRequest(request));
+        return getSender(request.getServerRequest()).sendEntries(request, () -> {});
     }
 
     /** Ratis sends one request at a time, so a slow fsync on the followers would otherwise look like a lost majority. */
@@ -418,19 +451,6 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                     }
                 },
                 MoreExecutors.directExecutor());
-    }
-
-    private RaftServiceGrpc.RaftServiceFutureStub createStub(RaftRpcRequestProto header, MessageLite request) {
-        return peers.createStub(
-                getRecipientId(header),
-                RaftSettings.REQUEST_TIMEOUT.plus(RaftSettings.getTransferTime(request.getSerializedSize())));
-    }
-
-    private RatisMessage wrapRequest(MessageLite request) {
-        return RatisMessage.newBuilder()
-                .setContent(ByteString.copyFrom(request.toByteArray()))
-                .setClusterId(history.getClusterId())
-                .build();
     }
 
     private static byte[] waitForReply(Future<RatisMessage> reply, Runnable delayListener) throws IOException {

@@ -66,7 +66,7 @@ final class SnapshotReceiver {
             String senderId = request.getServerRequest().getRequestorId().toStringUtf8();
             long storedBytes =
                     savePart(new SnapshotId(senderId, lastEntry, part.getTotalSize()), part.getFileChunks(0));
-            storedPartIndex = (int) Math.max(0, storedBytes / RaftSettings.SNAPSHOT_PART_BYTES - 1);
+            storedPartIndex = (int) Math.max(0, storedBytes / RaftSettings.PART_BYTES - 1);
             if (part.getDone()) {
                 try {
                     installSnapshot(division, lastEntry);

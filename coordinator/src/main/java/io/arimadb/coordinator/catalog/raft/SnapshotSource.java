@@ -44,7 +44,7 @@ record SnapshotSource(TermIndex lastEntry, long byteCount, CheckedConsumer<Outpu
     private final class PartStream extends OutputStream {
         private final CheckedFunction<SnapshotChunkProto, InstallSnapshotReplyProto, IOException> sender;
         private final String transferId = UUID.randomUUID().toString();
-        private final ByteBuffer buffer = ByteBuffer.allocate(RaftSettings.SNAPSHOT_PART_BYTES);
+        private final ByteBuffer buffer = ByteBuffer.allocate(RaftSettings.PART_BYTES);
         private int partIndex;
         private boolean hasFailed;
         private InstallSnapshotReplyProto lastReply = InstallSnapshotReplyProto.getDefaultInstance();

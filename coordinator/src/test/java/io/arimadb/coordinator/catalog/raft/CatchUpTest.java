@@ -145,7 +145,6 @@ class CatchUpTest extends RaftCatalogTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/catalog/catch-up-on-slow-links.md", withExceptions = AssertionError.class)
     void entriesArriveInRequestsThatASlowLinkCarriesWithinTheElectionTimeout() {
         int recordBytes = 100_000;
         int recordsPerSecond = 3;
@@ -169,7 +168,6 @@ class CatchUpTest extends RaftCatalogTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/catalog/catch-up-on-slow-links.md", withExceptions = AssertionError.class)
     void interruptedSnapshotTransferDoesNotBoundTheLogOfTheFollower() {
         appendLargeRecord(3_500_000);
         int leaderId = cluster.waitForLeader();
@@ -192,6 +190,40 @@ class CatchUpTest extends RaftCatalogTestBase {
                             .isEqualTo(Long.MAX_VALUE);
                     return true;
                 });
+    }
+
+    /** The fast records enlarge the window, so one burst then takes several election timeouts. */
+    @Test
+    void leaderThatNeedsTheFollowerKeepsItsTermWhenAFastLinkSlowsDown() {
+        cluster.startNodes(followerId);
+        assertUserExists(User.FIRST_ADMINISTRATOR, followerId);
+        int leaderId = cluster.waitForLeader();
+        int slowId = (leaderId + 1) % 3;
+        cluster.stopNodes((leaderId + 2) % 3);
+        runningIds = new int[] {leaderId, slowId};
+        for (int index = 0; index < 4; index++) {
+            appendLargeRecord(3_000_000);
+        }
+        long term = cluster.getCatalog(leaderId).getStatus().getTerm();
+        cluster.getLink(leaderId, slowId).setBytesPerSecond(300_000);
+
+        appendLargeRecord(2_000_000);
+
+        assertThat(cluster.getCatalog(leaderId).getNode().getLeaderEpoch()).isEqualTo(term);
+    }
+
+    @Test
+    void largeRecordArrivesOverALinkThatBreaksMoreOftenThanItTakes() {
+        appendLargeRecord(2_000_000);
+        long lastIndex = cluster.getCatalog(runningIds[0]).read().getLogIndex();
+        for (int id : runningIds) {
+            cluster.getLink(id, followerId).setMaxConnectionBytes(500_000);
+        }
+
+        cluster.startNodes(followerId);
+
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> cluster.getCatalog(followerId).getLocalState().getLogIndex() >= lastIndex);
     }
 
     private void appendLargeRecord(int byteCount) {

@@ -14,6 +14,7 @@ public final class PausableLink implements AutoCloseable {
     private volatile boolean paused;
     private volatile int targetPort;
     private volatile long bytesPerSecond = Long.MAX_VALUE;
+    private volatile long maxConnectionBytes = Long.MAX_VALUE;
 
     public PausableLink(int initialTargetPort) throws IOException {
         targetPort = initialTargetPort;
@@ -31,6 +32,11 @@ public final class PausableLink implements AutoCloseable {
 
     public void setBytesPerSecond(long rate) {
         bytesPerSecond = rate;
+    }
+
+    /** Closes each connection once it has carried {@code byteCount} bytes in one direction. */
+    public void setMaxConnectionBytes(long byteCount) {
+        maxConnectionBytes = byteCount;
     }
 
     public int getPort() {
@@ -59,7 +65,8 @@ public final class PausableLink implements AutoCloseable {
         try (target) {
             target.setTcpNoDelay(true);
             byte[] buffer = new byte[1 << 16];
-            for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
+            long totalBytes = 0;
+            for (int count; totalBytes < maxConnectionBytes && (count = source.getInputStream().read(buffer)) >= 0; totalBytes += count) {
                 while (paused) {
                     Thread.sleep(10);
                 }

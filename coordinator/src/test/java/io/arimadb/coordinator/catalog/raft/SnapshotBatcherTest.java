@@ -16,72 +16,70 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Sends a snapshot over a simulated link, whose first {@code burstBytes} are not throttled. */
 class SnapshotBatcherTest {
-    private static final int SNAPSHOT_BYTES = 18_000_000;
     private static final InstallSnapshotReplyProto REPLY =
             InstallSnapshotReplyProto.newBuilder().setTerm(7).build();
 
-    private double elapsedSeconds;
-
-    @ParameterizedTest
-    @CsvSource({
-        "0.08, 1e8, 0, 5",
-        "0.2, 1e8, 0, 12",
-        "0.3, 1e8, 0, 18",
-        "0.5, 1e8, 0, 30",
-        "0.3, 65536, 0, 560",
-        "0.001, 65536, 0, 280",
-        "0.001, 65536, 262144, 280",
-        "0.02, 1e6, 4000000, 20"
-    })
-    void usesTheBandwidthAndNoRequestOutlastsTheElectionTimeout(
-            double roundTripSeconds, double bytesPerSecond, int burstBytes, double maxSeconds) throws IOException {
-        byte[] snapshot = new byte[SNAPSHOT_BYTES];
+    @Test
+    void joinsAllPartsButTheFirstIntoBatches() throws IOException {
+        byte[] snapshot = new byte[2 * SnapshotBatcher.BATCH_BYTES + RaftSettings.PART_BYTES + 5];
         new Random(1).nextBytes(snapshot);
         ByteArrayOutputStream received = new ByteArrayOutputStream();
-        SnapshotBatcher batcher = new SnapshotBatcher(() -> (long) (elapsedSeconds * 1e9));
+        List<Integer> batchSizes = new ArrayList<>();
+        SnapshotBatcher batcher = new SnapshotBatcher();
 
-        for (int offset = 0; offset < SNAPSHOT_BYTES; offset += RaftSettings.SNAPSHOT_PART_BYTES) {
+        for (int offset = 0; offset < snapshot.length; offset += RaftSettings.PART_BYTES) {
             InstallSnapshotReplyProto reply = batcher.addPart(createPart(snapshot, offset), batch -> {
                 var chunk = batch.getSnapshotChunk().getFileChunks(0);
                 assertThat(chunk.getOffset()).isEqualTo(received.size());
                 chunk.getData().writeTo(received);
-                assertThat(batch.getSnapshotChunk().getDone()).isEqualTo(received.size() == SNAPSHOT_BYTES);
-                int throttledBytes = Math.clamp(
-                        (long) received.size() - burstBytes, 0, chunk.getData().size());
-                double seconds = roundTripSeconds + throttledBytes / bytesPerSecond;
-                assertThat(seconds).isLessThan(RaftSettings.MAX_ELECTION_TIMEOUT.toMillis() / 1e3);
-                elapsedSeconds += seconds;
+                assertThat(batch.getSnapshotChunk().getDone()).isEqualTo(received.size() == snapshot.length);
+                batchSizes.add(chunk.getData().size());
                 return REPLY;
             });
             assertThat(reply).isEqualTo(REPLY);
         }
 
         assertThat(received.toByteArray()).isEqualTo(snapshot);
-        assertThat(elapsedSeconds).isLessThan(maxSeconds);
+        assertThat(batchSizes)
+                .containsExactly(RaftSettings.PART_BYTES, SnapshotBatcher.BATCH_BYTES, SnapshotBatcher.BATCH_BYTES, 5);
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/catalog/snapshot-part-size.md", withExceptions = AssertionError.class)
-    void noRequestOutlastsTheElectionTimeoutIfAFastLinkSlowsDown() throws IOException {
-        usesTheBandwidthAndNoRequestOutlastsTheElectionTimeout(0.001, 1e5, 5_000_000, 140);
+    void transferEndsWithItsInstallationOrOnceNoNewPartArrives() {
+        AtomicLong clock = new AtomicLong();
+        SnapshotProgress progress = new SnapshotProgress(clock::get);
+        assertThat(progress.isInTransfer()).isFalse();
+        for (int partIndex = -1; partIndex < 3; partIndex++) {
+            progress.recordPart(100, partIndex);
+            clock.addAndGet(SnapshotProgress.TIMEOUT.toNanos() - 1);
+            assertThat(progress.isInTransfer()).isTrue();
+        }
+
+        clock.incrementAndGet();
+        progress.recordPart(100, 2);
+        assertThat(progress.isInTransfer()).isFalse();
+
+        progress.recordPart(200, -1);
+        assertThat(progress.isInTransfer()).isTrue();
+        progress.recordInstallation();
+        assertThat(progress.isInTransfer()).isFalse();
     }
 
     @Test
     void skipsThePartsThatTheFollowerHasExceptTheFirstAndTheLast() throws IOException {
-        assertThat(listSentParts(2)).containsExactly(0L, 3L, 4L);
+        assertThat(listSentParts(2)).containsExactly(0L, 3L);
         assertThat(listSentParts(4)).containsExactly(0L, 4L);
     }
 
     private static List<Long> listSentParts(int lastStoredPartIndex) throws IOException {
-        byte[] snapshot = new byte[5 * RaftSettings.SNAPSHOT_PART_BYTES];
-        SnapshotBatcher batcher = new SnapshotBatcher(new AtomicLong()::incrementAndGet);
+        byte[] snapshot = new byte[5 * RaftSettings.PART_BYTES];
+        SnapshotBatcher batcher = new SnapshotBatcher();
         List<Long> partIndexes = new ArrayList<>();
-        for (int offset = 0; offset < snapshot.length; offset += RaftSettings.SNAPSHOT_PART_BYTES) {
+        for (int offset = 0; offset < snapshot.length; offset += RaftSettings.PART_BYTES) {
             var _ = batcher.addPart(createPart(snapshot, offset), batch -> {
                 partIndexes.add(
-                        batch.getSnapshotChunk().getFileChunks(0).getOffset() / RaftSettings.SNAPSHOT_PART_BYTES);
+                        batch.getSnapshotChunk().getFileChunks(0).getOffset() / RaftSettings.PART_BYTES);
                 return REPLY.toBuilder().setRequestIndex(lastStoredPartIndex).build();
             });
         }
@@ -89,7 +87,7 @@ class SnapshotBatcherTest {
     }
 
     private static InstallSnapshotRequestProto createPart(byte[] snapshot, int offset) {
-        int byteCount = Math.min(RaftSettings.SNAPSHOT_PART_BYTES, snapshot.length - offset);
+        int byteCount = Math.min(RaftSettings.PART_BYTES, snapshot.length - offset);
         InstallSnapshotRequestProto.Builder request = InstallSnapshotRequestProto.newBuilder();
         request.getSnapshotChunkBuilder()
                 .setDone(offset + byteCount == snapshot.length)

@@ -46,6 +46,12 @@ public final class PeerClient implements AutoCloseable {
                 .withDeadlineAfter(timeout);
     }
 
+    public RaftServiceGrpc.RaftServiceStub createStreamingStub(int coordinatorId, Duration timeout) {
+        return RaftServiceGrpc.newStub(createStub(coordinatorId, timeout).getChannel())
+                .withExecutor(MoreExecutors.directExecutor())
+                .withDeadlineAfter(timeout);
+    }
+
     WitnessServiceGrpc.WitnessServiceFutureStub createWitnessStub(int workerId, NodeAddress address, Duration timeout) {
         return WitnessServiceGrpc.newFutureStub(WorkerIdCheck.attachWorkerId(channels.getChannel(address), workerId))
                 .withExecutor(MoreExecutors.directExecutor())
