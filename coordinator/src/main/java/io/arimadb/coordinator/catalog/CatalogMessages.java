@@ -40,6 +40,7 @@ public final class CatalogMessages {
                 .setDiskId(worker.diskId())
                 .setState(worker.state().name())
                 .setVersion(worker.version())
+                .setZoneVersion(worker.zoneVersion())
                 .build();
     }
 
@@ -84,6 +85,7 @@ public final class CatalogMessages {
                 message.getZone(),
                 message.getDiskId(),
                 WorkerState.valueOf(message.getState()),
-                message.getVersion());
+                message.getVersion(),
+                message.getZoneVersion());
     }
 }

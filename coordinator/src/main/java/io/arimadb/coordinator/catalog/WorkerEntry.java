@@ -11,8 +11,10 @@ import io.arimadb.rpc.NodeAddress;
  * @param zone the failure domain that the worker was last started with, or empty
  * @param diskId identifies the worker's data directory
  * @param version increases with each change, and is unique across workers
+ * @param zoneVersion the version that last replaced the zone, or 0
  */
-public record WorkerEntry(int id, NodeAddress address, String zone, String diskId, WorkerState state, long version) {
+public record WorkerEntry(
+        int id, NodeAddress address, String zone, String diskId, WorkerState state, long version, long zoneVersion) {
     /** Throws {@code WORKER_DECOMMISSIONED} if this worker's data directory may not register again. */
     public void checkNotRemoved() {
         if (state == WorkerState.REMOVED) {

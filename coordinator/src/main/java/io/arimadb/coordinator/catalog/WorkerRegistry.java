@@ -28,11 +28,19 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
 
     WorkerEntry createRegistration(
             NodeAddress address, String zone, String diskId, String previousDiskId, long version) {
-        return findByDiskId(diskId)
-                .or(() -> findByDiskId(previousDiskId))
-                .map(known -> new WorkerEntry(known.id(), address, zone, diskId, known.state(), version))
-                .orElseGet(
-                        () -> new WorkerEntry(chooseId(address), address, zone, diskId, WorkerState.ACTIVE, version));
+        Optional<WorkerEntry> known = findByDiskId(diskId).or(() -> findByDiskId(previousDiskId));
+        int id = known.map(WorkerEntry::id).orElseGet(() -> chooseId(address));
+        long zoneVersion = Optional.ofNullable(workersById.get(id))
+                .map(previous -> previous.zone().equals(zone) ? previous.zoneVersion() : version)
+                .orElse(0L);
+        return new WorkerEntry(
+                id,
+                address,
+                zone,
+                diskId,
+                known.map(WorkerEntry::state).orElse(WorkerState.ACTIVE),
+                version,
+                zoneVersion);
     }
 
     private int chooseId(NodeAddress address) {
@@ -85,7 +93,8 @@ record WorkerRegistry(PSortedMap<Integer, WorkerEntry> workersById, PMap<String,
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "cannot remove worker %d, which still holds block replicas".formatted(workerId));
         }
-        return putWorker(new WorkerEntry(workerId, worker.address(), worker.zone(), worker.diskId(), state, version));
+        return putWorker(new WorkerEntry(
+                workerId, worker.address(), worker.zone(), worker.diskId(), state, version, worker.zoneVersion()));
     }
 
     boolean isAnyRemoved(List<Integer> workerIds) {

@@ -6,6 +6,7 @@ import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Lineage;
 import io.arimadb.coordinator.catalog.WorkerState;
+import io.arimadb.coordinator.catalog.raft.witness.WitnessQuorums;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcCalls;
@@ -83,7 +84,10 @@ public final class WorkerSurveyor implements AutoCloseable {
         CatalogPosition position = recovered.getLineage().position();
         List<Boolean> results =
                 TaskGroup.mapConcurrently(List.copyOf(answers.keySet()), address -> savePosition(address, position));
-        return !results.isEmpty() && !results.contains(false) && survey.hasQuorum(state.getReplicationFactor());
+        return !results.isEmpty()
+                && !results.contains(false)
+                && survey.hasQuorum(state.getReplicationFactor())
+                && new WitnessQuorums(false).spansZones(state, survey.workerIds());
     }
 
     @Override

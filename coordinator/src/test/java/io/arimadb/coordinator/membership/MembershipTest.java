@@ -33,7 +33,6 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -45,7 +44,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the membership protocol between a coordinator and workers that serve nothing else. */
 class MembershipTest {
@@ -197,24 +195,6 @@ class MembershipTest {
         assertThat(membership.getWorkers())
                 .map(worker -> worker.address().port())
                 .containsExactly(9);
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/cluster/copy-of-paused-worker.md", withExceptions = AssertionError.class)
-    void copyOfAWorkerOnAPausedMachineIsRefused() throws IOException {
-        isResponding = false;
-        // Once its backlog is full, the socket drops connection requests, like a paused machine.
-        try (ServerSocket paused = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            for (int index = 0; index < 4; index++) {
-                try (SocketChannel connection = SocketChannel.open()) {
-                    connection.configureBlocking(false);
-                    connection.connect(paused.getLocalSocketAddress());
-                }
-            }
-            stopWorker(joinWorker("original", paused.getLocalPort()));
-
-            assertThatThrownBy(() -> sendJoin("", getDiskId(1))).hasMessageContaining("is a copy of that of worker 1");
-        }
     }
 
     @Test

@@ -41,7 +41,8 @@ final class PartReceiver {
                     ErrorCode.UNAVAILABLE,
                     "another request has replaced that of the part at offset %d".formatted(part.getOffset()));
         }
-        payloadPrefix = payloadPrefix.concat(part.getData().substring(Math.min(knownBytes, part.getData().size())));
+        payloadPrefix = payloadPrefix.concat(
+                part.getData().substring(Math.min(knownBytes, part.getData().size())));
         return payloadPrefix;
     }
 
@@ -81,7 +82,8 @@ final class PartReceiver {
             }
             var _ = appendHandler.apply(header.getKeepalive());
             ByteString payload = addPart(header.getPayloadHash(), part);
-            replies.onNext(PartReply.newBuilder().setReceivedBytes(payload.size()).build());
+            replies.onNext(
+                    PartReply.newBuilder().setReceivedBytes(payload.size()).build());
             if (payload.size() == header.getPayloadBytes()) {
                 RatisMessage request = header.getRequest().toBuilder()
                         .setContent(header.getRequest().getContent().concat(payload))

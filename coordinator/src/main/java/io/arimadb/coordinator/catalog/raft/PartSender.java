@@ -29,10 +29,15 @@ final class PartSender implements StreamObserver<PartReply> {
     private int burstBytes;
     private long burstStartNanos;
 
-    PartSender(RequestPart.Header.Builder header, ByteString payload, TransferWindow window, Runnable acknowledgementListener) {
+    PartSender(
+            RequestPart.Header.Builder header,
+            ByteString payload,
+            TransferWindow window,
+            Runnable acknowledgementListener) {
         this.header = header.setPayloadBytes(payload.size())
-                .setPayloadHash(ByteString.copyFrom(
-                        Hashing.sha256().hashBytes(payload.asReadOnlyByteBuffer()).asBytes()))
+                .setPayloadHash(ByteString.copyFrom(Hashing.sha256()
+                        .hashBytes(payload.asReadOnlyByteBuffer())
+                        .asBytes()))
                 .build();
         this.payload = payload;
         this.window = window;
@@ -68,7 +73,9 @@ final class PartSender implements StreamObserver<PartReply> {
 
     @Override
     public void onCompleted() {
-        onError(Status.UNAVAILABLE.withDescription("the follower ended the stream without a reply").asException());
+        onError(Status.UNAVAILABLE
+                .withDescription("the follower ended the stream without a reply")
+                .asException());
     }
 
     private synchronized void recordAcknowledgement(int receivedBytes) {

@@ -319,8 +319,8 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     private String describeMissingConfirmation() {
-        return "only a bare majority of coordinators has it, and fewer than %d workers saved its position within %d s, not counting those that have just joined; start the missing coordinators or workers"
-                .formatted(node.getWitnesses().getConfirmationCount(getLocalState()), timeout.toSeconds());
+        return "only a bare majority of coordinators has it, and fewer than %s saved its position within %d s, not counting those that have just joined or changed their zone; start the missing coordinators or workers"
+                .formatted(node.getWitnesses().describeConfirmation(getLocalState()), timeout.toSeconds());
     }
 
     /** An interruption shortens the wait, during which {@code interruptedAttempt} replaces {@code attempt}. */

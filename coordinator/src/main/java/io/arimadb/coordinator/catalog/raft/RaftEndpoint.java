@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import io.arimadb.rpc.proto.PartReply;
-import io.arimadb.rpc.proto.RequestPart;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -13,8 +11,10 @@ import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
+import io.arimadb.rpc.proto.PartReply;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.RatisMessage;
+import io.arimadb.rpc.proto.RequestPart;
 import io.arimadb.rpc.proto.SurveyWitnessesRequest;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -55,12 +55,14 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
 
     @Override
     public void requestVote(RatisMessage message, StreamObserver<RatisMessage> observer) {
-        RpcCalls.respond(observer, () -> callRatis(message, content -> {
-            RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
-            return request.getPreVote()
-                    ? handleVote(request)
-                    : node.getTransport().runVote(() -> handleVote(request));
-        }));
+        RpcCalls.respond(
+                observer,
+                () -> callRatis(message, content -> {
+                    RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(content);
+                    return request.getPreVote()
+                            ? handleVote(request)
+                            : node.getTransport().runVote(() -> handleVote(request));
+                }));
     }
 
     @Override

@@ -334,9 +334,11 @@ final class RaftNode implements AutoCloseable {
                 .mapToObj(id -> new CoordinatorProgress(
                         history.getHistory().getCommitIndexes(id),
                         history.getHistory().getSavedCommitIndexes(id),
-                        transport.isSendingSnapshot(id) ? Long.MAX_VALUE : Math.min(
-                                transport.getLastSentTransactionId(id, localState.get()),
-                                logBounds.getBound(id, getLeaderEpoch()))))
+                        transport.isSendingSnapshot(id)
+                                ? Long.MAX_VALUE
+                                : Math.min(
+                                        transport.getLastSentTransactionId(id, localState.get()),
+                                        logBounds.getBound(id, getLeaderEpoch()))))
                 .toList();
     }
 

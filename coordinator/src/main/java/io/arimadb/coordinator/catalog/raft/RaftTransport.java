@@ -7,7 +7,6 @@ import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -15,7 +14,6 @@ import io.arimadb.coordinator.catalog.raft.RaftStateMachine.SuspectFile;
 import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
 import io.arimadb.coordinator.catalog.raft.witness.PeerClient;
 import io.arimadb.coordinator.config.CoordinatorConfig;
-import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.RatisMessage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -52,7 +50,6 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.function.CheckedSupplier;
 
 /**
@@ -164,8 +161,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             responsivePeerIds.remove(peerId);
         }
         Stopwatch delay = Stopwatch.createStarted();
-        ListenableFuture<RatisMessage> reply =
-                getSender(peerId).sendVoteRequest(request);
+        ListenableFuture<RatisMessage> reply = getSender(peerId).sendVoteRequest(request);
         // The candidate's own vote must be durable only before it counts the others.
         node.syncVote(request);
         byte[] content = waitForReply(reply, () -> {
@@ -187,7 +183,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto fullRequest) throws IOException {
-        AppendEntriesRequestProto request = getSender(fullRequest.getServerRequest()).limitEntries(fullRequest);
+        AppendEntriesRequestProto request =
+                getSender(fullRequest.getServerRequest()).limitEntries(fullRequest);
         boolean hasEntries = request.getEntriesCount() > 0;
         FollowerLink link = prepareLink(
                 request.getServerRequest(),
@@ -363,8 +360,10 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
 
     private AppendEntriesReplyProto exchangeEntries(AppendEntriesRequestProto request, FollowerLink link)
             throws IOException {
-        return AppendEntriesReplyProto.parseFrom(
-                waitForDelivery(link, getSender(request.getServerRequest()).sendEntries(request, link::recordKeepalive), () -> sendKeepalive(request, link)));
+        return AppendEntriesReplyProto.parseFrom(waitForDelivery(
+                link,
+                getSender(request.getServerRequest()).sendEntries(request, link::recordKeepalive),
+                () -> sendKeepalive(request, link)));
     }
 
     private InstallSnapshotReplyProto exchangeSnapshotBatch(

@@ -62,7 +62,9 @@ final class RequestSender {
         }
         return sendParts(
                 createHeader(request.toBuilder().clearEntries().build(), RaftTransport.toKeepalive(request)),
-                AppendEntriesRequestProto.newBuilder().addAllEntries(request.getEntriesList()).build(),
+                AppendEntriesRequestProto.newBuilder()
+                        .addAllEntries(request.getEntriesList())
+                        .build(),
                 partListener);
     }
 
@@ -75,12 +77,15 @@ final class RequestSender {
         InstallSnapshotRequestProto.Builder remainder = request.toBuilder();
         remainder.getSnapshotChunkBuilder().clearFileChunks();
         InstallSnapshotRequestProto.Builder payload = InstallSnapshotRequestProto.newBuilder();
-        payload.getSnapshotChunkBuilder().addAllFileChunks(request.getSnapshotChunk().getFileChunksList());
+        payload.getSnapshotChunkBuilder()
+                .addAllFileChunks(request.getSnapshotChunk().getFileChunksList());
         return sendParts(createHeader(remainder.build(), keepalive).setIsSnapshot(true), payload.build(), partListener);
     }
 
     private RequestPart.Header.Builder createHeader(MessageLite remainder, AppendEntriesRequestProto keepalive) {
-        return RequestPart.Header.newBuilder().setRequest(wrapRequest(remainder)).setKeepalive(wrapRequest(keepalive));
+        return RequestPart.Header.newBuilder()
+                .setRequest(wrapRequest(remainder))
+                .setKeepalive(wrapRequest(keepalive));
     }
 
     private ListenableFuture<RatisMessage> sendParts(

@@ -1,7 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
 import java.io.IOException;
-import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;

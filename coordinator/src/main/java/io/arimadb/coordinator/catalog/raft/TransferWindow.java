@@ -19,7 +19,8 @@ final class TransferWindow {
     synchronized void recordBurst(int byteCount, long elapsedNanos) {
         int previousBytes = getByteCount();
         // At the smallest window the round trip is measured anew, since it may have grown.
-        minElapsedNanos = previousBytes == RaftSettings.PART_BYTES ? elapsedNanos : Math.min(minElapsedNanos, elapsedNanos);
+        minElapsedNanos =
+                previousBytes == RaftSettings.PART_BYTES ? elapsedNanos : Math.min(minElapsedNanos, elapsedNanos);
         long heartbeatNanos = RaftSettings.HEARTBEAT_INTERVAL.toNanos();
         // The round trip alone may take a heartbeat interval.
         double factor = Math.max(heartbeatNanos, minElapsedNanos + heartbeatNanos / 3.0) / elapsedNanos;

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A follower catches up although the leader's files are damaged or its link is slow. */
 class CatchUpTest extends RaftCatalogTestBase {

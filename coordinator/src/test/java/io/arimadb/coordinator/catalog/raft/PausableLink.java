@@ -66,7 +66,10 @@ public final class PausableLink implements AutoCloseable {
             target.setTcpNoDelay(true);
             byte[] buffer = new byte[1 << 16];
             long totalBytes = 0;
-            for (int count; totalBytes < maxConnectionBytes && (count = source.getInputStream().read(buffer)) >= 0; totalBytes += count) {
+            for (int count;
+                    totalBytes < maxConnectionBytes
+                            && (count = source.getInputStream().read(buffer)) >= 0;
+                    totalBytes += count) {
                 while (paused) {
                     Thread.sleep(10);
                 }

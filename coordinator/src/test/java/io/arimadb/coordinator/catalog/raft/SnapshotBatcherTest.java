@@ -12,9 +12,6 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SnapshotBatcherTest {
     private static final InstallSnapshotReplyProto REPLY =
@@ -78,8 +75,7 @@ class SnapshotBatcherTest {
         List<Long> partIndexes = new ArrayList<>();
         for (int offset = 0; offset < snapshot.length; offset += RaftSettings.PART_BYTES) {
             var _ = batcher.addPart(createPart(snapshot, offset), batch -> {
-                partIndexes.add(
-                        batch.getSnapshotChunk().getFileChunks(0).getOffset() / RaftSettings.PART_BYTES);
+                partIndexes.add(batch.getSnapshotChunk().getFileChunks(0).getOffset() / RaftSettings.PART_BYTES);
                 return REPLY.toBuilder().setRequestIndex(lastStoredPartIndex).build();
             });
         }

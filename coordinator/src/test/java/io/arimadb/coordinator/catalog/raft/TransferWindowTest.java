@@ -37,7 +37,9 @@ class TransferWindowTest {
     void shrinksAfterOneLongBurstIfAFastLinkSlowsDown() {
         List<Double> burstSeconds = sendSnapshot(0.001, 1e5, 5_000_000);
 
-        assertThat(burstSeconds).filteredOn(seconds -> seconds >= ELECTION_TIMEOUT_SECONDS).hasSize(1);
+        assertThat(burstSeconds)
+                .filteredOn(seconds -> seconds >= ELECTION_TIMEOUT_SECONDS)
+                .hasSize(1);
         assertThat(burstSeconds.stream().mapToDouble(Double::doubleValue).sum()).isLessThan(140);
     }
 
@@ -45,10 +47,12 @@ class TransferWindowTest {
         TransferWindow window = new TransferWindow();
         List<Double> burstSeconds = new ArrayList<>();
         for (int offset = 0; offset < SNAPSHOT_BYTES; ) {
-            int batchEnd = Math.min(SNAPSHOT_BYTES, (offset / SnapshotBatcher.BATCH_BYTES + 1) * SnapshotBatcher.BATCH_BYTES);
+            int batchEnd =
+                    Math.min(SNAPSHOT_BYTES, (offset / SnapshotBatcher.BATCH_BYTES + 1) * SnapshotBatcher.BATCH_BYTES);
             int byteCount = Math.min(window.getByteCount(), batchEnd - offset);
             offset += byteCount;
-            double seconds = roundTripSeconds + Math.clamp((long) offset - unthrottledBytes, 0, byteCount) / bytesPerSecond;
+            double seconds =
+                    roundTripSeconds + Math.clamp((long) offset - unthrottledBytes, 0, byteCount) / bytesPerSecond;
             window.recordBurst(byteCount, (long) (seconds * 1e9));
             burstSeconds.add(seconds);
         }

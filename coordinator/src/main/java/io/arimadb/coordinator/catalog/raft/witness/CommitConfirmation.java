@@ -127,7 +127,7 @@ public final class CommitConfirmation {
     }
 
     private void sendToWorkers() {
-        List<WorkerEntry> workers = WorkerWitnesses.listWitnesses(state);
+        List<WorkerEntry> workers = WitnessQuorums.listWitnesses(state);
         maxWorkerCount = Math.min(workers.size(), 2 * Math.max(maxWorkerCount, witnesses.getConfirmationCount(state)));
         for (WorkerEntry worker : workers.subList(0, maxWorkerCount)) {
             if (!isWitnessed && !confirmingWorkerIds.contains(worker.id()) && isIdle(workerCalls, worker.id())) {
@@ -176,10 +176,10 @@ public final class CommitConfirmation {
         if (isWitnessed) {
             return;
         }
-        isWitnessed = witnesses.isQuorum(state, history.getConfirmedCommit(), confirmingWorkerIds);
+        isWitnessed = witnesses.getQuorums().confirmsCommit(state, history.getConfirmedCommit(), confirmingWorkerIds);
         if (witnesses.isSingleCoordinator()) {
             if (isWitnessed
-                    || WorkerWitnesses.listWitnesses(state).stream()
+                    || WitnessQuorums.listWitnesses(state).stream()
                             .allMatch(worker ->
                                     finishedWorkerIds.contains(worker.id()) || witnesses.hasTimedOut(worker))) {
                 completeConfirmation();
