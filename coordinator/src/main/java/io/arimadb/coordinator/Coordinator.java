@@ -65,6 +65,7 @@ public final class Coordinator implements AutoCloseable {
             maintenance = new Maintenance(
                     catalog, membership, workerDirectory, policy, catalog::getCoordinators, memoryBudget);
             catalog.addLeaderService(maintenance);
+            closeActions.push(new ClusterMetrics(catalog, membership, maintenance)::close);
             ChunkCluster chunkCluster = new ChunkCluster(catalog, membership, new ChunkClient(workerDirectory));
             fits = new CatalogFitService(
                     catalog,

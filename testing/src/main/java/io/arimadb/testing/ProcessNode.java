@@ -63,6 +63,15 @@ public final class ProcessNode {
 
     /** Returns the metrics that have no labels, or empty if the process does not answer. */
     public Optional<Map<String, Double>> fetchMetrics() {
+        return fetchMetricsPage()
+                .map(page -> UNLABELED_METRIC
+                        .matcher(page)
+                        .results()
+                        .collect(toMap(match -> match.group(1), match -> Double.valueOf(match.group(2)))));
+    }
+
+    /** Returns the text of {@code /metrics}, or empty if the process does not answer. */
+    public Optional<String> fetchMetricsPage() {
         try {
             URLConnection connection = URI.create(
                             "http://" + LocalCluster.HOST + ":" + getSpec().httpPort() + "/metrics")
@@ -71,10 +80,7 @@ public final class ProcessNode {
             connection.setConnectTimeout(METRICS_TIMEOUT_MILLIS);
             connection.setReadTimeout(METRICS_TIMEOUT_MILLIS);
             try (InputStream body = connection.getInputStream()) {
-                return Optional.of(UNLABELED_METRIC
-                        .matcher(new String(body.readAllBytes(), UTF_8))
-                        .results()
-                        .collect(toMap(match -> match.group(1), match -> Double.valueOf(match.group(2)))));
+                return Optional.of(new String(body.readAllBytes(), UTF_8));
             }
         } catch (IOException _) {
             return Optional.empty();

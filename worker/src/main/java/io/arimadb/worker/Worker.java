@@ -25,6 +25,7 @@ import io.arimadb.worker.chunk.SearchActivity;
 import io.arimadb.worker.membership.WorkerMembership;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
+import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -61,6 +62,13 @@ public final class Worker implements AutoCloseable {
         List<Path> directories = dataDirectory.getSegments();
         BlockStore blocks = new BlockStore(directories, config.diskBudgetBytes(), memoryBudget);
         blockStore = blocks;
+        Metrics.gauge("arimadb.disk.budget.bytes", blocks, BlockStore::getBudgetBytes);
+        Metrics.gauge(
+                "arimadb.disk.used.bytes",
+                blocks,
+                store -> IntStream.range(0, config.segmentCount())
+                        .mapToLong(store::getUsedBytes)
+                        .sum());
         scrubber = new BlockScrubber(blocks);
         directories.forEach(Worker::deleteSpillFiles);
         chunkStore = new ChunkStore(config.memoryBudgetBytes());

@@ -36,6 +36,7 @@ public final class Maintenance implements Catalog.LeaderService {
     private volatile PlanCache plans;
     private volatile SortedRanges sortedRanges = new SortedRanges(this::startSorting);
     private volatile @Nullable TableCompactor compactor;
+    private volatile @Nullable ReplicaManager replicaManager;
     private final Supplier<List<CoordinatorRow>> coordinators;
 
     public Maintenance(
@@ -81,16 +82,26 @@ public final class Maintenance implements Catalog.LeaderService {
         return view.describeTables(getReplicaGroups());
     }
 
+    /** As {@link #getReplicationHealth}, as of the last round of repair. It calls no worker, and is empty except on the leader. */
+    public List<TableReplication> getLastReplicationHealth() {
+        ReplicaManager manager = replicaManager;
+        return manager == null ? List.of() : manager.getLastHealth();
+    }
+
     /**
      * Returns the work of one epoch by name. Each element is repeated by a thread of its own, and returns whether its
      * next round should follow soon.
      */
     public ImmutableMap<String, BooleanSupplier> createRounds(long epoch) {
         compactor = new TableCompactor(new TableClusterer(context, plans, sortedRanges), epoch);
+        replicaManager = new ReplicaManager(context, sortedRanges::hasOpenSeries, epoch);
         return ImmutableMap.of(
-                "replica management", new ReplicaManager(context, sortedRanges::hasOpenSeries, epoch)::runRound,
-                "compaction", compactor::runRound,
-                "transaction cleanup", new OrphanedTransactions(context, coordinators, epoch)::runRound);
+                "replica management",
+                replicaManager::runRound,
+                "compaction",
+                compactor::runRound,
+                "transaction cleanup",
+                new OrphanedTransactions(context, coordinators, epoch)::runRound);
     }
 
     @Override
@@ -108,6 +119,7 @@ public final class Maintenance implements Catalog.LeaderService {
 
     /** Plans and sorts are found by table id and version, which a recovered catalog can give to other rows. */
     private void discardEpochState() {
+        replicaManager = null;
         plans.close();
         plans = new PlanCache(context.getChunkCluster(), budget);
         sortedRanges = new SortedRanges(this::startSorting);

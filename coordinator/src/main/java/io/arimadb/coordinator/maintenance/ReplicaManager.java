@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.maintenance;
 
+import com.google.common.base.Suppliers;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.OpenTransaction;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +45,8 @@ final class ReplicaManager {
     /** Whether the last round had nothing to copy or drop. */
     private boolean isIdle;
 
+    private volatile Supplier<List<TableReplication>> lastHealth = List::of;
+
     ReplicaManager(MaintenanceContext context, BooleanSupplier hasSearches, long epoch) {
         this.context = context;
         this.epoch = epoch;
@@ -63,6 +67,8 @@ final class ReplicaManager {
         sweeper.sweepFiles(tracker.refreshInventories());
         // A worker that sends heartbeats but cannot be listed is replaced like one that is down.
         ReplicaView view = tracker.createView();
+        lastHealth =
+                Suppliers.memoize(() -> view.describeTables(context.policy().getGroups()));
         Set<Integer> failedWorkerIds = downWorkers.updateKeys(listWorkerIds(worker -> !view.hasInventory(worker.id())));
         removeDrainedWorkers(view);
         boolean areGroupsStable = groupUpdater.updateGroups(view);
@@ -71,6 +77,11 @@ final class ReplicaManager {
                 .createPlan(moves, areGroupsStable);
         isIdle = plan.removals().isEmpty() && plan.copies().isEmpty();
         return repairer.executePlan(plan);
+    }
+
+    /** May be called from any thread. */
+    List<TableReplication> getLastHealth() {
+        return lastHealth.get();
     }
 
     /** Balances the disks only while no other copy is due, which would change the amounts. */
