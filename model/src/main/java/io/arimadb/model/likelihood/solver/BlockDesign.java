@@ -3,67 +3,86 @@ package io.arimadb.model.likelihood.solver;
 import java.util.Arrays;
 
 /**
- * The design matrix of a block of rows: the derivative of its residuals by its missing readings, and then by its start state. Each
- * column is a delayed {@link ResponseTable}, so no product of two columns needs a sweep of its own:
+ * The design matrix of a block of rows: the derivative of its residuals by its missing readings, and then by its start state, each
+ * from the latest row to the earliest. A column is a delayed {@link ResponseTable}, so no product of two needs a sweep of its own:
  *
  * <ul>
- *   <li>From the row of a missing reading, an earlier column follows the MA recurrence. Its product with that reading's column
- *       is therefore linear in its next {@code stateSize} elements. The reading's <i>weights</i> come from running sums.
- *   <li>If both columns follow their predecessors by one row, their product is that of the predecessors without its last term.
+ *   <li>From a column's first row, any following column obeys the MA recurrence. Their product is therefore linear in the next
+ *       {@code stateSize} elements of the second. The first one's <i>weights</i> come from running sums.
+ *   <li>A <i>run</i> is a sequence of columns that each start one row earlier. Inside two runs, a product is that of the preceding
+ *       columns plus one term.
+ *   <li>The product of columns that are further apart than the responses are long is 0.
  * </ul>
  *
  * <p>Every method that adds adjoints is the reverse-mode derivative of another one.
  */
 final class BlockDesign {
-    private final SolverModel model;
     private final Responses responses;
+    private final LagFilter ma;
     private final int stateSize;
     private final int rowCount;
-    private final int[] missingRows;
+    private final int missingCount;
     private final int columnCount;
 
-    /** Whether a column is not its predecessor delayed by one row. */
-    private final boolean[] isRunStart;
+    /** The row at which each column starts. */
+    private final int[] delays;
 
-    /** Each column's element at the row after the block. */
-    private final double[] nextElements;
+    private final int[] runEnds;
 
+    /** Each column's element at the block's last row. */
+    private final double[] lastElements;
+
+    /** A row for each column up to the start of the last run. */
     private final Matrix weights;
+
     private final VectorLoops loops = new VectorLoops();
 
-    /** {@code missingRows} ascend, and count from the block's first row. */
-    BlockDesign(Responses responses, int rowCount, int[] missingRows, int startSize) {
-        model = responses.model();
+    /** {@code delays} has the rows of {@code missingCount} missing readings, and then those of the start state's elements. */
+    BlockDesign(Responses responses, int rowCount, int[] delays, int missingCount) {
         this.responses = responses;
-        stateSize = model.getStateSize();
+        ma = responses.model().ma();
+        stateSize = responses.model().getStateSize();
         this.rowCount = rowCount;
-        this.missingRows = missingRows;
-        columnCount = missingRows.length + startSize;
-        isRunStart = new boolean[columnCount];
-        nextElements = new double[columnCount];
-        for (int column = 0; column < columnCount; column++) {
-            isRunStart[column] = column == 0 || getDelay(column) != getDelay(column - 1) + 1;
-            nextElements[column] = getTable(column).values[getEndIndex(column)];
+        this.delays = delays;
+        this.missingCount = missingCount;
+        columnCount = delays.length;
+        runEnds = new int[columnCount];
+        lastElements = new double[columnCount];
+        int weightCount = columnCount;
+        for (int column = columnCount - 1; column >= 0; column--) {
+            int next = column + 1;
+            boolean isLast = next == columnCount || next == missingCount || delays[next] != delays[column] - 1;
+            runEnds[column] = isLast ? next : runEnds[next];
+            weightCount = runEnds[column] == columnCount ? next : weightCount;
+            lastElements[column] = getTable(column).values[getIndex(column, rowCount - 1)];
         }
-        weights = Matrix.createZero(missingRows.length, stateSize);
+        weights = Matrix.createZero(weightCount, stateSize);
         computeWeights();
     }
 
-    /** Writes the upper triangle of the Gram matrix. */
+    /** Returns the end of the columns whose product with {@code column} is not 0. */
+    int getBandEnd(int column) {
+        return countColumnsReaching(delays[column]);
+    }
+
+    /** Writes the upper triangle of the Gram matrix to {@code products}, which must be 0. */
     void writeProducts(Matrix products) {
-        int missingCount = missingRows.length;
+        double[] data = products.data();
         for (int i = 0; i < columnCount; i++) {
-            boolean hasStateProducts = isRunStart[i] && columnCount > missingCount;
-            if (hasStateProducts) {
-                writeStateProducts(i, products);
-            }
-            for (int j = i; j < (hasStateProducts ? missingCount : columnCount); j++) {
-                if (!isRunStart[i] && !isRunStart[j]) {
-                    products.set(i, j, products.get(i - 1, j - 1) - nextElements[i] * nextElements[j]);
-                } else if (j < missingCount) {
-                    products.set(i, j, multiplyColumns(i, j));
-                } else {
-                    products.set(i, j, multiplyColumns(j, i));
+            for (int j = i, bandEnd = getBandEnd(i); j < bandEnd; j = runEnds[j]) {
+                int end = Math.min(bandEnd, runEnds[j]);
+                int first = j + countDirectProducts(i, j, end);
+                if (first > j) {
+                    getTable(j)
+                            .addCorrelation(
+                                    new Range(data, products.getIndex(i, j), first - j),
+                                    weights.getRow(i),
+                                    delays[i] - delays[j]);
+                }
+                if (first < end) {
+                    int index = products.getIndex(i, first);
+                    System.arraycopy(data, products.getIndex(i - 1, first - 1), data, index, end - first);
+                    VectorLoops.addMultiple(data, index, lastElements[i], lastElements, first, end - first);
                 }
             }
         }
@@ -71,172 +90,148 @@ final class BlockDesign {
 
     /** Overwrites {@code covariance}, the derivative by the Gram matrix. */
     void addProductAdjoints(Matrix covariance, double[] byMa) {
-        int missingCount = missingRows.length;
-        Matrix byWeights = Matrix.createZero(missingCount, stateSize);
-        double[] byNextElements = new double[columnCount];
-        // From here on, an element of the upper triangle is half of a product's adjoint.
+        double[] data = covariance.data();
         for (int i = 0; i < columnCount; i++) {
-            covariance.set(i, i, covariance.get(i, i) / 2);
+            // An element above the diagonal stands for two.
+            covariance.slice(i, i + 1, i + 1, getBandEnd(i)).scaleRow(0, 2);
         }
+        Matrix byWeights = Matrix.createZero(weights.rowCount(), stateSize);
+        double[] byLastElements = new double[columnCount];
         for (int i = columnCount - 1; i >= 0; i--) {
-            boolean hasStateProducts = isRunStart[i] && columnCount > missingCount;
-            if (hasStateProducts) {
-                addStateProductAdjoints(i, covariance, byWeights);
-            }
-            for (int j = i; j < (hasStateProducts ? missingCount : columnCount); j++) {
-                double adjoint = 2 * covariance.get(i, j);
-                if (!isRunStart[i] && !isRunStart[j]) {
-                    covariance.add(i - 1, j - 1, covariance.get(i, j));
-                    byNextElements[i] -= adjoint * nextElements[j];
-                    byNextElements[j] -= adjoint * nextElements[i];
-                } else if (j < missingCount) {
-                    addColumnAdjoints(i, j, adjoint, byWeights);
-                } else {
-                    addColumnAdjoints(j, i, adjoint, byWeights);
+            for (int j = i, bandEnd = getBandEnd(i); j < bandEnd; j = runEnds[j]) {
+                int end = Math.min(bandEnd, runEnds[j]);
+                int first = j + countDirectProducts(i, j, end);
+                if (first > j) {
+                    getTable(j)
+                            .addCorrelationAdjoints(
+                                    new Range(data, covariance.getIndex(i, j), first - j),
+                                    weights.getRow(i),
+                                    byWeights.getRow(i),
+                                    delays[i] - delays[j]);
+                }
+                if (first < end) {
+                    int index = covariance.getIndex(i, first);
+                    VectorLoops.addMultiple(data, covariance.getIndex(i - 1, first - 1), 1, data, index, end - first);
+                    VectorLoops.addMultiple(byLastElements, first, lastElements[i], data, index, end - first);
+                    byLastElements[i] += loops.computeDot(data, index, lastElements, first, end - first);
                 }
             }
         }
         for (int column = 0; column < columnCount; column++) {
-            getTable(column).adjoints[getEndIndex(column)] += byNextElements[column];
+            getTable(column).adjoints[getIndex(column, rowCount - 1)] += byLastElements[column];
         }
         addWeightAdjoints(byWeights, byMa);
     }
 
-    /** Returns the derivative of the end state by the columns: the MA filter's output on their elements after the block. */
+    /**
+     * Returns the derivative of the end state by the leading columns that affect it: the MA filter's output on their elements after
+     * the block.
+     */
     Matrix buildTransition() {
-        Matrix transposed = Matrix.createZero(columnCount, stateSize);
-        for (int column = 0; column < columnCount; column++) {
-            model.ma()
-                    .addProduct(
-                            transposed.data(),
-                            transposed.getIndex(column, 0),
-                            getTable(column).values,
-                            getEndIndex(column),
-                            stateSize);
+        Matrix transposed = Matrix.createZero(countColumnsReaching(rowCount), stateSize);
+        for (int column = 0; column < transposed.rowCount(); column++) {
+            ma.addProduct(transposed.getRow(column), getEndWindow(getTable(column).values, column));
         }
-        return transposed.transpose().copy();
+        return transposed.transpose().reverseRows().copy();
     }
 
     /** {@code halfAdjoint} is half the derivative by the transition. */
     void addTransitionAdjoints(Matrix halfAdjoint, double[] byMa) {
-        Matrix transposed = halfAdjoint.transpose().copy();
-        for (int column = 0; column < columnCount; column++) {
+        Matrix transposed = halfAdjoint.reverseRows().transpose().copy();
+        for (int column = 0; column < transposed.rowCount(); column++) {
             ResponseTable table = getTable(column);
-            int index = transposed.getIndex(column, 0);
             transposed.scaleRow(column, 2);
-            model.ma().addTransposedProduct(table.adjoints, getEndIndex(column), transposed.data(), index, stateSize);
-            addMaAdjoints(byMa, transposed.data(), index, table.values, getEndIndex(column));
+            ma.addTransposedProduct(getEndWindow(table.adjoints, column), transposed.getRow(column));
+            addMaAdjoints(byMa, transposed.getRow(column), getEndWindow(table.values, column));
         }
     }
 
     private ResponseTable getTable(int column) {
-        return column < missingRows.length ? responses.toReading() : responses.toState();
+        return column < missingCount ? responses.toReading() : responses.toState();
     }
 
-    private int getDelay(int column) {
-        return column < missingRows.length ? missingRows[column] : column - missingRows.length;
+    private StateCorrelation getCorrelation(int column) {
+        return column < missingCount ? responses.readingCorrelation() : responses.stateCorrelation();
     }
 
-    private int getEndIndex(int column) {
-        return getTable(column).getIndex(rowCount - getDelay(column));
+    /** Returns the index in its table of a column's element at {@code row}. */
+    private int getIndex(int column, int row) {
+        return getTable(column).getIndex(row - delays[column]);
     }
 
-    /** Returns the number of rows from that of a missing reading to the block's end, or 0 for the column after the last. */
+    private Range getEndWindow(double[] table, int column) {
+        return new Range(table, getIndex(column, rowCount), stateSize);
+    }
+
+    /** Returns the number of leading columns after which all are 0 from {@code row} on. */
+    private int countColumnsReaching(int row) {
+        int minDelay = row - responses.getLength();
+        if (minDelay < stateSize) {
+            return columnCount;
+        }
+        int low = 0;
+        for (int high = missingCount; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (delays[middle] > minDelay) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private boolean isRunStart(int column) {
+        return column == 0 || runEnds[column - 1] == column;
+    }
+
+    /** Returns how many products of column {@code i} with a run's columns from {@code j} to {@code end} need its weights. */
+    private int countDirectProducts(int i, int j, int end) {
+        return isRunStart(i) ? end - j : isRunStart(j) ? 1 : 0;
+    }
+
     private int countElements(int column) {
-        return column < missingRows.length ? rowCount - missingRows[column] : 0;
+        return Math.max(0, rowCount - delays[column]);
+    }
+
+    /** The running sums restart at the first column of each table. */
+    private int countSummedElements(int column) {
+        return column == 0 || column == missingCount ? 0 : countElements(column - 1);
     }
 
     /** Element {@code k} of the running sums is a column's product with the state response, delayed by {@code k} more rows. */
     private void computeWeights() {
         double[] reversedSums = new double[stateSize];
-        for (int column = missingRows.length - 1; column >= 0; column--) {
-            responses.readingCorrelation().addSums(reversedSums, countElements(column + 1), countElements(column));
-            model.ma()
-                    .addTransposedProduct(
-                            weights.data(), weights.getIndex(column, 0), reverse(reversedSums), 0, stateSize);
+        for (int column = 0; column < weights.rowCount(); column++) {
+            if (column == missingCount) {
+                Arrays.fill(reversedSums, 0);
+            }
+            getCorrelation(column).addSums(reversedSums, countSummedElements(column), countElements(column));
+            ma.addTransposedProduct(
+                    weights.getRow(column), Range.of(reversedSums).copyReversed());
         }
     }
 
     private void addWeightAdjoints(Matrix byWeights, double[] byMa) {
-        double[] bySums = new double[stateSize];
-        for (int column = 0; column < missingRows.length; column++) {
-            int index = byWeights.getIndex(column, 0);
-            model.ma().addProduct(bySums, 0, byWeights.data(), index, stateSize);
-            responses
-                    .readingCorrelation()
-                    .addAdjoints(reverse(bySums), countElements(column + 1), countElements(column));
-            double[] sums = Arrays.copyOfRange(weights.data(), index, index + stateSize);
-            model.divideByTransposedMa(sums, stateSize);
-            addMaAdjoints(byMa, sums, 0, byWeights.data(), index);
-        }
-    }
-
-    /** Returns the product of any {@code column} with that of a missing reading, which must not precede another missing reading. */
-    private double multiplyColumns(int column, int missingColumn) {
-        ResponseTable table = getTable(column);
-        int row = missingRows[missingColumn] - getDelay(column);
-        return row >= table.length
-                ? 0
-                : loops.computeDot(
-                        table.values,
-                        table.getIndex(row),
-                        weights.data(),
-                        weights.getIndex(missingColumn, 0),
-                        stateSize);
-    }
-
-    private void addColumnAdjoints(int column, int missingColumn, double adjoint, Matrix byWeights) {
-        ResponseTable table = getTable(column);
-        int row = missingRows[missingColumn] - getDelay(column);
-        if (row < table.length) {
-            int index = weights.getIndex(missingColumn, 0);
-            VectorLoops.addMultiple(table.adjoints, table.getIndex(row), adjoint, weights.data(), index, stateSize);
-            VectorLoops.addMultiple(byWeights.data(), index, adjoint, table.values, table.getIndex(row), stateSize);
-        }
-    }
-
-    /** Writes the products of a run's first {@code column} with all columns of the start state. */
-    private void writeStateProducts(int column, Matrix products) {
-        int missingCount = missingRows.length;
-        double[] reversed = new double[stateSize];
-        if (column == missingCount) {
-            responses.stateCorrelation().addSums(reversed, 0, rowCount);
-        } else {
-            responses
-                    .toState()
-                    .addCorrelation(
-                            reversed, weights.data(), weights.getIndex(column, 0), stateSize, missingRows[column]);
-        }
-        System.arraycopy(reverse(reversed), 0, products.data(), products.getIndex(column, missingCount), stateSize);
-    }
-
-    private void addStateProductAdjoints(int column, Matrix halfAdjoints, Matrix byWeights) {
-        int missingCount = missingRows.length;
-        double[] adjoints = new double[stateSize];
-        Arrays.setAll(adjoints, k -> 2 * halfAdjoints.get(column, columnCount - 1 - k));
-        if (column == missingCount) {
-            responses.stateCorrelation().addAdjoints(adjoints, 0, rowCount);
-        } else {
-            int index = weights.getIndex(column, 0);
-            responses
-                    .toState()
-                    .addCorrelationAdjoints(
-                            adjoints, weights.data(), byWeights.data(), index, stateSize, missingRows[column]);
+        Range bySums = Range.of(new double[stateSize]);
+        for (int column = weights.rowCount() - 1; column >= 0; column--) {
+            if (column == missingCount - 1) {
+                Arrays.fill(bySums.array(), 0);
+            }
+            ma.addProduct(bySums, byWeights.getRow(column));
+            getCorrelation(column)
+                    .addAdjoints(bySums.copyReversed(), countSummedElements(column), countElements(column));
+            double[] sums = weights.getRow(column).toArray();
+            responses.model().divideByTransposedMa(sums, stateSize);
+            addMaAdjoints(byMa, Range.of(sums), byWeights.getRow(column));
         }
     }
 
     /** Adds the derivatives, by the MA weights, of the product of {@code left} with the MA filter's output on {@code right}. */
-    private void addMaAdjoints(double[] byMa, double[] left, int leftIndex, double[] right, int rightIndex) {
-        for (int lag : model.ma().lags()) {
-            byMa[lag] += loops.computeDot(left, leftIndex + lag, right, rightIndex, stateSize - lag);
+    private void addMaAdjoints(double[] byMa, Range left, Range right) {
+        for (int lag : ma.lags()) {
+            byMa[lag] +=
+                    loops.computeDot(left.array(), left.first() + lag, right.array(), right.first(), stateSize - lag);
         }
-    }
-
-    private static double[] reverse(double[] values) {
-        double[] reversed = new double[values.length];
-        for (int i = 0; i < values.length; i++) {
-            reversed[i] = values[values.length - 1 - i];
-        }
-        return reversed;
     }
 }

@@ -1,10 +1,15 @@
 package io.arimadb.model.likelihood.solver;
 
+import com.google.common.primitives.Ints;
 import io.arimadb.model.likelihood.solver.StagePlan.Block;
 import java.util.Arrays;
 
-/** Consecutive rows of a segment, after its lag rows. The unknowns are their missing readings, minus the fill. */
-record BlockStage(Block block, RowSource rows, Responses responses) implements Stage {
+/**
+ * Consecutive rows of a segment, after its lag rows. The unknowns are their missing readings minus the fill, the latest first.
+ *
+ * @param startRows the row, counted from the block's first, of each element of the start state, descending
+ */
+record BlockStage(Block block, int[] startRows, RowSource rows, Responses responses) implements Stage {
     @Override
     public int getUnknownCount() {
         return block.missingCount();
@@ -12,7 +17,7 @@ record BlockStage(Block block, RowSource rows, Responses responses) implements S
 
     @Override
     public int getStartSize() {
-        return block.hasStartState() ? responses.model().getStateSize() : 0;
+        return startRows.length;
     }
 
     @Override
@@ -25,7 +30,9 @@ record BlockStage(Block block, RowSource rows, Responses responses) implements S
         SolverModel model = responses.model();
         int rowCount = block.rowCount();
         int[] missingRows = rows.listMissingOffsets(block.firstRow(), rowCount);
-        BlockDesign design = new BlockDesign(responses, rowCount, missingRows, getStartSize());
+        Ints.reverse(missingRows);
+        BlockDesign design =
+                new BlockDesign(responses, rowCount, Ints.concat(missingRows, startRows), missingRows.length);
         design.writeProducts(form.matrix());
 
         double[] sequence = applyAr(readDifferences());
@@ -33,14 +40,16 @@ record BlockStage(Block block, RowSource rows, Responses responses) implements S
         double[] endOffset = new double[getEndSize()];
         for (int lag : model.ma().lags()) {
             for (int i = Math.max(0, lag - rowCount); i < Math.min(lag, endOffset.length); i++) {
-                endOffset[i] -= model.ma().weights()[lag] * sequence[rowCount + i - lag];
+                endOffset[endOffset.length - 1 - i] -= model.ma().weights()[lag] * sequence[rowCount + i - lag];
             }
         }
         model.divideByTransposedMa(sequence, rowCount);
         for (int i = 0; i < missingRows.length; i++) {
             form.vector()[i] = model.integratedAr().applyTransposed(sequence, missingRows[i]);
         }
-        System.arraycopy(sequence, 0, form.vector(), missingRows.length, getStartSize());
+        for (int i = 0; i < startRows.length; i++) {
+            form.vector()[missingRows.length + i] = sequence[startRows[i]];
+        }
         return new BlockProblem(this, missingRows, design, endOffset);
     }
 
@@ -84,10 +93,13 @@ record BlockStage(Block block, RowSource rows, Responses responses) implements S
     private record BlockProblem(BlockStage stage, int[] missingRows, BlockDesign design, double[] endOffset)
             implements Problem {
         @Override
+        public int getBandEnd(int variable) {
+            return design.getBandEnd(variable);
+        }
+
+        @Override
         public Matrix buildTransition() {
-            return stage.block.hasEndState()
-                    ? design.buildTransition()
-                    : Matrix.createZero(0, missingRows.length + stage.getStartSize());
+            return stage.block.hasEndState() ? design.buildTransition() : Matrix.createZero(0, 0);
         }
 
         @Override
@@ -118,14 +130,19 @@ record BlockStage(Block block, RowSource rows, Responses responses) implements S
                     residuals[missingRows[i] + lag] += integratedAr.weights()[lag] * variables[i];
                 }
             }
-            VectorLoops.addMultiple(residuals, 0, 1, variables, missingRows.length, stage.getStartSize());
+            for (int i = 0; i < stage.startRows.length; i++) {
+                residuals[stage.startRows[i]] += variables[missingRows.length + i];
+            }
             model.divideByMa(residuals, rowCount);
             VectorLoops loops = new VectorLoops();
             sums.sse = sums.sse.add(loops.computeDot(residuals, 0, residuals, 0, rowCount));
 
             double[] scores = residuals.clone();
             Arrays.fill(scores, rowCount, scores.length, 0);
-            model.ma().addTransposedProduct(scores, rowCount, endScore, 0, endScore.length);
+            model.ma()
+                    .addTransposedProduct(
+                            new Range(scores, rowCount, endScore.length),
+                            Range.of(endScore).copyReversed());
             model.divideByTransposedMa(scores, scores.length);
             FilterGradient gradient = sums.sseGradient;
             for (int lag : model.ma().lags()) {

@@ -43,13 +43,10 @@ public final class GapSolver implements Likelihood {
 
     /** Returns a likelihood that reads the rows on the calling thread, in bounded memory and regardless of the chunks. */
     public static GapSolver createSequential(ChunkedSeries series, LikelihoodSpec spec) {
-        StagePlan plan = new StagePlan(spec, new RowSource(series), 0, 0, series.getRowCount(), false);
         return new GapSolver(
                 series,
                 spec,
-                coefficients -> new RangeEvaluation(spec.order(), coefficients, plan, new StageSolver())
-                        .evaluate()
-                        .result());
+                coefficients -> RangeEvaluation.evaluateSeries(series, spec, coefficients, new StageSolver()));
     }
 
     /** Returns a likelihood that runs {@link GapSolverTask}s on the chunks. */

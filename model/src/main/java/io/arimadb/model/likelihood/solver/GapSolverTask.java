@@ -4,6 +4,7 @@ import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.solver.RangeEvaluation.Outcome;
+import io.arimadb.model.likelihood.solver.StagePlan.Extent;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
@@ -95,10 +96,7 @@ public record GapSolverTask(
     }
 
     private RangeEvaluation createEvaluation(RowSource rows, long windowStart, long firstRow, long endRow) {
-        return new RangeEvaluation(
-                spec.order(),
-                coefficients.toArray(),
-                new StagePlan(spec, rows, windowStart, firstRow, endRow, phase != Phase.WHOLE),
-                new StageSolver());
+        Extent extent = new Extent(windowStart, firstRow, endRow, phase != Phase.WHOLE);
+        return new RangeEvaluation(spec, coefficients.toArray(), rows, extent, new StageSolver());
     }
 }

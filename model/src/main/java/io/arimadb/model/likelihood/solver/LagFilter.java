@@ -34,19 +34,29 @@ record LagFilter(double[] weights, int[] lags) {
         return target;
     }
 
-    /** Applies the filter to {@code count} elements of {@code source}, and adds the output to {@code target}. */
-    void addProduct(double[] target, int targetIndex, double[] source, int sourceIndex, int count) {
+    /** Adds the filter's output on {@code source} to {@code target}, which has the same length. */
+    void addProduct(Range target, Range source) {
         for (int lag : lags) {
             VectorLoops.addMultiple(
-                    target, targetIndex + lag, weights[lag], source, sourceIndex, Math.max(0, count - lag));
+                    target.array(),
+                    target.first() + lag,
+                    weights[lag],
+                    source.array(),
+                    source.first(),
+                    Math.max(0, source.length() - lag));
         }
     }
 
     /** As {@link #addProduct}, in reversed time. */
-    void addTransposedProduct(double[] target, int targetIndex, double[] source, int sourceIndex, int count) {
+    void addTransposedProduct(Range target, Range source) {
         for (int lag : lags) {
             VectorLoops.addMultiple(
-                    target, targetIndex, weights[lag], source, sourceIndex + lag, Math.max(0, count - lag));
+                    target.array(),
+                    target.first(),
+                    weights[lag],
+                    source.array(),
+                    source.first() + lag,
+                    Math.max(0, source.length() - lag));
         }
     }
 

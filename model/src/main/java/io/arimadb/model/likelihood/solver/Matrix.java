@@ -58,6 +58,15 @@ record Matrix(double[] data, int offset, int rowCount, int columnCount, int rowS
         return new Matrix(data, offset, columnCount, rowCount, columnStride, rowStride);
     }
 
+    /** Returns a view with the last row first. */
+    Matrix reverseRows() {
+        return new Matrix(data, getIndex(rowCount - 1, 0), rowCount, columnCount, -rowStride, columnStride);
+    }
+
+    Range getRow(int row) {
+        return new Range(data, getIndex(row, 0), columnCount);
+    }
+
     Matrix copy() {
         Matrix copy = createZero(rowCount, columnCount);
         copy.copyFrom(this);
@@ -72,23 +81,20 @@ record Matrix(double[] data, int offset, int rowCount, int columnCount, int rowS
             return;
         }
         for (int first = 0; first < columnCount; first += TILE_LENGTH) {
-            int end = Math.min(columnCount, first + TILE_LENGTH);
+            int count = Math.min(TILE_LENGTH, columnCount - first);
             for (int row = 0; row < rowCount; row++) {
-                for (int column = first; column < end; column++) {
-                    set(row, column, source.get(row, column));
-                }
+                copyElements(source, source.getIndex(row, first), getIndex(row, first), count);
             }
         }
     }
 
     /** Copies the upper triangle to the lower one. */
     void mirrorUpperTriangle() {
+        Matrix transposed = transpose();
         for (int first = 0; first < rowCount; first += TILE_LENGTH) {
             for (int row = first + 1; row < rowCount; row++) {
-                int end = Math.min(row, first + TILE_LENGTH);
-                for (int column = first; column < end; column++) {
-                    set(row, column, get(column, row));
-                }
+                copyElements(
+                        transposed, getIndex(first, row), getIndex(row, first), Math.min(TILE_LENGTH, row - first));
             }
         }
     }
@@ -121,9 +127,15 @@ record Matrix(double[] data, int offset, int rowCount, int columnCount, int rowS
     }
 
     /** Adds the product of this matrix's transpose and the first elements of {@code vector} to {@code target}. */
-    void addTransposedProductTo(double[] target, int targetIndex, double[] vector) {
+    void addTransposedProductTo(double[] target, double[] vector) {
         for (int row = 0; row < rowCount; row++) {
-            VectorLoops.addMultiple(target, targetIndex, vector[row], data, getIndex(row, 0), columnCount);
+            VectorLoops.addMultiple(target, 0, vector[row], data, getIndex(row, 0), columnCount);
+        }
+    }
+
+    private void copyElements(Matrix source, int sourceIndex, int index, int count) {
+        for (int i = 0; i < count; i++) {
+            data[index + i * columnStride] = source.data[sourceIndex + i * source.columnStride];
         }
     }
 }

@@ -1,16 +1,19 @@
 package io.arimadb.model.likelihood.solver;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
- * Eliminates the leading variables {@code z} from a {@link QuadraticForm} in {@code (z, s)}. If the matrix is not positive
- * definite in {@code z}, the results are NaN.
+ * Eliminates the leading variables {@code z} from a {@link QuadraticForm} in {@code (z, s)}, whose matrix may be banded. If it is
+ * not positive definite in {@code z}, the results are NaN.
  */
 final class PartialCholesky {
     private static final int PANEL_ROWS = 36;
 
-    /** The leading rows of the upper triangular factor. */
-    private final Matrix factor;
+    /** The leading rows of the upper triangular factor. Each panel starts at the diagonal and ends with the band. */
+    private final List<Matrix> panels = new ArrayList<>();
 
     /** The leading elements of the form's vector, after forward substitution. */
     private final double[] substituted;
@@ -18,53 +21,61 @@ final class PartialCholesky {
     /** The form's diagonal before the elimination. */
     private final double[] diagonal;
 
-    /** Reads the upper triangle of {@code form}, and replaces its trailing part by the minimum over the first variables. */
-    PartialCholesky(QuadraticForm form, int eliminatedCount, MatrixMultiplier multiplier) {
+    /**
+     * Reads the upper triangle of {@code form}, and replaces its trailing part by the minimum over the first variables.
+     *
+     * @param bandEnds gives the column from which a row is 0, which must not fall from row to row
+     */
+    PartialCholesky(QuadraticForm form, int eliminatedCount, IntUnaryOperator bandEnds, MatrixMultiplier multiplier) {
         Matrix matrix = form.matrix();
-        double[] vector = form.vector();
         int size = form.getSize();
         diagonal = new double[size];
         Arrays.setAll(diagonal, i -> matrix.get(i, i));
         for (int first = 0; first < eliminatedCount; first += PANEL_ROWS) {
             int end = Math.min(eliminatedCount, first + PANEL_ROWS);
-            Matrix panel = matrix.slice(first, end, first, size);
-            multiplier.addProduct(
-                    panel, -1, matrix.slice(0, first, first, end).transpose(), matrix.slice(0, first, first, size));
-            factorPanel(panel, vector, first);
+            int bandEnd = Math.min(size, bandEnds.applyAsInt(end - 1));
+            Matrix panel = matrix.slice(first, end, first, bandEnd).copy();
+            factorPanel(panel, form.vector(), first);
+            Matrix coupling = getCoupling(panel);
+            multiplier.addUpperProduct(matrix.sliceSquare(end, bandEnd), -1, coupling.transpose(), coupling);
+            panels.add(panel);
         }
-        Matrix coupling = matrix.slice(0, eliminatedCount, eliminatedCount, size);
-        multiplier.addUpperProduct(matrix.sliceSquare(eliminatedCount, size), -1, coupling.transpose(), coupling);
         matrix.sliceSquare(eliminatedCount, size).mirrorUpperTriangle();
-        factor = matrix.slice(0, eliminatedCount, 0, size).copy();
-        substituted = Arrays.copyOf(vector, eliminatedCount);
+        substituted = Arrays.copyOf(form.vector(), eliminatedCount);
     }
 
     /** Returns the logarithm of the determinant of the matrix's block for {@code z}. */
     double computeLogDeterminant() {
         double sum = 0;
-        for (int i = 0; i < factor.rowCount(); i++) {
-            sum += StrictMath.log(factor.get(i, i));
+        for (Matrix panel : panels) {
+            for (int i = 0; i < panel.rowCount(); i++) {
+                sum += StrictMath.log(panel.get(i, i));
+            }
         }
         return 2 * sum;
     }
 
-    /** Returns the estimate of {@code (z, s)} that follows from {@code trailing}, that of {@code s}. */
+    /** Returns the estimate of {@code (z, s)} that follows from {@code trailing}, that of {@code s}. Only its band is defined. */
     Estimate extendEstimate(Estimate trailing, MatrixMultiplier multiplier) {
-        int count = factor.rowCount();
-        int size = factor.columnCount();
-        double[] mean = new double[size];
+        int count = substituted.length;
+        int size = diagonal.length;
+        Estimate estimate = Estimate.createZero(size);
+        double[] mean = estimate.mean();
         System.arraycopy(trailing.mean(), 0, mean, count, size - count);
+        estimate.covariance().sliceSquare(count, size).copyFrom(trailing.covariance());
         VectorLoops loops = new VectorLoops();
-        for (int i = count - 1; i >= 0; i--) {
-            double sum = loops.computeDot(factor.data(), factor.getIndex(i, i + 1), mean, i + 1, size - i - 1);
-            mean[i] = -(substituted[i] + sum) / factor.get(i, i);
+        for (int index = panels.size() - 1; index >= 0; index--) {
+            Matrix panel = panels.get(index);
+            int first = index * PANEL_ROWS;
+            int width = panel.columnCount();
+            for (int i = panel.rowCount() - 1; i >= 0; i--) {
+                double sum =
+                        loops.computeDot(panel.data(), panel.getIndex(i, i + 1), mean, first + i + 1, width - i - 1);
+                mean[first + i] = -(substituted[first + i] + sum) / panel.get(i, i);
+            }
+            invertPanel(panel, estimate.covariance().sliceSquare(first, first + width), multiplier);
         }
-        Matrix covariance = Matrix.createZero(size, size);
-        covariance.sliceSquare(count, size).copyFrom(trailing.covariance());
-        for (int end = count; end > 0; end -= PANEL_ROWS) {
-            invertPanel(covariance, Math.max(0, end - PANEL_ROWS), end, multiplier);
-        }
-        return new Estimate(mean, covariance);
+        return estimate;
     }
 
     /**
@@ -77,6 +88,11 @@ final class PartialCholesky {
             sum += Math.abs(diagonal[i] * estimate.covariance().get(i, i));
         }
         return sum;
+    }
+
+    /** Returns the columns of {@code panel} after its triangle. */
+    private static Matrix getCoupling(Matrix panel) {
+        return panel.slice(0, panel.rowCount(), panel.rowCount(), panel.columnCount());
     }
 
     private static void factorPanel(Matrix panel, double[] vector, int firstIndex) {
@@ -96,33 +112,35 @@ final class PartialCholesky {
     }
 
     /** Takahashi's recurrence: the factor times the inverse is lower triangular, with the reciprocal of the factor's diagonal. */
-    private void invertPanel(Matrix inverse, int first, int end, MatrixMultiplier multiplier) {
+    private static void invertPanel(Matrix panel, Matrix inverse, MatrixMultiplier multiplier) {
+        int count = panel.rowCount();
         int size = inverse.rowCount();
-        Matrix triangle = factor.sliceSquare(first, end);
-        Matrix coupling = factor.slice(first, end, end, size);
-        Matrix right = inverse.slice(first, end, end, size);
-        multiplier.addProduct(right, -1, coupling, inverse.sliceSquare(end, size));
-        int count = end - first;
+        Matrix coupling = getCoupling(panel);
+        Matrix right = inverse.slice(0, count, count, size);
+        multiplier.addProduct(right, -1, coupling, inverse.sliceSquare(count, size));
         for (int i = count - 1; i >= 0; i--) {
             for (int k = i + 1; k < count; k++) {
-                right.addRowMultiple(i, -triangle.get(i, k), k);
+                right.addRowMultiple(i, -panel.get(i, k), k);
             }
-            right.scaleRow(i, 1 / triangle.get(i, i));
+            right.scaleRow(i, 1 / panel.get(i, i));
         }
-        Matrix below = inverse.slice(end, size, first, end);
+        Matrix below = inverse.slice(count, size, 0, count);
         below.copyFrom(right.transpose());
-        Matrix square = inverse.sliceSquare(first, end);
-        multiplier.addProduct(square, -1, coupling, below);
+        Matrix square = inverse.sliceSquare(0, count);
+        multiplier.addUpperProduct(square, -1, coupling, below);
         for (int i = count - 1; i >= 0; i--) {
-            double reciprocal = 1 / triangle.get(i, i);
-            for (int j = count - 1; j >= i; j--) {
-                double sum = square.get(i, j) + (i == j ? reciprocal : 0);
-                for (int k = i + 1; k < count; k++) {
-                    sum -= triangle.get(i, k) * square.get(j, k);
-                }
-                square.set(i, j, sum * reciprocal);
-                square.set(j, i, sum * reciprocal);
+            double reciprocal = 1 / panel.get(i, i);
+            Matrix columns = square.slice(0, count, i + 1, count);
+            for (int k = i + 1; k < count; k++) {
+                columns.addRowMultiple(i, -panel.get(i, k), k);
             }
+            columns.scaleRow(i, reciprocal);
+            double sum = square.get(i, i) + reciprocal;
+            for (int k = i + 1; k < count; k++) {
+                square.set(k, i, square.get(i, k));
+                sum -= panel.get(i, k) * square.get(i, k);
+            }
+            square.set(i, i, sum * reciprocal);
         }
     }
 }

@@ -1,12 +1,14 @@
 package io.arimadb.model.likelihood.solver;
 
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.Order;
 import io.arimadb.model.likelihood.ExpandedModel;
+import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.solver.StagePlan.Extent;
+import io.arimadb.model.series.ChunkedSeries;
 import java.util.List;
 
-/** Evaluates the rows of a {@link StagePlan} at one coefficient vector, once and on the calling thread. */
+/** Evaluates a range of rows at one coefficient vector, once and on the calling thread. */
 final class RangeEvaluation {
     private final ExpandedModel expandedModel;
     private final Responses responses;
@@ -15,11 +17,20 @@ final class RangeEvaluation {
 
     record Outcome(SolverResult result, Estimate endState) {}
 
-    RangeEvaluation(Order order, double[] coefficients, StagePlan plan, StageSolver solver) {
-        expandedModel = new ExpandedModel(order, DoubleDoubles.fromDoubles(coefficients));
-        responses = Responses.tabulate(SolverModel.of(order, coefficients), plan.getMaxBlockRowCount());
-        stages = plan.createStages(responses);
+    RangeEvaluation(LikelihoodSpec spec, double[] coefficients, RowSource rows, Extent extent, StageSolver solver) {
+        expandedModel = new ExpandedModel(spec.order(), DoubleDoubles.fromDoubles(coefficients));
+        responses = Responses.tabulate(SolverModel.of(spec.order(), coefficients), extent.getMaxBlockRowCount());
+        stages = new StagePlan(spec, rows, responses, extent).getStages();
         this.solver = solver;
+    }
+
+    /** Evaluates all rows of {@code series}. */
+    static SolverResult evaluateSeries(
+            ChunkedSeries series, LikelihoodSpec spec, double[] coefficients, StageSolver solver) {
+        Extent extent = new Extent(0, 0, series.getRowCount(), false);
+        return new RangeEvaluation(spec, coefficients, new RowSource(series), extent, solver)
+                .evaluate()
+                .result();
     }
 
     /** Evaluates rows that continue no segment, without regard to later rows. */

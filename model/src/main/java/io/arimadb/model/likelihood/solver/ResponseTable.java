@@ -4,13 +4,10 @@ import java.util.Arrays;
 
 /** The residuals that follow an input at row 0, and the derivative of the log determinant by them. Both are 0 at negative rows. */
 final class ResponseTable {
-    /** Far below the rounding error of the first residual, which is 1. */
-    private static final double NEGLIGIBLE = 1e-20;
+    /** A tenth of the rounding error of the first residual, which is 1. */
+    private static final double NEGLIGIBLE = 1e-17;
 
     private static final int INITIAL_LENGTH_IN_STATES = 16;
-
-    /** Fewer factors do not fill the vectors of a correlation. */
-    private static final int MAX_ELEMENTWISE_COUNT = 32;
 
     /** The index of row 0 in both arrays, which is the state size. */
     private final int origin;
@@ -43,42 +40,36 @@ final class ResponseTable {
         } while (significantLength + 2 * stateSize > computedLength && computedLength < maxLength);
         length = Math.min(computedLength, significantLength + 2 * stateSize);
         origin = stateSize;
-        values = new double[origin + length + 3 * stateSize];
+        values = new double[origin + length + 2 * stateSize];
         adjoints = new double[values.length];
         System.arraycopy(response, 0, values, origin, length);
     }
 
-    /** Returns the index of {@code row}, or of an earlier row if both are followed by zeros for two state sizes. */
+    /** Returns the index of {@code row}, or of an earlier row if both are followed by zeros for the state size. */
     int getIndex(int row) {
-        return origin + Math.min(row, length + origin);
+        return origin + Math.min(row, length);
     }
 
-    /**
-     * Adds the products of {@code count} elements of {@code factors} with the response, starting at each of the state size's rows up
-     * to {@code lastRow}, to {@code sums}.
-     */
-    void addCorrelation(double[] sums, double[] factors, int factorIndex, int count, int lastRow) {
-        if (lastRow < length + origin) {
-            VectorLoops.addCorrelation(sums, 0, sums.length, factors, factorIndex, count, values, lastRow + 1);
+    /** Adds the product of {@code factors} with the response from row {@code firstRow + k} to each {@code sums[k]}. */
+    void addCorrelation(Range sums, Range factors, int firstRow) {
+        if (firstRow < length) {
+            loops.addCorrelation(
+                    dropNegligible(sums, firstRow), dropNegligible(factors, firstRow), values, origin + firstRow);
         }
     }
 
-    /** The reverse of {@link #addCorrelation}. */
-    void addCorrelationAdjoints(
-            double[] bySums, double[] factors, double[] byFactors, int factorIndex, int count, int lastRow) {
-        int size = bySums.length;
-        if (lastRow >= length + origin) {
-            return;
+    /** The reverse of {@link #addCorrelation}. Readings that are missing singly have one sum for each pair. */
+    void addCorrelationAdjoints(Range bySums, Range factors, Range byFactors, int firstRow) {
+        if (firstRow < length && bySums.length() == 1) {
+            int index = origin + firstRow;
+            int count = Math.min(factors.length(), length - firstRow);
+            VectorLoops.addMultiple(byFactors.array(), byFactors.first(), bySums.get(0), values, index, count);
+            VectorLoops.addMultiple(adjoints, index, bySums.get(0), factors.array(), factors.first(), count);
+        } else if (firstRow < length) {
+            Range significant = dropNegligible(bySums, firstRow);
+            loops.addCorrelation(dropNegligible(byFactors, firstRow), significant, values, origin + firstRow);
+            VectorLoops.addConvolution(adjoints, origin + firstRow, significant, dropNegligible(factors, firstRow));
         }
-        if (count <= MAX_ELEMENTWISE_COUNT) {
-            for (int i = 0; i < count; i++) {
-                byFactors[factorIndex + i] += loops.computeDot(bySums, 0, values, lastRow + 1 + i, size);
-                VectorLoops.addMultiple(adjoints, lastRow + 1 + i, factors[factorIndex + i], bySums, 0, size);
-            }
-            return;
-        }
-        VectorLoops.addCorrelation(byFactors, factorIndex, count, bySums, 0, size, values, lastRow + 1);
-        VectorLoops.addConvolution(adjoints, lastRow + 1, factors, factorIndex, count, bySums);
     }
 
     /** Adds the derivatives by the MA weights that {@link #adjoints} imply to {@code byMa}, and returns those by the input. */
@@ -89,5 +80,9 @@ final class ResponseTable {
             byMa[lag] -= loops.computeDot(byInput, 0, values, origin - lag, length);
         }
         return byInput;
+    }
+
+    private Range dropNegligible(Range range, int firstRow) {
+        return range.slice(0, Math.min(range.length(), length - firstRow));
     }
 }

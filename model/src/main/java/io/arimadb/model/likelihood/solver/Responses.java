@@ -18,6 +18,11 @@ record Responses(
                 new StateCorrelation(toReading, toState, model.getStateSize()));
     }
 
+    /** Returns the row from which both responses are negligible. */
+    int getLength() {
+        return Math.max(toState.length, toReading.length);
+    }
+
     /** Adds the derivatives that the tables' adjoints imply to {@code gradient}. */
     void propagateAdjoints(FilterGradient gradient) {
         stateCorrelation.propagateTileAdjoints();

@@ -5,6 +5,7 @@ import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.RowMask;
 import io.arimadb.model.series.SeriesRows;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows by their index in the series, from one page on the heap. Not thread-safe. */
@@ -44,6 +45,16 @@ final class RowSource {
             }
         }
         return offsets.build().toArray();
+    }
+
+    /** Returns the first {@code maxCount} rows of missing readings from {@code firstRow}, or all that precede {@code endRow}. */
+    long[] findMissingRows(long firstRow, long endRow, int maxCount) {
+        return LongStream.iterate(
+                        findCode(RowMask.MISSING, firstRow, endRow),
+                        row -> row < endRow,
+                        row -> findCode(RowMask.MISSING, row + 1, endRow))
+                .limit(maxCount)
+                .toArray();
     }
 
     /** Returns the first row from {@code firstRow} that has {@code code}, or {@code endRow} if none precedes that. */

@@ -8,6 +8,7 @@ import io.arimadb.model.Order.Polynomial;
 import io.arimadb.model.likelihood.ExpandedModel;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The filters of an order at one coefficient vector. With {@code x} the differenced, centered series after any fill, and {@code w}
@@ -17,8 +18,8 @@ import java.util.List;
  * ma(B) e = ar(B) x + integratedAr(B) w + state
  * </pre>
  *
- * <p>Here {@code e} and {@code w} are 0 before the block, and element {@code i} of its start state holds their terms for its row
- * {@code i}. So a state has the magnitude of the residuals and of the fill's errors, whatever the level of the series.
+ * <p>Here {@code e} and {@code w} are 0 before the block, and its start state holds their terms for its first rows, from the last
+ * of those to row 0. So a state has the magnitude of the residuals and of the fill's errors, whatever the level of the series.
  *
  * @param maFactors the factors of {@code ma}, which are cheaper to invert one at a time. They are in the order of falling
  *     periods, since the impulse response of a short one alone soon becomes subnormal
@@ -55,6 +56,12 @@ record SolverModel(
 
     int getStateSize() {
         return getStateSize(order);
+    }
+
+    /** Returns the row of each element of a complete state. */
+    int[] listStateRows() {
+        int size = getStateSize();
+        return IntStream.range(0, size).map(index -> size - 1 - index).toArray();
     }
 
     /** Applies the inverse of {@code ma} to the first {@code count} elements. */

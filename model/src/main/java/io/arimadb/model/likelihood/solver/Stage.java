@@ -15,7 +15,12 @@ interface Stage {
     Problem formulate(QuadraticForm form);
 
     interface Problem {
-        /** Returns the derivative of the end state by the variables. */
+        /** Returns the column from which the matrix's row for {@code variable} is 0. It must not fall from row to row. */
+        default int getBandEnd(int variable) {
+            return Integer.MAX_VALUE;
+        }
+
+        /** Returns the derivative of the end state by the leading variables, which lie within the band. The others have no effect. */
         Matrix buildTransition();
 
         /** Returns the end state if all variables are 0. */

@@ -9,31 +9,31 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Cuts a range of rows into the starts and blocks of its segments. The cuts depend on the order and the mask alone.
+ * Cuts a range of rows into the {@link Stage}s of its segments, for one evaluation.
  *
  * <p>A segment's start belongs to the range that has its first reading after the lag rows, since the line through a missing lag
  * can end there. So do the missing rows before that reading.
  */
 final class StagePlan {
-    static final int MAX_BLOCK_ROWS = 1 << 17;
+    static final int MAX_BLOCK_ROWS = 1 << 19;
 
     /** Shorter blocks do not fill the tiles of a matrix product. */
     private static final int MIN_BLOCK_MISSING_COUNT = 24;
 
     /** Bounds the memory for very long seasons. */
-    private static final int MAX_BLOCK_MISSING_COUNT = 1024;
+    private static final int MAX_BLOCK_MISSING_COUNT = 1536;
 
     private final LikelihoodSpec spec;
     private final RowSource rows;
-    private final List<Part> parts = new ArrayList<>();
-
-    sealed interface Part {}
+    private final Responses responses;
+    private final int[] stateRows;
+    private final List<Stage> stages = new ArrayList<>();
 
     /**
      * @param missingLags by how many rows each missing lag precedes the row after the lags, ascending
      * @param lineOffsets for each missing lag, its straight line minus its fill
      */
-    record Start(boolean isStationary, int[] missingLags, double[] lineOffsets) implements Part {
+    record Start(boolean isStationary, int[] missingLags, double[] lineOffsets) {
         /** Returns how many of the first missing lags have a prior variance. */
         int countUncertainLags(Order order) {
             return (int) Arrays.stream(missingLags)
@@ -46,25 +46,29 @@ final class StagePlan {
         }
     }
 
-    record Block(
-            long segmentStart,
-            long firstRow,
-            int rowCount,
-            int missingCount,
-            boolean hasStartState,
-            boolean hasEndState)
-            implements Part {}
+    record Block(long segmentStart, long firstRow, int rowCount, int missingCount, boolean hasEndState) {}
 
     /**
-     * Plans the rows from {@code firstRow} to {@code endRow}.
+     * The rows from {@code firstRow} to {@code endRow}.
      *
      * @param windowStart the first row that may be read. Unless it is 0, a segment is assumed to start there from a zero state. That
      *     has no effect if it precedes {@code firstRow} by {@link #getHistoryLength}
      * @param hasEndState whether the last block gets an end state if its segment can continue
      */
-    StagePlan(LikelihoodSpec spec, RowSource rows, long windowStart, long firstRow, long endRow, boolean hasEndState) {
+    record Extent(long windowStart, long firstRow, long endRow, boolean hasEndState) {
+        int getMaxBlockRowCount() {
+            return (int) Math.min(MAX_BLOCK_ROWS, endRow - windowStart);
+        }
+    }
+
+    StagePlan(LikelihoodSpec spec, RowSource rows, Responses responses, Extent extent) {
         this.spec = spec;
         this.rows = rows;
+        this.responses = responses;
+        stateRows = responses.model().listStateRows();
+        long windowStart = extent.windowStart();
+        long firstRow = extent.firstRow();
+        long endRow = extent.endRow();
         boolean isInLongGap = windowStart < endRow && rows.getCode(windowStart) == RowMask.LONG_GAP;
         long start = isInLongGap ? rows.findCode(RowMask.READING, windowStart, endRow) : windowStart;
         while (start < endRow) {
@@ -75,8 +79,10 @@ final class StagePlan {
             long firstReading = rows.findCode(RowMask.READING, lagEnd, end);
             if (firstReading < end && firstRow < end) {
                 boolean isContinued = firstReading < firstRow;
-                boolean hasStartState = isContinued || (!isAssumed && addStart(start, lagEnd, firstReading));
-                addBlocks(start, isContinued ? firstRow : lagEnd, end, hasStartState, hasEndState && end == endRow);
+                int[] startRows =
+                        isContinued ? stateRows : isAssumed ? new int[0] : addStart(start, lagEnd, firstReading);
+                addBlocks(
+                        start, isContinued ? firstRow : lagEnd, end, startRows, extent.hasEndState() && end == endRow);
             }
             start = rows.findCode(RowMask.READING, end, endRow);
         }
@@ -92,29 +98,17 @@ final class StagePlan {
         return Math.clamp(SolverModel.getStateSize(order) * 3L / 4, MIN_BLOCK_MISSING_COUNT, MAX_BLOCK_MISSING_COUNT);
     }
 
-    /** Up to this number of missing readings, one block is cheaper than two. */
+    /** Returns the most missing readings in a block. So many are cheaper than several blocks if its matrix is banded. */
     static int getMaxMissingCount(Order order) {
-        return Math.clamp(SolverModel.getStateSize(order) * 2L, MIN_BLOCK_MISSING_COUNT, MAX_BLOCK_MISSING_COUNT);
+        return Math.clamp(SolverModel.getStateSize(order) * 4L, MIN_BLOCK_MISSING_COUNT, MAX_BLOCK_MISSING_COUNT);
     }
 
-    List<Stage> createStages(Responses responses) {
-        return parts.stream()
-                .<Stage>map(part -> switch (part) {
-                    case Start start -> new StartStage(responses.model(), start);
-                    case Block block -> new BlockStage(block, rows, responses);
-                })
-                .toList();
+    List<Stage> getStages() {
+        return stages;
     }
 
-    int getMaxBlockRowCount() {
-        return parts.stream()
-                .mapToInt(part -> part instanceof Block block ? block.rowCount() : 0)
-                .max()
-                .orElse(0);
-    }
-
-    /** Returns whether the segment's first state can differ from 0. */
-    private boolean addStart(long start, long lagEnd, long firstReading) {
+    /** Returns the rows of the elements of the segment's first state. */
+    private int[] addStart(long start, long lagEnd, long firstReading) {
         int lagCount = (int) (lagEnd - start);
         int[] missingRows = rows.listMissingOffsets(start, (int) (firstReading - start));
         double[] fill = rows.copyValues(start, (int) (firstReading + 1 - start));
@@ -134,39 +128,29 @@ final class StagePlan {
         double[] lineOffsets = Arrays.stream(missingLags)
                 .mapToDouble(lag -> lines[lagCount - lag] - fill[lagCount - lag])
                 .toArray();
-        Start part = new Start(spec.isStationaryStart(start == 0), missingLags, lineOffsets);
-        return (missingLags.length > 0 || part.getPresampleLength(spec.order()) > 0) && parts.add(part);
+        StartStage stage = new StartStage(
+                responses.model(), new Start(spec.isStationaryStart(start == 0), missingLags, lineOffsets));
+        stages.add(stage);
+        return stage.getEndRows();
     }
 
-    private void addBlocks(long segmentStart, long firstRow, long endRow, boolean hasStartState, boolean hasEndState) {
+    private void addBlocks(long segmentStart, long firstRow, long endRow, int[] startRows, boolean hasEndState) {
         int preferredCount = getPreferredMissingCount(spec.order());
         int maxCount = getMaxMissingCount(spec.order());
         for (long row = firstRow; row < endRow; ) {
-            int rowCount = 0;
-            int missingCount = 0;
-            int preferredRowCount = 0;
             long limit = Math.min(endRow, row + MAX_BLOCK_ROWS);
-            while (missingCount <= maxCount) {
-                rowCount =
-                        (int) (rows.findCode(RowMask.MISSING, row + rowCount + Math.min(1, missingCount), limit) - row);
-                preferredRowCount = missingCount == preferredCount ? rowCount : preferredRowCount;
-                if (row + rowCount == limit) {
-                    break;
-                }
-                missingCount++;
-            }
-            if (missingCount > maxCount || (missingCount > preferredCount && limit < endRow)) {
-                rowCount = preferredRowCount;
+            long[] missingRows = rows.findMissingRows(row, limit, maxCount + 1);
+            int missingCount = Math.min(maxCount, missingRows.length);
+            long end = missingCount < missingRows.length ? missingRows[missingCount] : limit;
+            boolean isBanded = end - row >= 2L * responses.getLength();
+            // A last block of up to half the maximum is cheaper than two.
+            if (!isBanded && missingCount > (end == endRow ? Math.max(preferredCount, maxCount / 2) : preferredCount)) {
                 missingCount = preferredCount;
+                end = missingRows[missingCount];
             }
-            parts.add(new Block(
-                    segmentStart,
-                    row,
-                    rowCount,
-                    missingCount,
-                    hasStartState || row > firstRow,
-                    hasEndState || row + rowCount < endRow));
-            row += rowCount;
+            Block block = new Block(segmentStart, row, (int) (end - row), missingCount, hasEndState || end < endRow);
+            stages.add(new BlockStage(block, row == firstRow ? startRows : stateRows, rows, responses));
+            row = end;
         }
     }
 }

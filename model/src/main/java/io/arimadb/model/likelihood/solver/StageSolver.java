@@ -7,6 +7,7 @@ import io.arimadb.model.likelihood.solver.Stage.Solution;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Solves consecutive {@link Stage}s. A backward sweep eliminates their unknowns, which gives the later stages' minimal sum of
@@ -20,8 +21,8 @@ final class StageSolver {
     /** What one level of checkpoints keeps, unless that is less than two forms. */
     private static final long CHECKPOINT_DOUBLES = 1 << 20;
 
-    /** The matrices of at most a stage's size that exist while it is eliminated or substituted. */
-    private static final int WORKING_MATRIX_COUNT = 6;
+    /** Besides its square matrix, a stage that is being solved has at most this many matrices of its transition's size. */
+    private static final long WORKING_TRANSITION_COUNT = 7;
 
     private final MatrixMultiplier multiplier = new MatrixMultiplier();
     private final long tapeDoubles;
@@ -39,8 +40,9 @@ final class StageSolver {
     /** Returns a bound on the doubles that {@link #solve} holds for {@code stageCount} stages of at most these sizes. */
     static long estimateDoubles(long stageCount, int unknownCount, int stateSize) {
         long stageDoubles = countTapeDoubles(unknownCount, stateSize);
-        long tapeLength = stageCount * stageDoubles;
-        long doubles = WORKING_MATRIX_COUNT * stageDoubles + Math.min(tapeLength, TAPE_DOUBLES);
+        long variableCount = (long) unknownCount + stateSize;
+        long doubles = variableCount * (variableCount + WORKING_TRANSITION_COUNT * stateSize)
+                + Math.min(stageCount * stageDoubles, Math.max(stageDoubles, TAPE_DOUBLES));
         for (long count = stageCount; count > 1 && count * stageDoubles > TAPE_DOUBLES; ) {
             int partCount = countParts(count * stageDoubles, TAPE_DOUBLES, stateSize);
             doubles += (partCount + 1L) * stateSize * stateSize;
@@ -115,21 +117,24 @@ final class StageSolver {
         Problem problem = stage.formulate(form);
 
         Matrix transition = problem.buildTransition();
+        int activeCount = transition.columnCount();
         Matrix weighted = multiplier.multiply(later.matrix().slice(0, laterSize, 0, endSize), transition);
         Matrix matrix = form.matrix();
         multiplier.addUpperProduct(
-                matrix.sliceSquare(0, variableCount),
+                matrix.sliceSquare(0, activeCount),
                 1,
                 transition.transpose(),
-                weighted.slice(0, endSize, 0, variableCount));
-        matrix.slice(0, variableCount, variableCount, size)
-                .copyFrom(weighted.slice(endSize, laterSize, 0, variableCount).transpose());
+                weighted.slice(0, endSize, 0, activeCount));
+        matrix.slice(0, activeCount, variableCount, size)
+                .copyFrom(weighted.slice(endSize, laterSize, 0, activeCount).transpose());
         matrix.sliceSquare(variableCount, size).copyFrom(later.matrix().sliceSquare(endSize, laterSize));
         double[] score = computeScore(later, problem.getEndOffset());
-        transition.addTransposedProductTo(form.vector(), 0, score);
+        transition.addTransposedProductTo(form.vector(), score);
         System.arraycopy(score, endSize, form.vector(), variableCount, laterSize - endSize);
 
-        tape.push(new Elimination(problem, new PartialCholesky(form, stage.getUnknownCount(), multiplier), later));
+        IntUnaryOperator bandEnds = size > variableCount ? _ -> size : problem::getBandEnd;
+        PartialCholesky cholesky = new PartialCholesky(form, stage.getUnknownCount(), bandEnds, multiplier);
+        tape.push(new Elimination(problem, cholesky, later));
         return form.copyRange(stage.getUnknownCount(), size);
     }
 
@@ -143,7 +148,8 @@ final class StageSolver {
         Matrix transition = problem.buildTransition();
         double[] endMean = problem.getEndOffset().clone();
         transition.addProductTo(endMean, variables.mean());
-        Matrix crossCovariance = multiplier.multiply(transition, variables.covariance());
+        Matrix crossCovariance =
+                multiplier.multiply(transition, variables.covariance().sliceSquare(0, transition.columnCount()));
         Matrix endCovariance = Matrix.createZero(endMean.length, endMean.length);
         multiplier.addUpperProduct(endCovariance, 1, crossCovariance, transition.transpose());
         endCovariance.mirrorUpperTriangle();
@@ -159,9 +165,9 @@ final class StageSolver {
         return new Estimate(endMean, endCovariance);
     }
 
-    /** Returns the doubles that a stage keeps between the sweeps. */
+    /** A stage keeps its triangular factor, a matrix such as its columns' weights, and the form in its end state. */
     private static long countTapeDoubles(long unknownCount, long stateSize) {
-        return (unknownCount + stateSize) * (unknownCount + stateSize);
+        return unknownCount * (unknownCount / 2 + 2 * stateSize) + stateSize * stateSize;
     }
 
     private static int countParts(long tapeLength, long tapeDoubles, long stateSize) {

@@ -20,6 +20,12 @@ final class StartStage implements Stage, Stage.Problem {
     private final int uncertainLagCount;
     private final int presampleLength;
 
+    /** The row of each element of the end state, descending. Without a presample, it has only those that the missing lags affect. */
+    private final int[] endRows;
+
+    /** The inverse of {@link #endRows}. */
+    private final int[] endIndexes;
+
     /** Receives the term {@code sign * ar[arLag] * other[otherLag]} of the matrix element at {@code row} and {@code column}. */
     private interface TermConsumer {
         void accept(int row, int column, double sign, int arLag, int otherLag);
@@ -30,6 +36,19 @@ final class StartStage implements Stage, Stage.Problem {
         this.start = start;
         uncertainLagCount = start.countUncertainLags(model.order());
         presampleLength = start.getPresampleLength(model.order());
+        boolean[] isAffected = new boolean[model.getStateSize()];
+        forEachLagTerm((row, _, _, _, _) -> isAffected[row] = true);
+        endRows = Arrays.stream(model.listStateRows())
+                .filter(row -> presampleLength > 0 || isAffected[row])
+                .toArray();
+        endIndexes = new int[isAffected.length];
+        for (int index = 0; index < endRows.length; index++) {
+            endIndexes[endRows[index]] = index;
+        }
+    }
+
+    int[] getEndRows() {
+        return endRows;
     }
 
     @Override
@@ -44,7 +63,7 @@ final class StartStage implements Stage, Stage.Problem {
 
     @Override
     public int getEndSize() {
-        return model.getStateSize();
+        return endRows.length;
     }
 
     @Override
@@ -64,8 +83,8 @@ final class StartStage implements Stage, Stage.Problem {
                 .copyFrom(buildLagEffects().slice(0, getEndSize(), 0, uncertainLagCount));
         double[] ar = model.ar().weights();
         double[] ma = model.ma().weights();
-        forEachPresampleTerm(
-                (row, column, sign, arLag, maLag) -> transition.add(row, column, sign * ar[arLag] * ma[maLag]));
+        forEachPresampleTerm((row, column, sign, arLag, maLag) ->
+                transition.add(endIndexes[row], column, sign * ar[arLag] * ma[maLag]));
         return transition;
     }
 
@@ -94,12 +113,12 @@ final class StartStage implements Stage, Stage.Problem {
         FilterGradient byDeterminant = sums.logDeterminantGradient;
         forEachLagTerm((row, column, _, arLag, differencingLag) -> {
             double weight = 2 * differencing[differencingLag];
-            bySse.byAr[arLag] += weight * score[row] * lagOffsets[column];
-            byDeterminant.byAr[arLag] += column < uncertainLagCount ? weight * adjoint.get(row, column) : 0;
+            bySse.byAr[arLag] += weight * score[endIndexes[row]] * lagOffsets[column];
+            byDeterminant.byAr[arLag] += column < uncertainLagCount ? weight * adjoint.get(endIndexes[row], column) : 0;
         });
         forEachPresampleTerm((row, column, sign, arLag, maLag) -> {
-            double sseTerm = 2 * sign * score[row] * unknowns[column];
-            double determinantTerm = 2 * sign * adjoint.get(row, column);
+            double sseTerm = 2 * sign * score[endIndexes[row]] * unknowns[column];
+            double determinantTerm = 2 * sign * adjoint.get(endIndexes[row], column);
             bySse.byAr[arLag] += sseTerm * ma[maLag];
             bySse.byMa[maLag] += sseTerm * ar[arLag];
             byDeterminant.byAr[arLag] += determinantTerm * ma[maLag];
@@ -122,7 +141,7 @@ final class StartStage implements Stage, Stage.Problem {
         QuadraticForm prior = QuadraticForm.createZero(size);
         addPrecision(prior.matrix());
         MatrixMultiplier multiplier = new MatrixMultiplier();
-        PartialCholesky cholesky = new PartialCholesky(prior, size, multiplier);
+        PartialCholesky cholesky = new PartialCholesky(prior, size, _ -> size, multiplier);
         Estimate inverse = cholesky.extendEstimate(Estimate.EMPTY, multiplier);
         sums.addPivots(-cholesky.computeLogDeterminant(), cholesky.sumInflationFactors(inverse));
         addPrecisionAdjoints(inverse.covariance(), -1, sums.logDeterminantGradient);
@@ -149,7 +168,7 @@ final class StartStage implements Stage, Stage.Problem {
         double[] ar = model.ar().weights();
         double[] differencing = LagPolynomials.expandDifferencing(model.order());
         forEachLagTerm((row, column, _, arLag, differencingLag) ->
-                effects.add(row, column, ar[arLag] * differencing[differencingLag]));
+                effects.add(endIndexes[row], column, ar[arLag] * differencing[differencingLag]));
         return effects;
     }
 

@@ -1,6 +1,5 @@
 package io.arimadb.model.likelihood.solver;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -36,18 +35,23 @@ final class StateCorrelation {
             if (count == tileLength) {
                 VectorLoops.addMultiple(sums, 0, 1, tileSums.computeIfAbsent(row, this::sumTile), 0, stateSize);
             } else {
-                stateResponse.addCorrelation(sums, table.values, table.getIndex(row), count, row);
+                addPiece(sums, row, count);
             }
         }
     }
 
     /** The reverse of {@link #addSums}. The tables' adjoints are complete only after {@link #propagateTileAdjoints}. */
-    void addAdjoints(double[] bySums, int first, int end) {
+    void addAdjoints(Range bySums, int first, int end) {
         for (int row = first, limit = Math.min(end, length); row < limit; row = getPieceEnd(row, limit)) {
             int count = getPieceEnd(row, limit) - row;
             if (count == tileLength) {
                 VectorLoops.addMultiple(
-                        tileAdjoints.data(), tileAdjoints.getIndex(row / tileLength, 0), 1, bySums, 0, stateSize);
+                        tileAdjoints.data(),
+                        tileAdjoints.getIndex(row / tileLength, 0),
+                        1,
+                        bySums.array(),
+                        bySums.first(),
+                        stateSize);
             } else {
                 addPieceAdjoints(bySums, row, count);
             }
@@ -55,10 +59,9 @@ final class StateCorrelation {
     }
 
     void propagateTileAdjoints() {
-        tileSums.keySet().stream().sorted().forEach(row -> {
-            int index = tileAdjoints.getIndex(row / tileLength, 0);
-            addPieceAdjoints(Arrays.copyOfRange(tileAdjoints.data(), index, index + stateSize), row, tileLength);
-        });
+        tileSums.keySet().stream()
+                .sorted()
+                .forEach(row -> addPieceAdjoints(tileAdjoints.getRow(row / tileLength), row, tileLength));
     }
 
     private int getPieceEnd(int row, int limit) {
@@ -67,11 +70,21 @@ final class StateCorrelation {
 
     private double[] sumTile(int row) {
         double[] sums = new double[stateSize];
-        stateResponse.addCorrelation(sums, table.values, table.getIndex(row), tileLength, row);
+        addPiece(sums, row, tileLength);
         return sums;
     }
 
-    private void addPieceAdjoints(double[] bySums, int row, int count) {
-        stateResponse.addCorrelationAdjoints(bySums, table.values, table.adjoints, table.getIndex(row), count, row);
+    private void addPiece(double[] sums, int row, int count) {
+        stateResponse.addCorrelation(
+                Range.of(sums), new Range(table.values, table.getIndex(row), count), row - stateSize + 1);
+    }
+
+    private void addPieceAdjoints(Range bySums, int row, int count) {
+        int index = table.getIndex(row);
+        stateResponse.addCorrelationAdjoints(
+                bySums,
+                new Range(table.values, index, count),
+                new Range(table.adjoints, index, count),
+                row - stateSize + 1);
     }
 }

@@ -3,7 +3,6 @@ package io.arimadb.model.likelihood.solver;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.series.ChunkValues;
-import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -12,8 +11,8 @@ final class VectorLoops {
     private static final VectorSpecies<Double> SPECIES = ChunkValues.SPECIES;
     private static final int WIDTH = SPECIES.length();
 
-    /** A convolution computes this many outputs from the same terms, and skips the terms that meet only padding. */
-    private static final int CONVOLUTION_STRIP_LENGTH = 4 * LANE_COUNT;
+    /** Four of the widest vectors. A shorter range is processed an element at a time. */
+    private static final int STRIP_LENGTH = 4 * LANE_COUNT;
 
     private final double[] laneSums = new double[LANE_COUNT];
 
@@ -32,60 +31,42 @@ final class VectorLoops {
         }
     }
 
-    /**
-     * Adds {@code weights[weightIndex + u] * source[sourceIndex + k + u]} to {@code target[targetIndex + k]}, for every {@code
-     * k < count} and {@code u < weightCount}.
-     */
-    static void addCorrelation(
-            double[] target,
-            int targetIndex,
-            int count,
-            double[] weights,
-            int weightIndex,
-            int weightCount,
-            double[] source,
-            int sourceIndex) {
-        int k = 0;
-        for (; k + 4 * WIDTH <= count; k += 4 * WIDTH) {
-            addCorrelationTile(target, targetIndex + k, weights, weightIndex, weightCount, source, sourceIndex + k);
+    /** Adds {@code weights[u] * source[sourceIndex + k + u]} to {@code target[k]}, for every {@code k} and {@code u}. */
+    void addCorrelation(Range target, Range weights, double[] source, int sourceIndex) {
+        if (target.length() >= STRIP_LENGTH) {
+            addCorrelationTiles(target, weights, source, sourceIndex);
+            return;
         }
-        if (k < count && k > 0) {
-            // The last tile overlaps finished sums, which are restored.
-            int first = count - 4 * WIDTH;
-            double[] finished = Arrays.copyOfRange(target, targetIndex + first, targetIndex + k);
-            addCorrelationTile(
-                    target, targetIndex + first, weights, weightIndex, weightCount, source, sourceIndex + first);
-            System.arraycopy(finished, 0, target, targetIndex + first, finished.length);
-        } else if (k < count) {
-            for (int u = 0; u < weightCount; u++) {
-                addMultiple(target, targetIndex, weights[weightIndex + u], source, sourceIndex + u, count);
-            }
+        for (int k = 0; k < target.length(); k++) {
+            target.array()[target.first() + k] +=
+                    computeDot(weights.array(), weights.first(), source, sourceIndex + k, weights.length());
         }
     }
 
-    /** Adds the product of the polynomials with {@code count} coefficients of {@code left} and all of {@code right} to {@code target}. */
-    static void addConvolution(
-            double[] target, int targetIndex, double[] left, int leftIndex, int count, double[] right) {
-        double[] padded = new double[right.length + 2 * CONVOLUTION_STRIP_LENGTH];
-        System.arraycopy(right, 0, padded, CONVOLUTION_STRIP_LENGTH, right.length);
-        double[] reversed = new double[count];
-        for (int i = 0; i < count; i++) {
-            reversed[i] = left[leftIndex + count - 1 - i];
+    /** Adds {@code left[k] * right[u]} to {@code target[targetIndex + k + u]}, for every {@code k} and {@code u}. */
+    static void addConvolution(double[] target, int targetIndex, Range left, Range right) {
+        Range shorter = left.length() < right.length() ? left : right;
+        Range longer = left.length() < right.length() ? right : left;
+        int count = shorter.length();
+        if (count < STRIP_LENGTH) {
+            for (int k = 0; k < count; k++) {
+                addMultiple(target, targetIndex + k, shorter.get(k), longer.array(), longer.first(), longer.length());
+            }
+            return;
         }
-        int productLength = count + right.length - 1;
-        for (int first = 0; first < productLength; first += CONVOLUTION_STRIP_LENGTH) {
-            int end = Math.min(productLength, first + CONVOLUTION_STRIP_LENGTH);
+        double[] padded = new double[longer.length() + 4 * STRIP_LENGTH];
+        System.arraycopy(longer.array(), longer.first(), padded, 2 * STRIP_LENGTH, longer.length());
+        Range reversed = shorter.copyReversed();
+        int productLength = count + longer.length() - 1;
+        for (int first = 0, end; first < productLength; first = end) {
+            end = first + 2 * STRIP_LENGTH > productLength ? productLength : first + STRIP_LENGTH;
+            // The other terms meet only padding.
             int firstTerm = Math.max(0, count - end);
-            int endTerm = Math.min(count, productLength - first);
-            addCorrelation(
-                    target,
-                    targetIndex + first,
-                    end - first,
-                    reversed,
-                    firstTerm,
-                    endTerm - firstTerm,
+            addCorrelationTiles(
+                    new Range(target, targetIndex + first, end - first),
+                    reversed.slice(firstTerm, Math.min(count, productLength - first)),
                     padded,
-                    CONVOLUTION_STRIP_LENGTH + first + firstTerm - count + 1);
+                    2 * STRIP_LENGTH + first + firstTerm - count + 1);
         }
     }
 
@@ -107,14 +88,25 @@ final class VectorLoops {
         return total;
     }
 
+    private static void addCorrelationTiles(Range target, Range weights, double[] source, int sourceIndex) {
+        int k = 0;
+        for (; k + 4 * WIDTH <= target.length(); k += 4 * WIDTH) {
+            addCorrelationTile(target.array(), target.first() + k, weights, source, sourceIndex + k);
+        }
+        if (k < target.length()) {
+            // The last tile overlaps finished sums, which are restored.
+            int first = target.length() - 4 * WIDTH;
+            double[] finished = target.slice(first, k).toArray();
+            addCorrelationTile(target.array(), target.first() + first, weights, source, sourceIndex + first);
+            System.arraycopy(finished, 0, target.array(), target.first() + first, finished.length);
+        }
+    }
+
     private static void addCorrelationTile(
-            double[] target,
-            int targetIndex,
-            double[] weights,
-            int weightIndex,
-            int weightCount,
-            double[] source,
-            int sourceIndex) {
+            double[] target, int targetIndex, Range weightRange, double[] source, int sourceIndex) {
+        double[] weights = weightRange.array();
+        int weightIndex = weightRange.first();
+        int weightCount = weightRange.length();
         DoubleVector sum0 = DoubleVector.fromArray(SPECIES, target, targetIndex);
         DoubleVector sum1 = DoubleVector.fromArray(SPECIES, target, targetIndex + WIDTH);
         DoubleVector sum2 = DoubleVector.fromArray(SPECIES, target, targetIndex + 2 * WIDTH);

@@ -77,11 +77,13 @@ class GapSolverTest {
 
     @Test
     void weeklyOrderMatchesTheRowFilter() {
-        FilterCase testCase = FilterCase.simulate("(2,0,1)(1,0,1)[48](0,1,1)[336]", "1.3 -0.35 0.2 0.6 -0.3 -0.9", 1600)
-                .withGaps(0.1, 1)
-                .withGap(300, 400)
+        FilterCase testCase = FilterCase.simulate("(2,0,1)(1,0,1)[48](0,1,1)[336]", "1.3 -0.35 0.2 0.6 -0.3 -0.9", 2400)
+                .withGap(700, 700)
                 .withStationaryStart(true);
-        LikelihoodSums expected = runFilter(testCase);
+        for (int row = 340; row < 2390; row += 11) {
+            testCase = testCase.withGap(row, 1);
+        }
+        LikelihoodSums expected = testCase.createSequentialFilter().evaluate(testCase.coefficients());
         assertSumsMatch(solveSequentially(testCase, new StageSolver()), expected, TOLERANCE);
         // Eight chunks are shorter than a season, and take two windows.
         assertSumsMatch(solveChunks(testCase, 8, true, PassListener.NONE), expected, TOLERANCE);
@@ -90,10 +92,21 @@ class GapSolverTest {
     @ParameterizedTest
     @ValueSource(strings = {"0.5 -0.6", "0.5 -0.99999"})
     void blocksAtTheRowLimitMatchTheRowFilter(String coefficients) {
-        FilterCase testCase = FilterCase.simulate("(1,0,0)(0,1,1)[4]", coefficients, 2 * StagePlan.MAX_BLOCK_ROWS + 7)
+        FilterCase testCase = FilterCase.simulate("(1,0,0)(0,1,1)[4]", coefficients, StagePlan.MAX_BLOCK_ROWS + 5)
                 .withGaps(1e-4, 1)
                 .withStationaryStart(true);
         assertSumsMatch(solveSequentially(testCase, new StageSolver()), runFilter(testCase), TOLERANCE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.3 -0.2, 1", "0.3 -0.2, 40", "0 0, 1"})
+    void bandedBlocksMatchTheRowFilter(String coefficients, int runLength) {
+        FilterCase testCase = FilterCase.simulate("(0,1,1)(0,1,1)[24]", coefficients, 10_000)
+                .withGaps(0.03, runLength)
+                .withStationaryStart(true);
+        LikelihoodSums expected = runFilter(testCase);
+        assertSumsMatch(solveSequentially(testCase, new StageSolver()), expected, TOLERANCE);
+        assertSumsMatch(solveChunks(testCase, 2, false, PassListener.NONE), expected, TOLERANCE);
     }
 
     @Test
@@ -187,10 +200,7 @@ class GapSolverTest {
     /** Bypasses the fallback, which would compare the row filter with itself. */
     private static LikelihoodSums solveSequentially(FilterCase testCase, StageSolver solver) {
         LocalSeries series = LocalSeries.of(testCase.getRows(), 1);
-        StagePlan plan = new StagePlan(testCase.spec(), new RowSource(series), 0, 0, series.getRowCount(), false);
-        return new RangeEvaluation(testCase.spec().order(), testCase.coefficients(), plan, solver)
-                .evaluate()
-                .result()
+        return RangeEvaluation.evaluateSeries(series, testCase.spec(), testCase.coefficients(), solver)
                 .sums();
     }
 
