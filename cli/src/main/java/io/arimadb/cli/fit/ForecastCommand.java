@@ -203,11 +203,16 @@ public final class ForecastCommand implements Callable<Integer> {
 
     private static Optional<Map<String, @Nullable Object>> findLatestFit(Client client, String condition)
             throws SQLException {
-        return client
-                .executeQuery("SELECT * FROM arima_fits WHERE " + condition + " ORDER BY search_id DESC LIMIT 1")
-                .rows()
+        // Only the id is read of the other fits, so that their models are not decoded.
+        Optional<Number> fitId = client
+                .executeQuery("SELECT fit_id FROM arima_fits WHERE " + condition + " ORDER BY fit_id DESC LIMIT 1")
+                .getColumn("fit_id", Number.class)
                 .stream()
                 .findFirst();
+        return fitId.isEmpty()
+                ? Optional.empty()
+                : client.executeQuery("SELECT * FROM arima_fits WHERE fit_id = " + fitId.get()).rows().stream()
+                        .findFirst();
     }
 
     /** Accepts the forms that {@code arimadb fit} does, unless the model has outlived its table. */

@@ -105,22 +105,23 @@ final class SequentialSearch {
 
     private FitRow createRow(Outcome outcome, List<FitResult> ranking) {
         ArimadbException failure = outcome.failure;
+        FitResult result = outcome.result;
         return new FitRow(
                 0,
                 0,
-                request,
+                () -> request,
                 request.owner().name(),
                 0L,
-                outcome.order,
-                request.series().resolveFor(outcome.order).toRowOptions().onGap(),
+                outcome::order,
+                () -> request.series().resolveFor(outcome.order).toRowOptions().onGap(),
                 timeType,
                 0,
                 failure == null ? FitStatus.COMPLETE : FitStatus.FAILED,
                 null,
                 failure == null ? null : failure.getCode(),
                 failure == null ? null : failure.getMessage(),
-                outcome.result,
-                failure == null ? ranking.indexOf(outcome.result) + 1 : null,
+                result == null ? null : () -> result,
+                result == null ? null : () -> ranking.indexOf(result) + 1,
                 submittedAt,
                 outcome.finishedAt);
     }

@@ -1,5 +1,10 @@
 package io.arimadb.coordinator.fit;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
@@ -7,47 +12,47 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.model.Order;
+import io.arimadb.model.readings.OnGap;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.storage.ColumnType;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the {@code arima_fits} rows of one stored search. */
 final class SearchRows {
+    /**
+     * The ranks of a search's fits by their index, which take all its models to compute. A {@link Search} is immutable, and the keys are
+     * compared by identity, so an entry lasts while the catalog holds that version of the search.
+     */
+    private static final ConcurrentMap<Search, int[]> RANKS_BY_SEARCH =
+            CacheBuilder.newBuilder().weakKeys().<Search, int[]>build().asMap();
+
     private final Search search;
-    private final SearchRequest request;
-    private final ResolvedOptions options;
+    private final Supplier<SearchRequest> request;
+    private final Supplier<ResolvedOptions> options;
     private final @Nullable String ownerName;
     private final @Nullable Long sourceTableId;
-    private final Map<Long, FitResult> results = new TreeMap<>();
-    private final List<Long> rankedFitIds;
+    private final Map<Long, FitResult> decodedResults = new ConcurrentHashMap<>();
 
     SearchRows(CatalogState state, Search search) {
         this.search = search;
-        request = SearchDefinitions.toRequest(search.definition());
-        options = new ResolvedOptions(search);
-        ownerName = state.findUser(request.owner()).map(User::name).orElse(null);
-        sourceTableId = state.findTable(request.series().tableName())
+        request = Suppliers.memoize(() -> SearchDefinitions.toRequest(search.definition()));
+        options = Suppliers.memoize(() -> new ResolvedOptions(search));
+        ownerName = state.findUser(UserIdentity.ofOwner(search.definition()))
+                .map(User::name)
+                .orElse(null);
+        sourceTableId = state.findTable(search.definition().getTableName())
                 .map(TableSnapshot::id)
                 .filter(id -> id == search.definition().getTableId())
                 .orElse(null);
-        search.outcomesByFitId().forEach((fitId, outcome) -> {
-            if (outcome.getErrorCode().isEmpty()) {
-                results.put(
-                        fitId,
-                        StoredFits.toResult(Order.parse(search.getOrder(fitId)), StoredFits.parseOutcome(outcome)));
-            }
-        });
-        // The sort is stable, so a tie goes to the earlier fit.
-        rankedFitIds = results.entrySet().stream()
-                .sorted(Map.Entry.comparingByValue(FitResult.createRankComparator(results.values())))
-                .map(Map.Entry::getKey)
-                .toList();
     }
 
     /** Returns all that the rows of {@code search} take from {@code state}. */
@@ -60,30 +65,63 @@ final class SearchRows {
 
     FitRow createRow(long fitId, LongFunction<String> phaseLookup) {
         FitOutcome outcome = search.outcomesByFitId().get(fitId);
-        FitResult result = results.get(fitId);
-        FitOutcome failure = result == null ? outcome : null;
-        FitStatus finalStatus = result == null ? FitStatus.FAILED : FitStatus.COMPLETE;
+        boolean isComplete = outcome != null && outcome.getErrorCode().isEmpty();
+        FitOutcome failure = isComplete ? null : outcome;
+        FitStatus finalStatus = isComplete ? FitStatus.COMPLETE : FitStatus.FAILED;
         return new FitRow(
                 fitId,
                 search.id(),
                 request,
                 ownerName,
                 sourceTableId,
-                result == null
-                        ? Order.parse(search.getOrder(fitId))
-                        : result.model().order(),
-                result != null && result.rows().onGap() != null ? result.rows().onGap() : options.getOnGap(fitId),
+                Suppliers.memoize(() -> Order.parse(search.getOrder(fitId))),
+                () -> getOnGap(fitId, isComplete),
                 ColumnType.fromCode(search.definition().getTimeTypeCode()),
                 search.snapshotVersion(),
                 outcome == null ? FitStatus.RUNNING : finalStatus,
                 outcome == null ? phaseLookup.apply(fitId) : null,
                 failure == null ? null : ErrorCode.valueOf(failure.getErrorCode()),
                 failure == null ? null : failure.getErrorMessage(),
-                result,
-                result == null ? null : rankedFitIds.indexOf(fitId) + 1,
+                isComplete ? () -> getResult(fitId) : null,
+                isComplete ? () -> RANKS_BY_SEARCH.computeIfAbsent(search, _ -> computeRanks())[getIndex(fitId)] : null,
                 toInstant(search.submittedMicros()),
                 // The two times can come from different coordinators' clocks.
                 outcome == null ? null : toInstant(Math.max(search.submittedMicros(), outcome.getFinishedMicros())));
+    }
+
+    private OnGap getOnGap(long fitId, boolean isComplete) {
+        OnGap fittedPolicy = isComplete ? getResult(fitId).rows().onGap() : null;
+        return fittedPolicy == null ? options.get().getOnGap(fitId) : fittedPolicy;
+    }
+
+    private FitResult getResult(long fitId) {
+        return decodedResults.computeIfAbsent(
+                fitId,
+                _ -> StoredFits.toResult(
+                        Order.parse(search.getOrder(fitId)),
+                        StoredFits.parseOutcome(
+                                requireNonNull(search.outcomesByFitId().get(fitId)))));
+    }
+
+    private int[] computeRanks() {
+        List<Long> fitIds = search.outcomesByFitId().values().stream()
+                .filter(outcome -> outcome.getErrorCode().isEmpty())
+                .map(FitOutcome::getFitId)
+                .toList();
+        Comparator<FitResult> rankOrder = FitResult.createRankComparator(Lists.transform(fitIds, this::getResult));
+        // The sort is stable, so a tie goes to the earlier fit.
+        List<Long> rankedIds = fitIds.stream()
+                .sorted(Comparator.comparing(this::getResult, rankOrder))
+                .toList();
+        int[] ranks = new int[search.getFitCount()];
+        for (int index = 0; index < rankedIds.size(); index++) {
+            ranks[getIndex(rankedIds.get(index))] = index + 1;
+        }
+        return ranks;
+    }
+
+    private int getIndex(long fitId) {
+        return Math.toIntExact(fitId - search.firstFitId());
     }
 
     private static Instant toInstant(long epochMicros) {

@@ -13,6 +13,7 @@ import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
+import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.option.OptionContext;
@@ -225,6 +226,29 @@ class FitServiceTest {
                 ErrorCode.DUPLICATE_OBJECT,
                 "different arguments",
                 () -> fits.submitSearch(createRequestWithOptions(200)));
+    }
+
+    /** An unreadable model shows which listings decode it. */
+    @Test
+    void listingDecodesOnlyTheModelsThatItNeeds() {
+        long ownId = submitSearch("load", "(0..1,0,0)");
+        waitForSearch(ownId);
+        createTable("other", 1000);
+        source.blockTable("other");
+        long otherId = submitSearch("other", "(1,0,0)");
+        Search other = catalog.read().getSearch(otherId);
+        catalog.execute(CatalogCommands.finishFits(List.of(FitOutcome.newBuilder()
+                .setFitId(other.firstFitId())
+                .setResult(ByteString.copyFromUtf8("unreadable"))
+                .build())));
+
+        assertThat(fits.listFits(new FitFilter(null, null, ADMINISTRATOR.name(), "load", null, false)))
+                .map(FitRow::rank)
+                .containsExactlyInAnyOrder(1, 2);
+        List<FitRow> rows = fits.listFits(FitFilter.ALL).toList();
+        assertThat(rows).map(row -> row.order() + " " + row.status()).endsWith("(1,0,0) COMPLETE");
+        assertRefused(
+                ErrorCode.DATA_CORRUPTED, "unreadable", () -> rows.getLast().result());
     }
 
     @Test

@@ -102,7 +102,7 @@ public final class FitColumns {
     }
 
     private static RowType.Getter<FitRow> fromResult(RowType.Getter<FitResult> getter) {
-        return fit -> fit.result() == null ? null : getter.getValue(fit.result());
+        return fit -> fit.result() instanceof FitResult result ? getter.getValue(result) : null;
     }
 
     private static RowType.Getter<FitRow> fromModel(RowType.Getter<FittedModel> getter) {

@@ -25,7 +25,7 @@ public final class Views {
     private static final View<FitRow> FITS = new View<>(
             "arima_fits",
             FitColumns.ROW_TYPE,
-            Sets.union(FIT_KEYS, Set.of("status")),
+            Sets.union(FIT_KEYS, Set.of("owner", "source_table", "value_column", "request_id", "status", "rank")),
             (scope, keys) -> scope.getFits().readListing(toFilter(keys), /* includePasses= */ false)::getFits);
 
     private static final View<IterationRow> ITERATIONS = new View<>(
@@ -75,6 +75,11 @@ public final class Views {
 
     private static FitFilter toFilter(Map<String, Object> keys) {
         return new FitFilter(
-                (Long) keys.get("fit_id"), (Long) keys.get("search_id"), "running".equals(keys.get("status")));
+                (Long) keys.get("fit_id"),
+                (Long) keys.get("search_id"),
+                (String) keys.get("owner"),
+                (String) keys.get("source_table"),
+                (String) keys.get("request_id"),
+                "running".equals(keys.get("status")));
     }
 }

@@ -87,6 +87,34 @@ class SearchFunctionsTest extends SqlTestBase {
                 .containsExactly("ml|f|summary|99");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "rank = 1",
+                "rank > 1",
+                "rank < 2.5",
+                "rank = NULL",
+                "rank IS NULL",
+                "owner = 'arimadb' AND rank <= 2",
+                "owner = 'nobody'",
+                "source_table = 't' AND value_column = 'value'",
+                "request_id = 'pushdown'",
+                "request_id = ''",
+                "status = 'failed'"
+            })
+    void conditionsOnFitsSelectTheSameRowsWithAndWithoutPushdown(String condition) throws SQLException {
+        // The last order fails, so its rank is NULL.
+        String searchId = queryRows(
+                        "SELECT max(search_id) FROM arima_fit('t', 'value', '(0..2,0,0); (1,0,0)(1,0,0)[400]', time_to => 99, request_id => 'pushdown')")
+                .getFirst();
+        String sql = "SELECT fit_id FROM arima_fits WHERE search_id <= " + searchId + " AND %s ORDER BY fit_id";
+
+        assertThat(queryRows(sql.formatted("rank IS NULL AND request_id = 'pushdown'")))
+                .hasSize(1);
+        assertThat(queryRows(sql.formatted(condition)))
+                .isEqualTo(queryRows(sql.formatted("coalesce(" + condition + ", false)")));
+    }
+
     @Test
     void repeatsARequestWithTimeBoundsAfterItsTableIsDropped() throws SQLException {
         execute("CREATE TABLE dropped_source AS SELECT * FROM t");

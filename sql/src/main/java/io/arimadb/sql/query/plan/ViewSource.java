@@ -27,7 +27,11 @@ record ViewSource<T>(View<T> view, Map<Integer, KeyCondition> conditions, Map<St
             if (column.type() == PgType.TEXT) {
                 textKeys.put(column.name(), block.extractRequiredValues(column));
             } else {
-                conditions.put(index, block.extractCondition(column));
+                KeyCondition condition = block.extractCondition(column);
+                // Any range would exclude NULL.
+                if (!condition.comparisons().isEmpty()) {
+                    conditions.put(index, condition);
+                }
             }
         }
         return new ViewSource<>(view, conditions, textKeys);

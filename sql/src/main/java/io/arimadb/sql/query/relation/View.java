@@ -1,7 +1,5 @@
 package io.arimadb.sql.query.relation;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.arimadb.sql.query.ResultColumn;
@@ -20,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * A system view.
  *
- * @param keyColumns the non-null bigint and text columns by which {@code reader} can look rows up
+ * @param keyColumns the integer and text columns whose conditions are applied before any other column is computed, and by which {@code reader} may look rows up
  * @param reader reads at least the rows that have the given values in some of the key columns; its result lists the same rows each time
  */
 public record View<T>(
@@ -35,7 +33,7 @@ public record View<T>(
     }
 
     /**
-     * Returns the rows whose bigint key columns, given by index, lie in {@code ranges}.
+     * Returns the rows whose integer key columns, given by index, lie in {@code ranges}.
      *
      * @param textKeys the required values of text key columns, by name
      */
@@ -47,8 +45,8 @@ public record View<T>(
             }
         });
         Predicate<T> isInRanges = row -> ranges.entrySet().stream()
-                .allMatch(entry ->
-                        entry.getValue().contains((Long) requireNonNull(rowType.getValue(row, entry.getKey()))));
+                .allMatch(entry -> rowType.getValue(row, entry.getKey()) instanceof Number value
+                        && entry.getValue().contains(value.longValue()));
         List<String> names = Lists.transform(rowType.getColumns(), ResultColumn::name);
         Predicate<T> hasTextKeys = row -> textKeys.entrySet().stream()
                 .allMatch(entry -> entry.getValue().equals(rowType.getValue(row, names.indexOf(entry.getKey()))));
@@ -57,7 +55,7 @@ public record View<T>(
         return rowType.toScanSource(ESTIMATED_ROW_COUNT, () -> {
             Stream<T> rows = listing.get().get();
             scope.checkUserExists();
-            return rows.filter(isInRanges.and(hasTextKeys));
+            return rows.filter(hasTextKeys.and(isInRanges));
         });
     }
 }
