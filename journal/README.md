@@ -28,6 +28,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Passes at slow MA roots](slow-roots.md). **Superseded in part** by [one pass](one-pass.md)
 - [One pass for slow MA roots](one-pass.md)
 - [Handing states from chunk to chunk](state-handoff.md). **Superseded in part** by [seasonal seeding](seasonal-seeding.md)
+- [The row filter](row-filter.md)
 - [Seasonal searches on long series](seasonal-seeding.md)
 - [Compilation and warm-up](jit-compilation.md)
 

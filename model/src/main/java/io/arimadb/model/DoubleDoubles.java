@@ -77,6 +77,32 @@ public final class DoubleDoubles {
         return DD.ofSum(sum, error);
     }
 
+    /** Gauss-Jordan elimination with partial pivoting. The inverse of a singular matrix is not finite. */
+    public static DD[][] invertMatrix(DD[][] matrix) {
+        int dimension = matrix.length;
+        DD[][] rows = new DD[dimension][];
+        for (int i = 0; i < dimension; i++) {
+            rows[i] = createZeros(2 * dimension);
+            System.arraycopy(matrix[i], 0, rows[i], 0, dimension);
+            rows[i][dimension + i] = DD.ONE;
+        }
+        for (int column = 0; column < dimension; column++) {
+            int pivot = column;
+            for (int row = column + 1; row < dimension; row++) {
+                pivot = Math.abs(rows[row][column].hi()) > Math.abs(rows[pivot][column].hi()) ? row : pivot;
+            }
+            DD[] pivotRow = scaleVector(rows[pivot], rows[pivot][column].reciprocal());
+            rows[pivot] = rows[column];
+            for (int row = 0; row < dimension; row++) {
+                rows[row] =
+                        row == column ? pivotRow : subtractVectors(rows[row], scaleVector(pivotRow, rows[row][column]));
+            }
+        }
+        return Arrays.stream(rows)
+                .map(row -> Arrays.copyOfRange(row, dimension, 2 * dimension))
+                .toArray(DD[][]::new);
+    }
+
     /** Returns {@code left + right} minus its rounded value, exactly (Knuth's two-sum). */
     public static double getSumError(double left, double right) {
         double sum = left + right;

@@ -5,6 +5,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.GuardedTask;
 import io.arimadb.model.draw.DrawWarmUp;
 import io.arimadb.model.kernel.KernelWarmUp;
+import io.arimadb.model.likelihood.filter.FilterWarmUp;
 import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.worker.chunk.ChunkStore;
@@ -21,6 +22,7 @@ final class WorkerWarmUp implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerWarmUp.class);
     private static final long MIN_BLOCK_BYTES = 16 << 20;
     private static final long MIN_REDISTRIBUTION_BLOCK_BYTES = 48 << 20;
+    private static final long MIN_FILTER_BLOCK_BYTES = 48 << 20;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     /** Longer than the usual interval between the calls of one search. */
@@ -51,6 +53,7 @@ final class WorkerWarmUp implements AutoCloseable {
                         MIN_BLOCK_BYTES,
                         () -> KernelWarmUp.compileKernels(SummaryTask::warmUpLoops, idleWait)),
                 startStep("Draw", MIN_BLOCK_BYTES, () -> DrawWarmUp.runRounds(idleWait)),
+                startStep("Filter", MIN_FILTER_BLOCK_BYTES, () -> FilterWarmUp.compileLoops(idleWait)),
                 startStep("Memory", MIN_BLOCK_BYTES, () -> maintainMemoryReserve(store, activity)),
                 startStep("Redistribution", MIN_REDISTRIBUTION_BLOCK_BYTES, () -> {
                     redistribution.runRounds(idleWait);

@@ -38,13 +38,16 @@ public enum InstructionSet {
         }
 
         @Override
-        void emitAdd(CodeBuilder code) {
-            code.dadd();
-        }
-
-        @Override
-        void emitFma(CodeBuilder code) {
-            code.invokestatic(CD_MATH, "fma", MethodTypeDesc.of(CD_double, CD_double, CD_double, CD_double));
+        public void emitOperator(CodeBuilder code, Operator operator) {
+            switch (operator) {
+                case ADD -> code.dadd();
+                case SUBTRACT -> code.dsub();
+                case NEGATE -> code.dneg();
+                case MULTIPLY -> code.dmul();
+                case DIVIDE -> code.ddiv();
+                case MULTIPLY_ADD ->
+                    code.invokestatic(CD_MATH, "fma", MethodTypeDesc.of(CD_double, CD_double, CD_double, CD_double));
+            }
         }
     },
 
@@ -76,19 +79,35 @@ public enum InstructionSet {
         }
 
         @Override
-        void emitAdd(CodeBuilder code) {
-            emitVectorCall(code, "add", 1);
-        }
-
-        @Override
-        void emitFma(CodeBuilder code) {
-            emitVectorCall(code, "fma", 2);
+        public void emitOperator(CodeBuilder code, Operator operator) {
+            code.invokevirtual(
+                    CD_DOUBLE_VECTOR,
+                    operator.vectorMethodName,
+                    MethodTypeDesc.of(CD_DOUBLE_VECTOR, Collections.nCopies(operator.operandCount - 1, CD_VECTOR)));
         }
 
         private void emitSpecies(CodeBuilder code) {
             code.getstatic(ClassDesc.of(ChunkValues.class.getName()), "SPECIES", CD_SPECIES);
         }
     };
+
+    public enum Operator {
+        ADD("add", 2),
+        SUBTRACT("sub", 2),
+        NEGATE("neg", 1),
+        MULTIPLY("mul", 2),
+        DIVIDE("div", 2),
+        /** The product of the first two operands plus the third, rounded once. */
+        MULTIPLY_ADD("fma", 3);
+
+        private final String vectorMethodName;
+        private final int operandCount;
+
+        Operator(String vectorMethodName, int operandCount) {
+            this.vectorMethodName = vectorMethodName;
+            this.operandCount = operandCount;
+        }
+    }
 
     private static final ClassDesc CD_MATH = ClassDesc.of(Math.class.getName());
     private static final ClassDesc CD_VECTOR = ClassDesc.of(Vector.class.getName());
@@ -103,19 +122,11 @@ public enum InstructionSet {
         this.registerLaneCount = registerLaneCount;
     }
 
-    static InstructionSet forLaneCount(int laneCount) {
+    public static InstructionSet forLaneCount(int laneCount) {
         return laneCount == 1 ? SCALAR : VECTOR;
     }
 
-    /** Calls a method of {@link DoubleVector} that takes {@code argumentCount} vectors and returns one. */
-    public static void emitVectorCall(CodeBuilder code, String methodName, int argumentCount) {
-        code.invokevirtual(
-                CD_DOUBLE_VECTOR,
-                methodName,
-                MethodTypeDesc.of(CD_DOUBLE_VECTOR, Collections.nCopies(argumentCount, CD_VECTOR)));
-    }
-
-    TypeKind getValueKind() {
+    public TypeKind getValueKind() {
         return valueKind;
     }
 
@@ -130,7 +141,5 @@ public enum InstructionSet {
 
     public abstract void emitStore(CodeBuilder code, int valueSlot, Runnable address);
 
-    abstract void emitAdd(CodeBuilder code);
-
-    abstract void emitFma(CodeBuilder code);
+    public abstract void emitOperator(CodeBuilder code, Operator operator);
 }

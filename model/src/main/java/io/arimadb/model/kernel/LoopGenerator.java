@@ -4,6 +4,7 @@ import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import io.arimadb.model.kernel.InstructionSet.Operator;
 import io.arimadb.model.kernel.Program.Filter;
 import io.arimadb.model.kernel.Program.Operand;
 import io.arimadb.model.kernel.Program.Product;
@@ -152,7 +153,7 @@ final class LoopGenerator {
             int product = i;
             instructions.emitLoad(code, () -> emitSumAddress(product));
             code.loadLocal(valueKind, sumSlots[product]);
-            instructions.emitAdd(code);
+            instructions.emitOperator(code, Operator.ADD);
             code.storeLocal(valueKind, sumSlots[product]);
             instructions.emitStore(code, sumSlots[product], () -> emitSumAddress(product));
         }
@@ -163,10 +164,10 @@ final class LoopGenerator {
         code.loadLocal(valueKind, leftSlot);
         if (right.signal() == shape.constantSignal()) {
             code.loadLocal(valueKind, sumSlot);
-            instructions.emitAdd(code);
+            instructions.emitOperator(code, Operator.ADD);
         } else {
             code.loadLocal(valueKind, getSlot(right)).loadLocal(valueKind, sumSlot);
-            instructions.emitFma(code);
+            instructions.emitOperator(code, Operator.MULTIPLY_ADD);
         }
         code.storeLocal(valueKind, sumSlot);
     }

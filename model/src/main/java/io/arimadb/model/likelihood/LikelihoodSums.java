@@ -1,6 +1,8 @@
 package io.arimadb.model.likelihood;
 
+import com.google.common.collect.Comparators;
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.kernel.Precision;
 import java.util.Arrays;
 import org.apache.commons.numbers.core.DD;
 
@@ -13,6 +15,7 @@ import org.apache.commons.numbers.core.DD;
  * @param residualCount the number of readings after the lag rows, less one for each lag row with a prior variance
  * @param boundaryMismatch the relative mismatch of the states between chunks and lanes: 0 without either, and infinite if
  *     they did not converge, which makes the other components meaningless
+ * @param precision the arithmetic that these coefficients turned out to need
  */
 public record LikelihoodSums(
         DD sse,
@@ -20,7 +23,25 @@ public record LikelihoodSums(
         long residualCount,
         DD[] sseGradient,
         DD[] logDeterminantGradient,
-        double boundaryMismatch) {
+        double boundaryMismatch,
+        Precision precision) {
+    public LikelihoodSums(
+            DD sse,
+            DD logDeterminant,
+            long residualCount,
+            DD[] sseGradient,
+            DD[] logDeterminantGradient,
+            double boundaryMismatch) {
+        this(
+                sse,
+                logDeterminant,
+                residualCount,
+                sseGradient,
+                logDeterminantGradient,
+                boundaryMismatch,
+                Precision.DOUBLE);
+    }
+
     /** Returns the sums of no rows. */
     public static LikelihoodSums createZero(int coefficientCount) {
         DD[] zeros = DoubleDoubles.createZeros(coefficientCount);
@@ -36,7 +57,13 @@ public record LikelihoodSums(
     }
 
     public LikelihoodSums withBoundaryMismatch(double value) {
-        return new LikelihoodSums(sse, logDeterminant, residualCount, sseGradient, logDeterminantGradient, value);
+        return new LikelihoodSums(
+                sse, logDeterminant, residualCount, sseGradient, logDeterminantGradient, value, precision);
+    }
+
+    public LikelihoodSums withPrecision(Precision value) {
+        return new LikelihoodSums(
+                sse, logDeterminant, residualCount, sseGradient, logDeterminantGradient, boundaryMismatch, value);
     }
 
     /** Returns the residual variance that maximizes the likelihood. */
@@ -56,7 +83,8 @@ public record LikelihoodSums(
                 residualCount + factor * other.residualCount,
                 addMultiple(sseGradient, other.sseGradient, factor),
                 addMultiple(logDeterminantGradient, other.logDeterminantGradient, factor),
-                Math.max(boundaryMismatch, other.boundaryMismatch));
+                Math.max(boundaryMismatch, other.boundaryMismatch),
+                Comparators.max(precision, other.precision));
     }
 
     private static DD[] addMultiple(DD[] left, DD[] right, int factor) {

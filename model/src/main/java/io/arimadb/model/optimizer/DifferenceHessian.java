@@ -74,7 +74,7 @@ final class DifferenceHessian {
                         .multiply(0.5);
             }
         }
-        DD[][] inverse = invertMatrix(steps);
+        DD[][] inverse = DoubleDoubles.invertMatrix(steps);
         DD[][] hessian = new DD[dimension][dimension];
         DD[] product = new DD[dimension];
         for (int i = 0; i < dimension; i++) {
@@ -107,33 +107,5 @@ final class DifferenceHessian {
                                 .mapToDouble(j -> i == j ? 1 : 0)
                                 .toArray())
                 .toList();
-    }
-
-    /** Gauss-Jordan elimination with partial pivoting. The inverse of a singular matrix is not finite. */
-    private static DD[][] invertMatrix(DD[][] matrix) {
-        int dimension = matrix.length;
-        DD[][] rows = new DD[dimension][];
-        for (int i = 0; i < dimension; i++) {
-            rows[i] = DoubleDoubles.createZeros(2 * dimension);
-            System.arraycopy(matrix[i], 0, rows[i], 0, dimension);
-            rows[i][dimension + i] = DD.ONE;
-        }
-        for (int column = 0; column < dimension; column++) {
-            int pivot = column;
-            for (int row = column + 1; row < dimension; row++) {
-                pivot = Math.abs(rows[row][column].hi()) > Math.abs(rows[pivot][column].hi()) ? row : pivot;
-            }
-            DD[] pivotRow = DoubleDoubles.scaleVector(rows[pivot], rows[pivot][column].reciprocal());
-            rows[pivot] = rows[column];
-            for (int row = 0; row < dimension; row++) {
-                rows[row] = row == column
-                        ? pivotRow
-                        : DoubleDoubles.subtractVectors(
-                                rows[row], DoubleDoubles.scaleVector(pivotRow, rows[row][column]));
-            }
-        }
-        return Arrays.stream(rows)
-                .map(row -> Arrays.copyOfRange(row, dimension, 2 * dimension))
-                .toArray(DD[][]::new);
     }
 }

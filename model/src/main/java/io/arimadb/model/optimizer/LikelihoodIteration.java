@@ -1,5 +1,6 @@
 package io.arimadb.model.optimizer;
 
+import com.google.common.collect.Comparators;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
@@ -110,9 +111,11 @@ public final class LikelihoodIteration {
     }
 
     private Result continueFrom(Result end, int maxStepCount) {
+        // The other evaluator may have found that doubles do not suffice at this point.
+        Precision precision = Comparators.max(end.precision, end.sums.precision());
         LikelihoodObjective objective =
-                new LikelihoodObjective(this::evaluateAll, transform, end.precision, end.expansion, end.point);
-        return runOptimizer(objective, end.point, end.precision, maxStepCount, end);
+                new LikelihoodObjective(this::evaluateAll, transform, precision, end.expansion, end.point);
+        return runOptimizer(objective, end.point, precision, maxStepCount, end);
     }
 
     private Result iterate(

@@ -49,6 +49,7 @@ record Boundary(DD[] vector, DD[][] matrix) {
     }
 
     Boundary subtract(Boundary other) {
-        return new Boundary(Matrices.subtract(vector, other.vector), Matrices.subtract(matrix, other.matrix));
+        return new Boundary(
+                DoubleDoubles.subtractVectors(vector, other.vector), Matrices.subtract(matrix, other.matrix));
     }
 }

@@ -20,7 +20,7 @@ final class BoundaryIteration {
     private static final double COMPENSATED_TOLERANCE = 1e-14;
 
     /** A mismatch up to this is the filter's own rounding error, if another round does not reduce it. */
-    private static final double MAX_STALLED_MISMATCH = 1e-5;
+    private static final double MAX_STALLED_MISMATCH = 1e-6;
 
     private static final double MIN_REDUCTION = 10;
     private static final int MAX_ROUND_COUNT = 6;

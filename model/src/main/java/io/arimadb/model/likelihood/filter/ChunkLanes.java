@@ -2,16 +2,12 @@ package io.arimadb.model.likelihood.filter;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
-import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.filter.FilterRows.Lanes;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Filters one chunk as its lanes and the rows that remain after them, whose boundaries it finds like those between chunks. */
 final class ChunkLanes {
-    /** A larger state does not fit the vector registers, so lanes would only add their transfers. */
-    static final int MAX_VECTOR_STATE_SIZE = 8;
-
     /** Shorter lanes save less than their scan costs. */
     private static final int MIN_LANE_LENGTH = 128;
 
@@ -22,7 +18,7 @@ final class ChunkLanes {
     ChunkLanes(FilterModel model, FilterRows rows, long firstRow) {
         this.model = model;
         long rowCount = rows.getEndRow() - firstRow;
-        long laneLength = usesLanes(model.shape, model.precision, rowCount) ? rowCount / LANE_COUNT : 0;
+        long laneLength = usesLanes(model.shape, rowCount) ? rowCount / LANE_COUNT : 0;
         long remainingCount = rowCount - LANE_COUNT * laneLength;
         if (laneLength > 0) {
             filters.add(new LaneFilter(model, rows, new Lanes(firstRow, LANE_COUNT, laneLength)));
@@ -33,10 +29,8 @@ final class ChunkLanes {
         rangeCount = filters.stream().mapToInt(LaneFilter::getLaneCount).sum();
     }
 
-    static boolean usesLanes(FilterShape shape, Precision precision, long rowCount) {
-        return precision == Precision.DOUBLE
-                && shape.getSize() <= MAX_VECTOR_STATE_SIZE
-                && rowCount >= LANE_COUNT * MIN_LANE_LENGTH;
+    static boolean usesLanes(FilterShape shape, long rowCount) {
+        return shape.getSize() <= GeneratedFilterKernel.MAX_STATE_SIZE && rowCount >= LANE_COUNT * MIN_LANE_LENGTH;
     }
 
     ChunkSweep sweep(Boundary startState, Boundary endAdjoint) {

@@ -116,7 +116,8 @@ final class ChunkScan {
                             Lists.transform(chunks, ChunkSweep::endState),
                             Lists.transform(chunks, ChunkSweep::startAdjoint)),
                     chunks.stream().map(ChunkSweep::laneMismatch).reduce(BoundaryMismatch.NONE, BoundaryMismatch::max));
-            candidate.sums = sums.withBoundaryMismatch(mismatch.toRelativeError(sums));
+            candidate.sums =
+                    sums.withBoundaryMismatch(mismatch.toRelativeError(sums)).withPrecision(precision);
             maxMismatch = Math.max(maxMismatch, candidate.sums.boundaryMismatch());
         }
         listener.onPass(candidates.getFirst().sums.sse().hi(), maxMismatch);

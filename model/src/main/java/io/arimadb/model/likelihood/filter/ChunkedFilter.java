@@ -43,6 +43,9 @@ public final class ChunkedFilter implements Likelihood {
     /** The longest history whose seeds have failed their check, which is not tried again. */
     private int failedHistoryLength;
 
+    /** The least gain of a candidate whose scan converged only in compensated arithmetic. Similar candidates skip doubles. */
+    private double failedVarianceGain = Double.POSITIVE_INFINITY;
+
     public ChunkedFilter(ChunkedSeries series, LikelihoodSpec spec, FitOptions options, PassListener listener) {
         this.series = series;
         this.spec = spec;
@@ -56,7 +59,8 @@ public final class ChunkedFilter implements Likelihood {
         List<Conditioning> conditions = candidates.stream()
                 .map(coefficients -> new Conditioning(spec.order(), coefficients, series.getRowCount()))
                 .toList();
-        IntPredicate allowsDoubles = index -> conditions.get(index).raisePrecision(minPrecision) == Precision.DOUBLE;
+        IntPredicate allowsDoubles = index -> conditions.get(index).raisePrecision(minPrecision) == Precision.DOUBLE
+                && conditions.get(index).getVarianceGain() < failedVarianceGain / 2;
         Batch batch = new Batch(candidates);
         for (int historyLength : HISTORY_LENGTHS) {
             if (allowsHistory(historyLength)) {
@@ -68,6 +72,14 @@ public final class ChunkedFilter implements Likelihood {
         }
         batch.evaluateRemaining(allowsDoubles, remaining -> runScan(remaining, Precision.DOUBLE));
         batch.evaluateRemaining(_ -> true, remaining -> runScan(remaining, Precision.COMPENSATED));
+        for (int index = 0; index < candidates.size(); index++) {
+            LikelihoodSums sums = batch.results.get(index);
+            if (allowsDoubles.test(index)
+                    && sums.precision() == Precision.COMPENSATED
+                    && Double.isFinite(sums.boundaryMismatch())) {
+                failedVarianceGain = conditions.get(index).getVarianceGain();
+            }
+        }
         return batch.results;
     }
 

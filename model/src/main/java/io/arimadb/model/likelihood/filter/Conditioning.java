@@ -15,23 +15,27 @@ final class Conditioning {
     private static final double DECAYED_WEIGHT = 1e-16;
 
     private final Order order;
-    private final DD[] arWeights;
     private final DD[] inverseMaWeights;
     private final long rowCount;
+    private final double varianceGain;
 
     Conditioning(Order order, DD[] coefficients, long rowCount) {
         this.order = order;
         this.rowCount = rowCount;
         ExpandedModel model = new ExpandedModel(order, coefficients);
-        arWeights = model.getArWeights();
         inverseMaWeights = Arrays.stream(model.getMaWeights()).map(DD::negate).toArray(DD[]::new);
+        varianceGain = Math.max(
+                computeVarianceGain(model.getArWeights(), order.getArLag()),
+                computeVarianceGain(inverseMaWeights, order.getMaLag()));
+    }
+
+    /** Returns the larger variance gain of the inverse AR and the inverse MA polynomial. */
+    double getVarianceGain() {
+        return varianceGain;
     }
 
     Precision raisePrecision(Precision minPrecision) {
-        return computeVarianceGain(arWeights, order.getArLag()) > MAX_VARIANCE_GAIN
-                        || computeVarianceGain(inverseMaWeights, order.getMaLag()) > MAX_VARIANCE_GAIN
-                ? Precision.COMPENSATED
-                : minPrecision;
+        return varianceGain > MAX_VARIANCE_GAIN ? Precision.COMPENSATED : minPrecision;
     }
 
     /** Returns whether the powers of all inverse MA roots are negligible after {@code length} rows. */

@@ -6,7 +6,7 @@ import org.apache.commons.numbers.core.DD;
 
 /**
  * The arrays on which a {@link FilterKernel} works. All but the weights interleave the lanes: element {@code index} of a lane is
- * number {@code index * laneCount + lane}, in the encoding of the precision.
+ * at {@code index * stride + lane}, and its low part in compensated arithmetic is {@code laneCount} further.
  */
 final class FilterBuffers {
     enum Buffer {
@@ -109,17 +109,24 @@ final class FilterBuffers {
 
     /** Returns the index in an array of the high part of an element. */
     int getOffset(int index, int lane) {
-        return index * stride + lane * precision.getWidth();
+        return index * stride + lane;
     }
 
     /** Returns no negative zero, since kernels may differ in the sign of a zero. */
     DD readNumber(double[] array, int index, int lane) {
-        DD number = precision.readNumber(array, index * laneCount + lane);
+        int offset = getOffset(index, lane);
+        DD number = precision == Precision.DOUBLE
+                ? DD.of(array[offset])
+                : DD.ofSum(array[offset], array[offset + laneCount]);
         return number.isZero() ? DD.ZERO : number;
     }
 
     void writeNumber(double[] array, int index, int lane, DD number) {
-        precision.writeNumber(array, index * laneCount + lane, number);
+        int offset = getOffset(index, lane);
+        array[offset] = number.hi();
+        if (precision == Precision.COMPENSATED) {
+            array[offset + laneCount] = number.lo();
+        }
     }
 
     Boundary readBoundary(double[] array, int lane) {
@@ -149,8 +156,8 @@ final class FilterBuffers {
 
     /** Sets a lane's elements from {@code firstIndex} on to zero. */
     void clearLane(double[] array, int firstIndex, int lane) {
-        for (int offset = getOffset(firstIndex, lane); offset < array.length; offset += stride) {
-            Arrays.fill(array, offset, offset + precision.getWidth(), 0);
+        for (int offset = getOffset(firstIndex, lane); offset < array.length; offset += laneCount) {
+            array[offset] = 0;
         }
     }
 }

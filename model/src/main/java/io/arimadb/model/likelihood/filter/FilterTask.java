@@ -56,7 +56,7 @@ public record FilterTask(
     @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
         FilterShape shape = FilterShape.of(spec.order());
-        long numberCount = ChunkLanes.usesLanes(shape, precision, rowCount)
+        long numberCount = ChunkLanes.usesLanes(shape, rowCount)
                 ? LANE_COUNT * LaneFilter.estimateNumberCount(shape, rowCount / LANE_COUNT)
                 : LaneFilter.estimateNumberCount(shape, rowCount);
         long scanLength =

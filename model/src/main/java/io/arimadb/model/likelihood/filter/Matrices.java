@@ -46,12 +46,6 @@ final class Matrices {
         return sum;
     }
 
-    static DD[] subtract(DD[] left, DD[] right) {
-        DD[] difference = new DD[left.length];
-        Arrays.setAll(difference, i -> left[i].subtract(right[i]));
-        return difference;
-    }
-
     static DD[][] add(DD[][] left, DD[][] right) {
         DD[][] sum = new DD[left.length][];
         Arrays.setAll(sum, i -> add(left[i], right[i]));
@@ -60,7 +54,7 @@ final class Matrices {
 
     static DD[][] subtract(DD[][] left, DD[][] right) {
         DD[][] difference = new DD[left.length][];
-        Arrays.setAll(difference, i -> subtract(left[i], right[i]));
+        Arrays.setAll(difference, i -> DoubleDoubles.subtractVectors(left[i], right[i]));
         return difference;
     }
 
@@ -96,35 +90,5 @@ final class Matrices {
             }
         }
         return transposed;
-    }
-
-    /** Uses Gauss-Jordan elimination with row pivoting. The inverse of a singular matrix is not finite. */
-    static DD[][] invert(DD[][] matrix) {
-        DD[][] reduced = matrix.clone();
-        DD[][] inverse = createIdentity(matrix.length);
-        DD[] zeros = DoubleDoubles.createZeros(matrix.length);
-        for (int column = 0; column < matrix.length; column++) {
-            int pivotRow = column;
-            for (int row = column + 1; row < matrix.length; row++) {
-                if (Math.abs(reduced[row][column].hi()) > Math.abs(reduced[pivotRow][column].hi())) {
-                    pivotRow = row;
-                }
-            }
-            DD scale = reduced[pivotRow][column].reciprocal();
-            DD[] reducedPivot = addMultiple(zeros, reduced[pivotRow], scale);
-            DD[] inversePivot = addMultiple(zeros, inverse[pivotRow], scale);
-            reduced[pivotRow] = reduced[column];
-            inverse[pivotRow] = inverse[column];
-            reduced[column] = reducedPivot;
-            inverse[column] = inversePivot;
-            for (int row = 0; row < matrix.length; row++) {
-                if (row != column && !reduced[row][column].isZero()) {
-                    DD factor = reduced[row][column].negate();
-                    reduced[row] = addMultiple(reduced[row], reducedPivot, factor);
-                    inverse[row] = addMultiple(inverse[row], inversePivot, factor);
-                }
-            }
-        }
-        return inverse;
     }
 }

@@ -176,10 +176,15 @@ final class RowBlock {
     }
 
     private void differenceWithCompensation() {
-        int firstIndex = contextLength - differencingLag;
-        DD[] values = model.differenceValues(Arrays.copyOfRange(rawValues, firstIndex, contextLength + stepCount));
-        for (int step = 0; step < stepCount; step++) {
-            buffers.writeNumber(buffers.values, step, 0, values[step]);
+        double[] laneValues = new double[differencingLag + stepCount];
+        for (int lane = 0; lane < lanes.count(); lane++) {
+            for (int i = 0; i < laneValues.length; i++) {
+                laneValues[i] = rawValues[(contextLength - differencingLag + i) * lanes.count() + lane];
+            }
+            DD[] values = model.differenceValues(laneValues);
+            for (int step = 0; step < stepCount; step++) {
+                buffers.writeNumber(buffers.values, step, lane, values[step]);
+            }
         }
     }
 }

@@ -15,9 +15,11 @@ import org.apache.commons.numbers.core.DD;
  * of {@code y = s[0] + k + e} and {@code next s[i] = s[i+1] + a[i] y + b[i] e}. Not thread-safe.
  */
 public final class RowFilter {
+    private static final int BLOCK_LENGTH = 256;
+
     private final FilterModel model;
     private final SeriesRows rows;
-    private final LaneFilter filter;
+    private final BlockFilter filter;
     private final double[] innovations;
     private final double[] variances;
     private int position;
@@ -29,7 +31,7 @@ public final class RowFilter {
                 .raisePrecision(Precision.DOUBLE);
         model = new FilterModel(spec, numbers, precision);
         this.rows = rows;
-        filter = new LaneFilter(model, FilterRows.of(rows), new Lanes(0, 1, rows.getRowCount()));
+        filter = new BlockFilter(model, FilterRows.of(rows), new Lanes(0, 1, rows.getRowCount()), BLOCK_LENGTH);
         innovations = new double[rows.getRowCount()];
         variances = new double[rows.getRowCount()];
     }

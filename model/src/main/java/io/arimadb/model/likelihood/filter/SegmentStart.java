@@ -81,24 +81,23 @@ final class SegmentStart {
     /** Adds to both gradients, given the {@code adjoint} of {@link #computeState}. */
     void addGradients(Boundary adjoint, WeightGradient sse, WeightGradient logDeterminant) {
         DD[] score = adjoint.vector();
-        DD[] zeros = DoubleDoubles.createZeros(size);
-        DD[] sseByState = Matrices.addMultiple(zeros, score, DD.of(-2));
+        DD[] sseByState = DoubleDoubles.scaleVector(score, DD.of(-2));
         if (isStationary) {
             sse.addCovarianceDerivative(Matrices.addOuterProduct(DoubleDoubles.createZeroMatrix(size), score, -1));
             logDeterminant.addCovarianceDerivative(adjoint.matrix());
         }
         for (int lag = 0; lag < differences.length; lag++) {
-            addDelayed(Matrices.addMultiple(zeros, sseByState, getDifference(lag)), lag, sse.byAr);
+            addDelayed(DoubleDoubles.scaleVector(sseByState, getDifference(lag)), lag, sse.byAr);
             DD[] weights = copyFrom(model.expanded.getArWeights(), lag);
             sse.byMean = sse.byMean.subtract(DoubleDoubles.computeDot(weights, sseByState));
         }
         for (MissingLag lag : missingLags) {
             DD smoothedCorrection = lag.correction.add(
                     DoubleDoubles.computeDot(lag.weights, score).multiply(lag.variance));
-            addWeightDerivative(lag.lag, Matrices.addMultiple(zeros, sseByState, smoothedCorrection), sse);
+            addWeightDerivative(lag.lag, DoubleDoubles.scaleVector(sseByState, smoothedCorrection), sse);
             DD[] informedWeights = Matrices.multiply(adjoint.matrix(), lag.weights);
             addWeightDerivative(
-                    lag.lag, Matrices.addMultiple(zeros, informedWeights, DD.of(2 * lag.variance)), logDeterminant);
+                    lag.lag, DoubleDoubles.scaleVector(informedWeights, DD.of(2 * lag.variance)), logDeterminant);
         }
     }
 

@@ -1,7 +1,11 @@
 package io.arimadb.model.likelihood.filter;
 
+import io.arimadb.model.kernel.InstructionSet.Operator;
 import io.arimadb.model.likelihood.filter.FilterBuffers.Buffer;
+import io.arimadb.model.likelihood.filter.FilterKernel.Operation;
+import io.arimadb.model.likelihood.filter.FilterShape.Tier;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,14 +26,39 @@ final class StepGraph implements Arithmetic<Integer> {
     /** The content of a cell at the start of the step. */
     record Input(Cell cell) implements Node {}
 
-    /** A call of the method of {@code DoubleVector} with this name. Its operands are earlier nodes. */
-    record Call(String methodName, List<Integer> operands) implements Node {}
+    /** Its operands are earlier nodes. */
+    record Call(Operator operator, List<Integer> operands) implements Node {}
 
     private final List<Node> nodes = new ArrayList<>();
     private final Map<Node, Integer> indexesByNode = new HashMap<>();
     private final Map<Cell, Integer> outputs = new LinkedHashMap<>();
     private final int zero = addNode(new Constant(0));
     private final int one = addNode(new Constant(1));
+
+    StepGraph(FilterShape shape, Operation operation, Tier tier) {
+        new FilterStep<>(this, shape, tier).run(operation);
+    }
+
+    /** Returns the nodes on which the outputs depend, and the inputs of the state, adjoint, transition and sums that they replace. */
+    BitSet findLiveNodes() {
+        BitSet liveNodes = new BitSet();
+        outputs.forEach((cell, node) -> {
+            liveNodes.set(node);
+            if (cell.buffer != Buffer.TAPE) {
+                liveNodes.set(getInputNode(cell));
+            }
+        });
+        for (int node = nodes.size() - 1; node >= 0; node--) {
+            if (liveNodes.get(node) && nodes.get(node) instanceof Call call) {
+                call.operands.forEach(liveNodes::set);
+            }
+        }
+        return liveNodes;
+    }
+
+    int getInputNode(Cell cell) {
+        return addNode(new Input(cell));
+    }
 
     List<Node> getNodes() {
         return nodes;
@@ -53,7 +82,7 @@ final class StepGraph implements Arithmetic<Integer> {
     @Override
     public Integer load(Buffer buffer, int index) {
         Cell cell = new Cell(buffer, index);
-        return outputs.getOrDefault(cell, addNode(new Input(cell)));
+        return outputs.getOrDefault(cell, getInputNode(cell));
     }
 
     @Override
@@ -68,19 +97,19 @@ final class StepGraph implements Arithmetic<Integer> {
         if (left == zero || right == zero) {
             return left == zero ? right : left;
         }
-        return addCall("add", left, right);
+        return addCall(Operator.ADD, left, right);
     }
 
     @Override
     public Integer subtract(Integer left, Integer right) {
-        return right == zero ? left : addCall("sub", left, right);
+        return right == zero ? left : addCall(Operator.SUBTRACT, left, right);
     }
 
     @Override
     public Integer negate(Integer value) {
         return nodes.get(value) instanceof Constant(double constant)
                 ? addNode(new Constant(-constant))
-                : addCall("neg", value);
+                : addCall(Operator.NEGATE, value);
     }
 
     @Override
@@ -91,7 +120,7 @@ final class StepGraph implements Arithmetic<Integer> {
         if (left == one || right == one) {
             return left == one ? right : left;
         }
-        return addCall("mul", left, right);
+        return addCall(Operator.MULTIPLY, left, right);
     }
 
     @Override
@@ -99,16 +128,16 @@ final class StepGraph implements Arithmetic<Integer> {
         boolean isProductExact = left == zero || right == zero || left == one || right == one;
         return isProductExact || addend == zero
                 ? add(multiply(left, right), addend)
-                : addCall("fma", left, right, addend);
+                : addCall(Operator.MULTIPLY_ADD, left, right, addend);
     }
 
     @Override
     public Integer divide(Integer dividend, Integer divisor) {
-        return divisor == one ? dividend : addCall("div", dividend, divisor);
+        return divisor == one ? dividend : addCall(Operator.DIVIDE, dividend, divisor);
     }
 
-    private int addCall(String methodName, Integer... operands) {
-        return addNode(new Call(methodName, List.of(operands)));
+    private int addCall(Operator operator, Integer... operands) {
+        return addNode(new Call(operator, List.of(operands)));
     }
 
     private int addNode(Node node) {

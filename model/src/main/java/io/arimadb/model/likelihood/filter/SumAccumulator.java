@@ -42,7 +42,7 @@ final class SumAccumulator {
             determinantExponent += exponent;
             double scale = Double.longBitsToDouble((long) (Double.MAX_EXPONENT - exponent) << (Double.PRECISION - 1));
             for (int part = 0; part < buffers.precision.getWidth(); part++) {
-                buffers.sums[offset + part] *= scale;
+                buffers.sums[offset + part * buffers.laneCount] *= scale;
             }
         }
     }
@@ -80,7 +80,8 @@ final class SumAccumulator {
                 readingCount - uncertainLagCount,
                 sseGradient.toCoefficientGradient(model),
                 logDeterminantGradient.toCoefficientGradient(model),
-                0);
+                0,
+                model.precision);
     }
 
     private void takeSums(Sum sum, int factor, DD[] totals) {
@@ -90,14 +91,11 @@ final class SumAccumulator {
     }
 
     private DD takeSum(int index) {
-        int offset = buffers.getOffset(index, 0);
-        double[] sums = buffers.sums;
-        // Only doubles have several lanes.
-        for (int lane = 1; lane < buffers.laneCount; lane++) {
-            sums[offset] += sums[offset + lane];
+        DD sum = DD.ZERO;
+        for (int lane = 0; lane < buffers.laneCount; lane++) {
+            sum = sum.add(buffers.readNumber(buffers.sums, index, lane));
         }
-        DD sum = buffers.readNumber(sums, index, 0);
-        Arrays.fill(sums, offset, offset + buffers.stride, 0);
+        Arrays.fill(buffers.sums, buffers.getOffset(index, 0), buffers.getOffset(index + 1, 0), 0);
         return sum;
     }
 }

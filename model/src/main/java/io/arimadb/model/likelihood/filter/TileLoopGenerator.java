@@ -1,6 +1,5 @@
 package io.arimadb.model.likelihood.filter;
 
-import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -26,12 +25,11 @@ import java.util.Map;
 
 /**
  * Generates a {@link TileLoop} from the {@link StepGraph} of one step. The cells that the steps share are local variables during
- * the loop, which the JIT compiler keeps in vector registers.
+ * the loop, which the JIT compiler keeps in registers.
  */
 final class TileLoopGenerator {
     private static final ClassDesc CD_BUFFERS = ClassDesc.of(FilterBuffers.class.getName());
     private static final MethodTypeDesc RUN_STEPS = MethodTypeDesc.of(CD_void, CD_BUFFERS, CD_int, CD_int, CD_int);
-    private static final InstructionSet VECTORS = InstructionSet.VECTOR;
 
     // The local variable slots of the parameters of TileLoop.runSteps.
     private static final int BUFFERS = 1;
@@ -41,10 +39,10 @@ final class TileLoopGenerator {
 
     private final TileLoop.Key key;
     private final CodeBuilder code;
-    private final StepGraph graph = new StepGraph();
-
-    /** The nodes on which an output depends. */
-    private final BitSet liveNodes = new BitSet();
+    private final InstructionSet instructions;
+    private final TypeKind valueKind;
+    private final StepGraph graph;
+    private final BitSet liveNodes;
 
     /** The nodes that are computed before the loop: those that are equal in all steps, and the shared cells. */
     private final BitSet hoistedNodes = new BitSet();
@@ -57,20 +55,14 @@ final class TileLoopGenerator {
     private TileLoopGenerator(TileLoop.Key key, CodeBuilder code) {
         this.key = key;
         this.code = code;
-        new FilterStep<>(graph, key.shape(), key.tier()).run(key.operation());
+        instructions = InstructionSet.forLaneCount(key.laneCount());
+        valueKind = instructions.getValueKind();
+        graph = new StepGraph(key.shape(), key.operation(), key.tier());
+        liveNodes = graph.findLiveNodes();
         slots = new int[graph.getNodes().size()];
-        graph.getOutputs().values().forEach(liveNodes::set);
-        for (int node = slots.length - 1; node >= 0; node--) {
-            StepGraph.Node definition = graph.getNodes().get(node);
-            if (definition instanceof Call call && liveNodes.get(node)) {
-                call.operands().forEach(liveNodes::set);
-            } else if (definition instanceof Input(Cell cell)
-                    && isShared(cell)
-                    && graph.getOutputs().containsKey(cell)) {
-                liveNodes.set(node);
-                carriedNodes.put(cell, node);
-            }
-        }
+        graph.getOutputs().keySet().stream()
+                .filter(this::isShared)
+                .forEach(cell -> carriedNodes.put(cell, graph.getInputNode(cell)));
         liveNodes.stream().forEach(node -> hoistedNodes.set(node, isHoistable(node)));
     }
 
@@ -102,47 +94,48 @@ final class TileLoopGenerator {
         liveNodes.stream().filter(node -> !hoistedNodes.get(node)).forEach(this::emitNode);
         graph.getOutputs().forEach((cell, node) -> {
             if (!isShared(cell)) {
-                VECTORS.emitStore(code, slots[node], () -> emitAddress(cell));
+                instructions.emitStore(code, slots[node], () -> emitAddress(cell));
             }
         });
         // The new values pass through the stack, since one may be the old value of another cell.
-        carriedNodes.keySet().forEach(cell -> code.aload(slots[graph.load(cell.buffer(), cell.index())]));
-        carriedNodes.values().stream().toList().reversed().forEach(node -> code.astore(slots[node]));
+        carriedNodes
+                .keySet()
+                .forEach(cell -> code.loadLocal(valueKind, slots[graph.load(cell.buffer(), cell.index())]));
+        carriedNodes.values().stream().toList().reversed().forEach(node -> code.storeLocal(valueKind, slots[node]));
         code.iinc(STEP, isBackward ? -1 : 1)
                 .iinc(STEP_COUNT, -1)
                 .iload(STEP_COUNT)
                 .ifgt(loopStart);
-        carriedNodes.forEach((cell, node) -> VECTORS.emitStore(code, slots[node], () -> emitAddress(cell)));
+        carriedNodes.forEach((cell, node) -> instructions.emitStore(code, slots[node], () -> emitAddress(cell)));
         code.return_();
     }
 
     private void emitNode(int node) {
         switch (graph.getNodes().get(node)) {
-            case Constant(double value) -> VECTORS.emitBroadcast(code, () -> code.loadConstant(value));
+            case Constant(double value) -> instructions.emitBroadcast(code, () -> code.loadConstant(value));
             case Input(Cell cell)
             when cell.buffer() == Buffer.WEIGHTS ->
-                VECTORS.emitBroadcast(
+                instructions.emitBroadcast(
                         code, () -> emitArray(cell).loadConstant(cell.index()).daload());
-            case Input(Cell cell) -> VECTORS.emitLoad(code, () -> emitAddress(cell));
+            case Input(Cell cell) -> instructions.emitLoad(code, () -> emitAddress(cell));
             case Call call -> {
-                call.operands().forEach(operand -> code.aload(slots[operand]));
-                InstructionSet.emitVectorCall(
-                        code, call.methodName(), call.operands().size() - 1);
+                call.operands().forEach(operand -> code.loadLocal(valueKind, slots[operand]));
+                instructions.emitOperator(code, call.operator());
             }
         }
-        slots[node] = code.allocateLocal(TypeKind.REFERENCE);
-        code.astore(slots[node]);
+        slots[node] = code.allocateLocal(valueKind);
+        code.storeLocal(valueKind, slots[node]);
     }
 
     private void emitAddress(Cell cell) {
         emitArray(cell).iload(FIRST_LANE);
         if (!isShared(cell)) {
             code.iload(STEP)
-                    .loadConstant(cell.buffer().getStepStride(key.shape()) * LANE_COUNT)
+                    .loadConstant(cell.buffer().getStepStride(key.shape()) * key.laneCount())
                     .imul()
                     .iadd();
         }
-        code.loadConstant(cell.index() * LANE_COUNT).iadd();
+        code.loadConstant(cell.index() * key.laneCount()).iadd();
     }
 
     /** A buffer's field has its name. */

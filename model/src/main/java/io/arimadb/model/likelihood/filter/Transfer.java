@@ -3,9 +3,9 @@ package io.arimadb.model.likelihood.filter;
 import static io.arimadb.model.likelihood.filter.Matrices.add;
 import static io.arimadb.model.likelihood.filter.Matrices.multiply;
 import static io.arimadb.model.likelihood.filter.Matrices.multiplyByTranspose;
-import static io.arimadb.model.likelihood.filter.Matrices.subtract;
 import static io.arimadb.model.likelihood.filter.Matrices.transpose;
 
+import io.arimadb.model.DoubleDoubles;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.apache.commons.numbers.core.DD;
@@ -43,11 +43,11 @@ record Transfer(Boundary start, Boundary end, DD[][] transition, Boundary adjoin
     /** Returns the transfer of the same rows from {@code state}. */
     Transfer withStart(Boundary state) {
         Boundary change = state.subtract(start);
-        DD[][] damping = Matrices.invert(
+        DD[][] damping = DoubleDoubles.invertMatrix(
                 add(Matrices.createIdentity(transition.length), multiply(change.matrix(), adjoint.matrix())));
         DD[][] dampedTransition = multiply(transition, damping);
         DD[] shift = add(change.vector(), multiply(change.matrix(), adjoint.vector()));
-        DD[] score = subtract(adjoint.vector(), multiply(adjoint.matrix(), change.vector()));
+        DD[] score = DoubleDoubles.subtractVectors(adjoint.vector(), multiply(adjoint.matrix(), change.vector()));
         return new Transfer(
                 state,
                 new Boundary(

@@ -78,6 +78,33 @@ class ChunkedFilterTest {
     }
 
     @Test
+    void stalledScanSwitchesToCompensatedArithmeticAndStaysThere() {
+        FilterCase testCase =
+                FilterCase.simulate("(1,2,2)", "0.9 -1.9899 0.989901", 100_000).withGaps(0.05, 48);
+        ChunkedFilter filter = createFilter(testCase, 4, true);
+
+        LikelihoodSums first = filter.evaluate(testCase.coefficients());
+        int firstPassCount = passMismatches.size();
+        LikelihoodSums second = filter.evaluate(testCase.coefficients());
+
+        assertThat(first.precision()).isEqualTo(Precision.COMPENSATED);
+        assertThat(passMismatches.size() - firstPassCount).isLessThanOrEqualTo(firstPassCount - 4);
+        assertSumsMatch(first, testCase.computeSums(Precision.COMPENSATED), 1e-15);
+        assertSumsMatch(second, first, 0);
+    }
+
+    @Test
+    void compensatedLanesMatchOneLaneWithSegments() {
+        FilterCase testCase = FilterCase.simulate("(2,1,3)", "0.5 -0.3 0.6 0.4 0.5 0.1", 30_000)
+                .withMixedGaps();
+
+        LikelihoodSums sums =
+                createFilter(testCase, 2, true).evaluate(testCase.getPreciseCoefficients(), Precision.COMPENSATED);
+
+        assertSumsMatch(sums, testCase.computeSums(Precision.COMPENSATED), 1e-18);
+    }
+
+    @Test
     void overlapWithoutEnoughReadingsFallsBack() {
         FilterCase testCase = FilterCase.simulate("(2,1,1)", "0.5 -0.3 -0.8", 4000)
                 .withGap(1490, 255)

@@ -1,6 +1,5 @@
 package io.arimadb.model.likelihood.filter;
 
-import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.series.ChunkValues.SPECIES;
 
 import io.arimadb.model.kernel.LoopCompiler;
@@ -9,25 +8,31 @@ import io.arimadb.model.likelihood.filter.FilterShape.Tier;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs all lanes of a chunk in generated vector loops. Until the JIT compiler has optimized a loop, its tiles run on the {@link
+ * Runs generated loops: vector loops for the lanes of a chunk, and scalar ones for one lane. Until the JIT compiler has optimized a loop, its tiles run on the {@link
  * ScalarFilterKernel}, which gives the same bits. Not thread-safe, but all instances share the loops.
  */
-final class VectorFilterKernel implements FilterKernel {
-    /** The scalar kernel runs this many steps in about a quarter of the time that a compilation takes. */
-    private static final long COMPILATION_STEP_COUNT = 100_000;
+final class GeneratedFilterKernel implements FilterKernel {
+    /** A larger state does not fit the registers, and its loops take seconds to compile. */
+    static final int MAX_STATE_SIZE = 8;
+
+    /** The scalar kernel runs this many steps in a tenth to a quarter of the time that a compilation takes. */
+    private static final long COMPILATION_STEP_COUNT = 50_000;
 
     private static final int MAX_ROUND_COUNT = 4000;
     private static final int MAX_ATTEMPT_COUNT = 3;
-    private static final Logger LOG = LoggerFactory.getLogger(VectorFilterKernel.class);
+    private static final Logger LOG = LoggerFactory.getLogger(GeneratedFilterKernel.class);
 
     /** Bounded, because the state's size is. */
     private static final Map<TileLoop.Key, TieredLoop> LOOPS = new ConcurrentHashMap<>();
+
+    private static final CountDownLatch HOT_VECTOR_LOOP = new CountDownLatch(1);
 
     private final FilterKernel scalarKernel;
 
@@ -52,7 +57,7 @@ final class VectorFilterKernel implements FilterKernel {
                         shape,
                         Precision.DOUBLE,
                         new double[3 * shape.getSize()],
-                        LANE_COUNT,
+                        key.laneCount(),
                         LoopCompiler.MAX_STEP_COUNT);
                 if (LoopCompiler.awaitCompilation(
                         stepCount -> loop.runSteps(zeros, 0, 0, stepCount), MAX_ROUND_COUNT)) {
@@ -65,13 +70,18 @@ final class VectorFilterKernel implements FilterKernel {
         }
     }
 
-    VectorFilterKernel(FilterShape shape, double[] weights) {
-        scalarKernel = new ScalarFilterKernel(shape, weights);
+    GeneratedFilterKernel(FilterBuffers buffers) {
+        scalarKernel = new ScalarFilterKernel(buffers.shape, buffers.weights);
         loops = Arrays.stream(Operation.values())
                 .map(operation -> Arrays.stream(Tier.values())
-                        .map(tier -> getLoop(new TileLoop.Key(shape, operation, tier)))
+                        .map(tier -> getLoop(new TileLoop.Key(buffers.shape, buffers.laneCount, operation, tier)))
                         .toArray(TieredLoop[]::new))
                 .toArray(TieredLoop[][]::new);
+    }
+
+    /** Blocks until this process has run enough steps of a chunk's lanes to compile a loop for them. */
+    static void awaitHotVectorLoop() throws InterruptedException {
+        HOT_VECTOR_LOOP.await();
     }
 
     /** Blocks until the loop is in use, and returns whether the JIT compiler has optimized it. */
@@ -87,7 +97,7 @@ final class VectorFilterKernel implements FilterKernel {
         TieredLoop loop = loops[operation.ordinal()][tier.ordinal()];
         TileLoop compiled = loop.compiled;
         if (compiled != null) {
-            for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
+            for (int lane = 0; lane < buffers.laneCount; lane += SPECIES.length()) {
                 compiled.runSteps(buffers, lane, firstStep, stepCount);
             }
             return;
@@ -96,6 +106,9 @@ final class VectorFilterKernel implements FilterKernel {
         long previousCount = loop.scalarStepCount.getAndAdd(stepCount);
         if (previousCount < COMPILATION_STEP_COUNT && previousCount + stepCount >= COMPILATION_STEP_COUNT) {
             LoopCompiler.EXECUTOR.execute(loop::compile);
+            if (buffers.laneCount > 1) {
+                HOT_VECTOR_LOOP.countDown();
+            }
         }
     }
 

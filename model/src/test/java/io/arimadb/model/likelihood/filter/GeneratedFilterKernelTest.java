@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-class VectorFilterKernelTest {
+class GeneratedFilterKernelTest {
     private static final int STEP_COUNT = 7;
 
     static List<Order> listOrders() {
@@ -38,15 +38,21 @@ class VectorFilterKernelTest {
     @ParameterizedTest
     @MethodSource("listOrders")
     void generatedLoopsGiveTheBitsOfTheScalarKernel(Order order) {
+        assertLoopsMatchScalarKernel(order, 1);
+        assertLoopsMatchScalarKernel(order, LANE_COUNT);
+    }
+
+    private static void assertLoopsMatchScalarKernel(Order order, int laneCount) {
         for (Operation operation : Operation.values()) {
             for (Tier tier : Tier.values()) {
-                FilterBuffers expected = createBuffers(order, tier);
-                FilterBuffers actual = createBuffers(order, tier);
-                TileLoop loop = TileLoopGenerator.generateLoop(new TileLoop.Key(actual.shape, operation, tier));
+                FilterBuffers expected = createBuffers(order, laneCount, tier);
+                FilterBuffers actual = createBuffers(order, laneCount, tier);
+                TileLoop loop =
+                        TileLoopGenerator.generateLoop(new TileLoop.Key(actual.shape, laneCount, operation, tier));
 
                 new ScalarFilterKernel(expected.shape, expected.weights)
                         .runTile(operation, tier, expected, 2, STEP_COUNT - 3);
-                for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
+                for (int lane = 0; lane < laneCount; lane += SPECIES.length()) {
                     loop.runSteps(actual, lane, 2, STEP_COUNT - 3);
                 }
 
@@ -58,13 +64,13 @@ class VectorFilterKernelTest {
     @Test
     void switchesToOptimizedLoopWithoutChangingBits() {
         Order order = Order.of(1, 1, 1);
-        FilterBuffers expected = createBuffers(order, Tier.FULL);
-        FilterBuffers actual = createBuffers(order, Tier.FULL);
+        FilterBuffers expected = createBuffers(order, LANE_COUNT, Tier.FULL);
+        FilterBuffers actual = createBuffers(order, LANE_COUNT, Tier.FULL);
 
-        assertThat(VectorFilterKernel.compileLoop(new TileLoop.Key(actual.shape, Operation.SMOOTH, Tier.FULL)))
+        assertThat(GeneratedFilterKernel.compileLoop(
+                        new TileLoop.Key(actual.shape, LANE_COUNT, Operation.SMOOTH, Tier.FULL)))
                 .isTrue();
-        new VectorFilterKernel(actual.shape, actual.weights)
-                .runTile(Operation.SMOOTH, Tier.FULL, actual, 0, STEP_COUNT);
+        new GeneratedFilterKernel(actual).runTile(Operation.SMOOTH, Tier.FULL, actual, 0, STEP_COUNT);
 
         new ScalarFilterKernel(expected.shape, expected.weights)
                 .runTile(Operation.SMOOTH, Tier.FULL, expected, 0, STEP_COUNT);
@@ -80,14 +86,14 @@ class VectorFilterKernelTest {
         }
     }
 
-    private static FilterBuffers createBuffers(Order order, Tier tier) {
+    private static FilterBuffers createBuffers(Order order, int laneCount, Tier tier) {
         Random random = new Random(1);
         double[] coefficients =
                 random.doubles(order.getCoefficientCount(), -0.3, 0.3).toArray();
         FilterModel model = new FilterModel(
                 new LikelihoodSpec(order, false), DoubleDoubles.fromDoubles(coefficients), Precision.DOUBLE);
         FilterBuffers buffers =
-                new FilterBuffers(model.shape, Precision.DOUBLE, model.encodeWeights(), LANE_COUNT, STEP_COUNT);
+                new FilterBuffers(model.shape, Precision.DOUBLE, model.encodeWeights(), laneCount, STEP_COUNT);
         for (Buffer buffer : Buffer.values()) {
             if (buffer != Buffer.WEIGHTS) {
                 Arrays.setAll(buffers.getArray(buffer), _ -> random.nextDouble() / 4);
