@@ -138,7 +138,8 @@ final class ClockChangeResolver {
                                 + "if the file has several series, pass %s; "
                                 + "if the rows are in order of time, pass --repeated-hour ascending or --repeated-hour descending; "
                                 + "if the file has only one occurrence, pass --repeated-hour first or --repeated-hour second; "
-                                + "if it ignores clock changes, pass --time-zone=%s; "
+                                + "if series or years differ, list both, as in --repeated-hour ascending,first; "
+                                + "if the file ignores clock changes, pass --time-zone=%s; "
                                 + "otherwise write UTC offsets after the times of this hour")
                         .formatted(zone, seriesOption.get(), hour.transition().getOffsetAfter()));
     }

@@ -53,6 +53,7 @@ public final class LoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         UsageException.checkOptions(options::validate);
+        UsageException.checkOptions(() -> replaceOptions.validate(options.timeZone != null));
         checkPathsAreDistinct();
         Stopwatch stopwatch = Stopwatch.createStarted();
         // After a failure, closing the connection aborts the transaction.

@@ -84,9 +84,15 @@ record RepeatedHour(ZoneOffsetTransition transition, List<DeferredRow> rows) {
         return switch (rule) {
             case ASCENDING -> resolveAscending();
             case DESCENDING -> reverse().resolveAscending().map(List::reversed);
-            case FIRST -> Optional.of(assignInstants(index -> !isAtEnd(rows.get(index))));
-            case SECOND -> Optional.of(assignInstants(_ -> false));
+            case FIRST -> resolveSingleOccurrence(index -> !isAtEnd(rows.get(index)));
+            case SECOND -> resolveSingleOccurrence(_ -> false);
         };
+    }
+
+    /** A time with two rows contradicts a single occurrence. */
+    private Optional<List<Instant>> resolveSingleOccurrence(IntPredicate isFirst) {
+        return Optional.of(assignInstants(isFirst))
+                .filter(instants -> Set.copyOf(instants).size() == rows.size());
     }
 
     /** The second occurrence starts where the time steps back or repeats. Seconds are ignored, since a meter may be late. */

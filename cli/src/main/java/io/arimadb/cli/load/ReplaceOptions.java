@@ -1,6 +1,7 @@
 package io.arimadb.cli.load;
 
 import io.arimadb.cli.client.ColumnNames;
+import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
@@ -46,5 +47,13 @@ final class ReplaceOptions {
         return seriesColumns.stream()
                 .map(name -> ColumnNames.getIndex(names, name, table))
                 .toList();
+    }
+
+    /** Without a replacing option, --series-columns affects only the clock changes of --time-zone. */
+    void validate(boolean hasTimeZone) {
+        if (!isEnabled() && !hasTimeZone && !seriesColumns.isEmpty()) {
+            throw new InvalidInputException(
+                    "--series-columns requires --replace, --replace-times, --replace-range or --time-zone");
+        }
     }
 }

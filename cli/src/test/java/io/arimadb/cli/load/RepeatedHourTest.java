@@ -142,6 +142,7 @@ class RepeatedHourTest {
         readings.remove(new Reading("A", 30));
         readings.removeIf(reading -> reading.label.equals("B") && reading.minute >= 0 && reading.minute < 60);
         assertThatThrownBy(() -> loadWithRules("ascending")).hasMessageContaining("show this time twice");
+        assertThatThrownBy(() -> loadWithRules("first")).hasMessageContaining("--repeated-hour ascending,first");
         assertInstants(loadWithRules("ascending,first"));
     }
 
