@@ -42,6 +42,10 @@ record SurveyCase(
     private static final double NESTING_TOLERANCE = 1e-9;
 
     private static final double STANDARD_ERROR_TOLERANCE = 1e-3;
+
+    /** The Hessian of a likelihood comes from finite differences. */
+    private static final double DIFFERENCED_STANDARD_ERROR_TOLERANCE = 1e-2;
+
     private static final double MIN_AR_GAIN = 1e-6;
 
     /** Without gaps, all orders have the same rows, whatever their rule. */
@@ -175,7 +179,10 @@ record SurveyCase(
                 .mapToDouble(i -> computeError(model.standardErrors()[i], expected[i]))
                 .max()
                 .orElse(0);
-        if (!(error <= STANDARD_ERROR_TOLERANCE)) {
+        double tolerance = options.isSumOfSquares(rows.countFilledRows())
+                ? STANDARD_ERROR_TOLERANCE
+                : DIFFERENCED_STANDARD_ERROR_TOLERANCE;
+        if (!(error <= tolerance)) {
             report.recordFinding(
                     Finding.WRONG_STANDARD_ERROR,
                     "a standard error of %s is off by %.1e".formatted(model.order(), error),

@@ -11,8 +11,6 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.estimator.MaximumSearch.Maximum;
-import io.arimadb.model.iteration.PassListener;
-import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.optimizer.LikelihoodIteration;
 import io.arimadb.model.optimizer.LikelihoodIteration.Outcome;
@@ -22,7 +20,6 @@ import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.ReferenceSeries;
 import io.arimadb.model.start.SummaryLevels;
 import io.arimadb.model.summary.SeriesChecks;
-import java.util.function.Function;
 
 /**
  * Fits a series with missing readings, or any series by exact likelihood. The {@link MaximumSearch} runs on the reference chunks,
@@ -42,9 +39,8 @@ final class LikelihoodEstimator {
         listener.onPhase(FitPhase.SUMMARIZING);
         ChunkedSeries reference = ReferenceSeries.of(series);
         SummaryLevels levels = summarizeSeries(reference, order);
-        Function<PassListener, Likelihood> rows =
-                passes -> Likelihoods.createChunked(series, Likelihoods.getSpec(order, options), options, passes);
-        LikelihoodIteration iteration = new LikelihoodIteration(rows, levels.getTransform(), listener);
+        LikelihoodIteration iteration =
+                Likelihoods.createChunkedIteration(series, order, options, levels.getTransform(), listener);
         if (reference instanceof ReferenceSeries) {
             Maximum maximum = search.findMaximum(reference, order, FitListener.NONE);
             listener.onPhase(FitPhase.ITERATING);
@@ -62,10 +58,8 @@ final class LikelihoodEstimator {
     FittedModel fitOrderSequentially(ChunkedSeries series, Order order) {
         ChunkedSeries reference = ReferenceSeries.of(series);
         SummaryLevels levels = summarizeSeries(reference, order);
-        LikelihoodIteration iteration = new LikelihoodIteration(
-                _ -> Likelihoods.createSequential(series, Likelihoods.getSpec(order, options)),
-                levels.getTransform(),
-                FitListener.NONE);
+        LikelihoodIteration iteration =
+                Likelihoods.createSequentialIteration(series, order, options, levels.getTransform());
         Maximum maximum = search.findMaximum(reference, order, FitListener.NONE);
         return createModel(reference, order, levels, maximum.confirmWith(iteration));
     }

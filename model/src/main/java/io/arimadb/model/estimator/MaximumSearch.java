@@ -76,50 +76,47 @@ final class MaximumSearch {
                 ? new Plan(new Starts(List.of(zero), null), Map.of(), Map.of())
                 : filledSeriesEstimator.explorePlan(series, order);
         listener.onPhase(FitPhase.ITERATING);
-        LikelihoodIteration iteration = new LikelihoodIteration(
-                passes -> Likelihoods.createChunked(series, Likelihoods.getSpec(order, options), options, passes),
-                levels.getTransform(),
-                listener);
-        Precision maxPrecision = Likelihoods.getMaxPrecision(order);
+        LikelihoodIteration iteration =
+                Likelihoods.createChunkedIteration(series, order, options, levels.getTransform(), listener);
         Start first = plan.starts().candidates().getFirst();
-        Result best = iterateFrom(first, iteration, levels, maxPrecision);
-        // The first run's gain measures how far the filled series misleads.
+        Result best = iterateFrom(first, iteration, levels);
+        // A seasonal order has many nested orders that are slow to fit, so it skips those that the filled series
+        // excludes.
+        // The first run's gain measures how far that series misleads.
         double maxFilledLoss = MIN_MISLEADING_GAIN
                 + 2 * Start.computeGain(best.startValue(), best.expansion().value(), series.getRowCount());
         Map<Order, Integer> passCounts = new HashMap<>();
         for (Map.Entry<Order, Start> nested : plan.nestedMinima().entrySet()) {
             double filledLoss =
                     Start.computeGain(nested.getValue().sumOfSquares(), first.sumOfSquares(), series.getRowCount());
-            if (best.outcome() != Outcome.FAILED && filledLoss > maxFilledLoss) {
+            if (order.isSeasonal() && best.outcome() != Outcome.FAILED && filledLoss > maxFilledLoss) {
                 continue;
             }
             Maximum maximum = findMaximum(series, nested.getKey(), FitListener.NONE);
             passCounts.putAll(maximum.passCounts);
             if (maximum.end.outcome() != Outcome.FAILED && !isMeasurablyBetter(best, maximum.end)) {
                 double[] point = NestedOrders.embedPoint(maximum.end.point(), nested.getKey(), order);
-                Result next = iteration.maximize(point, null, maximum.end.precision(), maxPrecision);
+                Result next = iteration.maximize(point, null, maximum.end.precision() == Precision.COMPENSATED);
                 best = isMeasurablyBetter(best, next) ? best : next;
             }
         }
         boolean isShort = SeriesSummary.isHeldWhole(series.getRowCount(), SeriesSummary.LEVELS.getFirst());
         if ((isShort || best.outcome() == Outcome.FAILED) && !Arrays.equals(first.point(), zero.point())) {
-            Result next = iterateFrom(zero, iteration, levels, maxPrecision);
+            Result next = iterateFrom(zero, iteration, levels);
             best = isMeasurablyBetter(next, best) ? next : best;
         }
         passCounts.put(order, iteration.getPassCount());
         return new Maximum(best, passCounts, plan.getPassCount(), listener);
     }
 
-    private static Result iterateFrom(
-            Start start, LikelihoodIteration iteration, SummaryLevels levels, Precision maxPrecision) {
+    private static Result iterateFrom(Start start, LikelihoodIteration iteration, SummaryLevels levels) {
         ParameterTransform transform = levels.getTransform();
         boolean needsCompensation = RoundingCheck.predictsFailure(
                 transform, levels.getSummary().getRowCount(), start.point(), start.sumOfSquares());
         return iteration.maximize(
                 start.point(),
                 levels.getHessianSource(start).findExpansion(transform.toCoefficients(start.point())),
-                needsCompensation ? maxPrecision : Precision.DOUBLE,
-                maxPrecision);
+                needsCompensation);
     }
 
     /** Any estimate is better than none. */

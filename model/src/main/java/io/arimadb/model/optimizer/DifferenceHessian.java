@@ -4,6 +4,7 @@ import static io.arimadb.model.DoubleDoubles.computeDot;
 
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.kernel.Precision;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,38 +15,71 @@ import org.ejml.interfaces.decomposition.EigenDecomposition_F64;
 import org.hipparchus.util.MathArrays;
 
 /**
- * A Hessian from forward differences of the gradient. The steps follow the eigenvectors of an approximate Hessian in the
+ * A Hessian from finite differences of the gradient. The steps follow the eigenvectors of an approximate Hessian in the
  * optimizer's coordinates. So they stay feasible next to the unit circle, and the truncation error of a steep direction does
  * not hide the curvature of a flat one.
  */
 final class DifferenceHessian {
     private static final double STEP_LENGTH = 1e-7;
-
-    /** Next to the unit circle, a coordinate's step is lengthened until rounding to doubles leaves five digits of it. */
-    private static final double MIN_PARTIAL_CHANGE = 1e-11;
-
     private static final double MAX_STEP_LENGTH = 0.1;
 
-    private final DD[] center;
-    private final List<DD[]> candidates;
+    /** Along a flatter direction, rounding errors would dominate the change of the gradient, so it gets a longer, central difference. */
+    private static final double MIN_FORWARD_CURVATURE = 1e-4;
+
+    private static final double CENTRAL_STEP_FACTOR = 1e3;
+
+    /** The gradient is quadratic in the mean, so a central difference is exact over any step. */
+    private static final double MEAN_STEP_LENGTH = 1e-3;
+
+    /** The indexes of the two candidates of a difference. */
+    private record Difference(int startIndex, int endIndex) {}
+
+    private record Eigenpair(double value, double[] vector) {}
+
+    private final ParameterTransform transform;
+    private final LocalModel model;
+    private final Precision precision;
+
+    /** The first is the model's own point. */
+    private final List<DD[]> candidates = new ArrayList<>();
+
+    private final List<Difference> differences = new ArrayList<>();
 
     /** Plans the differences at the point of {@code model}, for a function that rounds its arguments to {@code precision}. */
     DifferenceHessian(ParameterTransform transform, LocalModel model, Precision precision) {
+        this.transform = transform;
+        this.model = model;
+        this.precision = precision;
         double[] point = model.getPoint();
-        double[] stepLengths = new double[point.length];
-        Arrays.setAll(
-                stepLengths,
-                i -> transform.isMean(i) || precision == Precision.COMPENSATED
-                        ? STEP_LENGTH
-                        : Math.clamp(
-                                MIN_PARTIAL_CHANGE * StrictMath.pow(StrictMath.cosh(point[i]), 2),
-                                STEP_LENGTH,
-                                MAX_STEP_LENGTH));
-        center = roundCoefficients(transform.toPreciseCoefficients(point), precision);
-        candidates = listEigenvectors(model.getObjective().hessian(), stepLengths).stream()
-                .map(direction -> model.addStep(MathArrays.ebeMultiply(direction, stepLengths)))
-                .map(target -> roundCoefficients(transform.toPreciseCoefficients(target), precision))
-                .toList();
+        // Next to the unit circle, a coordinate changes the coefficients less, and the gradient has larger rounding
+        // errors.
+        double[] stepLengths = IntStream.range(0, point.length)
+                .filter(index -> !transform.isMean(index))
+                .mapToDouble(index -> Math.min(
+                        STEP_LENGTH * (precision == Precision.DOUBLE ? StrictMath.cosh(point[index]) : 1),
+                        MAX_STEP_LENGTH))
+                .toArray();
+        candidates.add(roundCoefficients(transform.toPreciseCoefficients(point), precision));
+        for (Eigenpair pair : listEigenpairs(model.getObjective().hessian(), stepLengths)) {
+            double[] step = Arrays.copyOf(MathArrays.ebeMultiply(pair.vector, stepLengths), point.length);
+            if (Math.abs(pair.value) >= MIN_FORWARD_CURVATURE * STEP_LENGTH * STEP_LENGTH) {
+                differences.add(new Difference(0, addCandidate(step, 1)));
+            } else {
+                double factor = Math.min(CENTRAL_STEP_FACTOR, MAX_STEP_LENGTH / MathArrays.safeNorm(step));
+                differences.add(new Difference(addCandidate(step, -factor), addCandidate(step, factor)));
+            }
+        }
+        if (transform.hasMean()) {
+            double[] step = new double[point.length];
+            step[point.length - 1] = MEAN_STEP_LENGTH;
+            differences.add(new Difference(addCandidate(step, -1), addCandidate(step, 1)));
+        }
+    }
+
+    private int addCandidate(double[] step, double factor) {
+        double[] target = model.addStep(MathArrays.scale(factor, step));
+        candidates.add(roundCoefficients(transform.toPreciseCoefficients(target), precision));
+        return candidates.size() - 1;
     }
 
     static DD[] roundCoefficients(DD[] coefficients, Precision precision) {
@@ -56,16 +90,16 @@ final class DifferenceHessian {
 
     /** Returns the coefficient vectors whose gradients {@link #computeHessian} needs. */
     List<DD[]> getCandidates() {
-        return candidates;
+        return candidates.subList(1, candidates.size());
     }
 
     /** With the steps as the columns of {@code S} and the gradients' changes as those of {@code Y}, symmetrizes {@code S'Y}. */
-    DD[][] computeHessian(DD[] centerGradient, List<DD[]> gradients) {
-        int dimension = center.length;
-        DD[][] steps = new DD[dimension][];
-        DD[][] changes = new DD[dimension][];
-        Arrays.setAll(steps, i -> DoubleDoubles.subtractVectors(candidates.get(i), center));
-        Arrays.setAll(changes, i -> DoubleDoubles.subtractVectors(gradients.get(i), centerGradient));
+    DD[][] computeHessian(DD[] centerGradient, List<DD[]> candidateGradients) {
+        List<DD[]> gradients = new ArrayList<>(candidateGradients);
+        gradients.addFirst(centerGradient);
+        int dimension = differences.size();
+        DD[][] steps = computeDifferences(candidates);
+        DD[][] changes = computeDifferences(gradients);
         DD[][] curvatures = new DD[dimension][dimension];
         for (int i = 0; i < dimension; i++) {
             for (int j = 0; j < dimension; j++) {
@@ -89,9 +123,19 @@ final class DifferenceHessian {
         return hessian;
     }
 
-    /** Returns the unit eigenvectors of {@code hessian} in coordinates that are divided by {@code scales}, or else the axes. */
-    private static List<double[]> listEigenvectors(double[][] hessian, double[] scales) {
+    private DD[][] computeDifferences(List<DD[]> vectors) {
+        return differences.stream()
+                .map(difference -> DoubleDoubles.subtractVectors(
+                        vectors.get(difference.endIndex), vectors.get(difference.startIndex)))
+                .toArray(DD[][]::new);
+    }
+
+    /** Returns the eigenpairs of {@code hessian} in coordinates that are divided by {@code scales}, or else the axes. */
+    private static List<Eigenpair> listEigenpairs(double[][] hessian, double[] scales) {
         int dimension = scales.length;
+        if (dimension == 0) {
+            return List.of();
+        }
         DMatrixRMaj scaled = new DMatrixRMaj(dimension, dimension);
         for (int i = 0; i < dimension; i++) {
             for (int j = 0; j < dimension; j++) {
@@ -102,10 +146,14 @@ final class DifferenceHessian {
         boolean isDecomposed = decomposition.decompose(scaled);
         return IntStream.range(0, dimension)
                 .mapToObj(i -> isDecomposed
-                        ? Arrays.copyOf(decomposition.getEigenVector(i).data, dimension)
-                        : IntStream.range(0, dimension)
-                                .mapToDouble(j -> i == j ? 1 : 0)
-                                .toArray())
+                        ? new Eigenpair(
+                                decomposition.getEigenvalue(i).real,
+                                Arrays.copyOf(decomposition.getEigenVector(i).data, dimension))
+                        : new Eigenpair(
+                                0,
+                                IntStream.range(0, dimension)
+                                        .mapToDouble(j -> i == j ? 1 : 0)
+                                        .toArray()))
                 .toList();
     }
 }

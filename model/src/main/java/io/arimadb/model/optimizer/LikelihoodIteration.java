@@ -6,13 +6,14 @@ import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.commons.numbers.core.DD;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maximizes one likelihood on the rows: in doubles, and in compensated arithmetic if they do not converge. A result is a function of
+ * Maximizes one likelihood on the rows: in doubles, and in {@code maxPrecision} if they do not converge. A result is a function of
  * the arguments alone. Not thread-safe.
  */
 public final class LikelihoodIteration {
@@ -51,12 +52,17 @@ public final class LikelihoodIteration {
 
     private final Likelihood rows;
     private final ParameterTransform transform;
+    private final Precision maxPrecision;
     private int reportedPassCount;
     private int evaluationCount;
 
     /** {@code likelihoodFactory} creates the evaluator, which reports its passes to the given listener. */
     public LikelihoodIteration(
-            Function<PassListener, Likelihood> likelihoodFactory, ParameterTransform transform, FitListener listener) {
+            Function<PassListener, Likelihood> likelihoodFactory,
+            ParameterTransform transform,
+            Precision maxPrecision,
+            FitListener listener) {
+        this.maxPrecision = maxPrecision;
         this.transform = transform;
         rows = likelihoodFactory.apply((sumOfSquares, boundaryMismatch) -> {
             reportedPassCount++;
@@ -73,12 +79,11 @@ public final class LikelihoodIteration {
      * Iterates from {@code start}, in the coordinates of the transform. Does not throw if it fails to converge.
      *
      * @param approximation the expansion of a similar sum of squares at {@code start}, or null
-     * @param maxPrecision that of a second run, from the end of a first one that does not converge
+     * @param needsCompensation whether doubles are known to fail there
      */
-    public Result maximize(
-            double[] start, @Nullable Quadratic approximation, Precision minPrecision, Precision maxPrecision) {
-        Result result = iterate(start, approximation, minPrecision, null);
-        return result.outcome == Outcome.MAXIMUM || minPrecision == maxPrecision
+    public Result maximize(double[] start, @Nullable Quadratic approximation, boolean needsCompensation) {
+        Result result = iterate(start, approximation, needsCompensation ? maxPrecision : Precision.DOUBLE, null);
+        return result.outcome == Outcome.MAXIMUM || result.precision == maxPrecision
                 ? result
                 : iterate(result.point, result.expansion.isFinite() ? result.expansion : null, maxPrecision, result);
     }
@@ -92,12 +97,14 @@ public final class LikelihoodIteration {
             return end;
         }
         if (end.outcome == Outcome.MAXIMUM) {
-            Result next = continueFrom(end, MAX_CONFIRMING_STEP_COUNT);
-            if (next.outcome == Outcome.MAXIMUM) {
-                return next;
+            for (Precision precision : EnumSet.of(end.precision, maxPrecision)) {
+                Result next = continueFrom(end, precision, MAX_CONFIRMING_STEP_COUNT);
+                if (next.outcome == Outcome.MAXIMUM) {
+                    return next;
+                }
             }
         }
-        Result same = continueFrom(end, 0);
+        Result same = continueFrom(end, maxPrecision, 0);
         boolean isReproduced = Math.abs(same.expansion.value() / end.expansion.value() - 1) < MAX_RELATIVE_ERROR;
         return new Result(
                 isReproduced ? Outcome.RIDGE : Outcome.FAILED,
@@ -110,9 +117,9 @@ public final class LikelihoodIteration {
                 end.startValue);
     }
 
-    private Result continueFrom(Result end, int maxStepCount) {
+    private Result continueFrom(Result end, Precision minPrecision, int maxStepCount) {
         // The other evaluator may have found that doubles do not suffice at this point.
-        Precision precision = Comparators.max(end.precision, end.sums.precision());
+        Precision precision = Comparators.max(minPrecision, end.sums.precision());
         LikelihoodObjective objective =
                 new LikelihoodObjective(this::evaluateAll, transform, precision, end.expansion, end.point);
         return runOptimizer(objective, end.point, precision, maxStepCount, end);

@@ -109,7 +109,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
                 : NewtonOptimizer.SUMMATION_ERROR
                         + new RoundingCheck(transform, getSums().residualCount(), getSums()::boundaryMismatch)
                                 .estimateSumError(model);
-        if (hessianPoint == null || MathArrays.safeNorm(model.computeStepTo(hessianPoint)) > HESSIAN_RADIUS) {
+        if (hessianPoint == null || MathArrays.distanceInf(model.getPoint(), hessianPoint) > HESSIAN_RADIUS) {
             hessianPoint = null;
             slowStepCount += step.isNewton() && length <= lastStepLength / 2 ? 0 : 1;
             boolean isSlow = slowStepCount > slowStepAllowance || slowStepAllowance == 0;
