@@ -42,10 +42,23 @@ The first limit on the gain was 1e11, from results with few gaps, where the erro
 to the reciprocal of the memory, and keeps an absolute rounding error. The limit is now 1e8.
 
 **The gain alone was a wrong guess too.** (5,2,3) on 1e6 feeder rows has the MA roots 0.98 and 0.9999 and a gain of about 2e7. With 0.5% of the days missing, its step was
-off by 9e-7, since the covariance is large inside a gap and the Hessian is ill-conditioned. The mismatch showed it: 3e-4, and 4e-6 with
-1% missing singly, where the step was off by 8e-7. So a scan that stalls above 1e-6 continues in double-double, and its result tells the sequential confirmation
-to do the same. I had meant to raise that limit to 1e-3, to save time. Of 30 orders from `(0..5,0..2,0..3)` on 4e6 feeder rows, only this one left doubles.
-A square-root filter might keep it there, and was not tried.
+off by 9e-7, since the covariance is large inside a gap and the Hessian is ill-conditioned. It was off by 8e-7 with 1% missing singly. The survey then found a (4,2,4) whose log determinant was off by 4e-4.
+
+**The mismatch was the next wrong guess.** It showed both cases (3e-4 and 4e-6), but the sequential filter has none, and few boundaries follow a gap: a step error
+of 8e-9 came with a mismatch of 4e-11. Its maximum also grows with the number of chunks. So the backward sweep now estimates the error itself, as the sum over the
+tiles of an ulp of the largest variance times the largest information. Doubles end at 1e-11 a reading.
+
+| Case, 3e4 rows (feeders: 1e6) | Estimate for each reading | Step error in doubles |
+|---|---|---|
+| Feeders (2,2,1), 0.5% of days missing | 5e-14 | 1e-12 |
+| (1,3,1), runs of 48 | 2e-13 | 7e-11 |
+| Feeders (5,2,2), 1% singly | 4e-12 | 4e-11 |
+| (4,2,4) of the survey, 1% singly | 3e-12 | 3e-9 |
+| (2,2,1), MA root 0.9999, runs of 250 | 2e-11 | 7e-9 |
+| Feeders (5,2,3), 0.5% of days | 6e-11 | 9e-7 |
+| (4,2,4) of the survey, runs of 48 | 2e-10 | 1e-5 |
+
+Of 30 orders from `(0..5,0..2,0..3)` on 4e6 feeder rows, only (5,2,3) left doubles. A square-root filter might keep it there, and was not tried.
 
 ## Cost
 

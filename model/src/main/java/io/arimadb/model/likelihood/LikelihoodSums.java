@@ -16,6 +16,7 @@ import org.apache.commons.numbers.core.DD;
  * @param boundaryMismatch the relative mismatch of the states between chunks and lanes: 0 without either, and infinite if
  *     they did not converge, which makes the other components meaningless
  * @param precision the arithmetic that these coefficients turned out to need
+ * @param roundingError an estimate of the error that doubles leave in {@code logDeterminant}, or 0
  */
 public record LikelihoodSums(
         DD sse,
@@ -24,7 +25,8 @@ public record LikelihoodSums(
         DD[] sseGradient,
         DD[] logDeterminantGradient,
         double boundaryMismatch,
-        Precision precision) {
+        Precision precision,
+        double roundingError) {
     public LikelihoodSums(
             DD sse,
             DD logDeterminant,
@@ -39,7 +41,8 @@ public record LikelihoodSums(
                 sseGradient,
                 logDeterminantGradient,
                 boundaryMismatch,
-                Precision.DOUBLE);
+                Precision.DOUBLE,
+                0);
     }
 
     /** Returns the sums of no rows. */
@@ -58,12 +61,26 @@ public record LikelihoodSums(
 
     public LikelihoodSums withBoundaryMismatch(double value) {
         return new LikelihoodSums(
-                sse, logDeterminant, residualCount, sseGradient, logDeterminantGradient, value, precision);
+                sse,
+                logDeterminant,
+                residualCount,
+                sseGradient,
+                logDeterminantGradient,
+                value,
+                precision,
+                roundingError);
     }
 
-    public LikelihoodSums withPrecision(Precision value) {
+    public LikelihoodSums withRounding(Precision usedPrecision, double error) {
         return new LikelihoodSums(
-                sse, logDeterminant, residualCount, sseGradient, logDeterminantGradient, boundaryMismatch, value);
+                sse,
+                logDeterminant,
+                residualCount,
+                sseGradient,
+                logDeterminantGradient,
+                boundaryMismatch,
+                usedPrecision,
+                error);
     }
 
     /** Returns the residual variance that maximizes the likelihood. */
@@ -84,7 +101,8 @@ public record LikelihoodSums(
                 addMultiple(sseGradient, other.sseGradient, factor),
                 addMultiple(logDeterminantGradient, other.logDeterminantGradient, factor),
                 Math.max(boundaryMismatch, other.boundaryMismatch),
-                Comparators.max(precision, other.precision));
+                Comparators.max(precision, other.precision),
+                roundingError + factor * other.roundingError);
     }
 
     private static DD[] addMultiple(DD[] left, DD[] right, int factor) {

@@ -132,6 +132,9 @@ final class BlockFilter {
         for (Tile tile : tiles.reversed()) {
             runTile(Operation.SMOOTH, tile);
             sums.normalizeDeterminants();
+            if (tile.tier == Tier.FULL) {
+                sums.addRoundingError(tile.firstStep, tile.stepCount);
+            }
             for (Segment segment : tile.segments) {
                 sums.addSegmentStart(createStart(segment), buffers.readBoundary(buffers.adjoint, segment.lane()));
                 buffers.clearLane(buffers.adjoint, 0, segment.lane());

@@ -3,6 +3,7 @@ package io.arimadb.model.likelihood.filter;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.LikelihoodSums;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,8 +20,14 @@ final class BoundaryIteration {
 
     private static final double COMPENSATED_TOLERANCE = 1e-14;
 
-    /** A mismatch up to this is the filter's own rounding error, if another round does not reduce it. */
-    private static final double MAX_STALLED_MISMATCH = 1e-6;
+    /** A mismatch up to this is accepted if it is the filter's own rounding error. */
+    private static final double MAX_ROUNDING_MISMATCH = 1e-6;
+
+    /** Beyond this many readings that limit grows, as the standard errors shrink. */
+    private static final double REFERENCE_READING_COUNT = 1e6;
+
+    /** A mismatch that further rounds do not reduce has been up to this multiple of the estimated rounding error. */
+    private static final double MISMATCH_PER_ROUNDING_ERROR = 100;
 
     private static final double MIN_REDUCTION = 10;
     private static final int MAX_ROUND_COUNT = 6;
@@ -35,6 +42,7 @@ final class BoundaryIteration {
     private int roundCount;
     private double relativeMismatch = Double.POSITIVE_INFINITY;
     private boolean isFinished;
+    private boolean isConverged;
 
     /** Takes the state before the first range and the adjoint after the last one. The other boundaries start at zero. */
     BoundaryIteration(Precision precision, int rangeCount, Boundary startState, Boundary endAdjoint) {
@@ -45,6 +53,13 @@ final class BoundaryIteration {
         endAdjoints = new ArrayList<>(zeros);
         startStates.set(0, encodeBoundary(startState));
         endAdjoints.set(rangeCount - 1, encodeBoundary(endAdjoint));
+    }
+
+    /** Returns the relative mismatch that needs no further round. */
+    static double getTolerance(Precision precision, LikelihoodSums sums) {
+        return precision == Precision.COMPENSATED
+                ? COMPENSATED_TOLERANCE
+                : Math.clamp(MISMATCH_PER_ROUNDING_ERROR * sums.roundingError(), TOLERANCE, getMaxMismatch(sums));
     }
 
     List<Boundary> getStartStates() {
@@ -89,7 +104,8 @@ final class BoundaryIteration {
         double previous = relativeMismatch;
         relativeMismatch = mismatch.toRelativeError(sweep.sums());
         roundCount++;
-        isFinished = relativeMismatch <= (precision == Precision.DOUBLE ? TOLERANCE : COMPENSATED_TOLERANCE)
+        isConverged = relativeMismatch <= getMaxMismatch(sweep.sums());
+        isFinished = relativeMismatch <= getTolerance(precision, sweep.sums())
                 || !(relativeMismatch * MIN_REDUCTION < previous)
                 || roundCount == MAX_ROUND_COUNT;
         return mismatch;
@@ -101,7 +117,11 @@ final class BoundaryIteration {
     }
 
     boolean isConverged() {
-        return relativeMismatch <= MAX_STALLED_MISMATCH;
+        return isConverged;
+    }
+
+    private static double getMaxMismatch(LikelihoodSums sums) {
+        return MAX_ROUNDING_MISMATCH * Math.sqrt(Math.max(1, sums.residualCount() / REFERENCE_READING_COUNT));
     }
 
     private double[] encodeBoundary(Boundary boundary) {

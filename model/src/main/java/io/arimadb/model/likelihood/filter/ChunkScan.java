@@ -72,7 +72,8 @@ final class ChunkScan {
                 runTransferPass(pending, mode);
             }
             runSumPass(pending);
-            pending.removeIf(candidate -> candidate.iteration.isFinished());
+            pending.removeIf(
+                    candidate -> candidate.iteration.isFinished() || Conditioning.exceedsRoundingLimit(candidate.sums));
         }
         return candidates.stream()
                 .map(candidate -> candidate.iteration.isConverged()
@@ -116,8 +117,8 @@ final class ChunkScan {
                             Lists.transform(chunks, ChunkSweep::endState),
                             Lists.transform(chunks, ChunkSweep::startAdjoint)),
                     chunks.stream().map(ChunkSweep::laneMismatch).reduce(BoundaryMismatch.NONE, BoundaryMismatch::max));
-            candidate.sums =
-                    sums.withBoundaryMismatch(mismatch.toRelativeError(sums)).withPrecision(precision);
+            candidate.sums = sums.withBoundaryMismatch(mismatch.toRelativeError(sums))
+                    .withRounding(precision, sums.roundingError());
             maxMismatch = Math.max(maxMismatch, candidate.sums.boundaryMismatch());
         }
         listener.onPass(candidates.getFirst().sums.sse().hi(), maxMismatch);

@@ -1,5 +1,6 @@
 package io.arimadb.model.likelihood.filter;
 
+import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -7,7 +8,7 @@ import org.apache.commons.numbers.core.DD;
 
 /** What a chunk computes from the state at its start and the adjoint at its end. */
 record ChunkSweep(LikelihoodSums sums, BoundaryMismatch laneMismatch, Boundary endState, Boundary startAdjoint) {
-    private static final int SCALAR_SUM_COUNT = 3;
+    private static final int SCALAR_SUM_COUNT = 4;
     private static final int MISMATCH_LENGTH = 2;
 
     /** Returns the length of {@link #packSums}. */
@@ -20,7 +21,7 @@ record ChunkSweep(LikelihoodSums sums, BoundaryMismatch laneMismatch, Boundary e
     }
 
     static DD[] packSums(LikelihoodSums sums) {
-        DD[] scalars = {sums.sse(), sums.logDeterminant(), DD.of(sums.residualCount())};
+        DD[] scalars = {sums.sse(), sums.logDeterminant(), DD.of(sums.residualCount()), DD.of(sums.roundingError())};
         return Stream.of(scalars, sums.sseGradient(), sums.logDeterminantGradient())
                 .flatMap(Arrays::stream)
                 .toArray(DD[]::new);
@@ -34,7 +35,9 @@ record ChunkSweep(LikelihoodSums sums, BoundaryMismatch laneMismatch, Boundary e
                 packed[2].longValue(),
                 Arrays.copyOfRange(packed, SCALAR_SUM_COUNT, middleIndex),
                 Arrays.copyOfRange(packed, middleIndex, middleIndex + coefficientCount),
-                0);
+                0,
+                Precision.DOUBLE,
+                packed[3].hi());
     }
 
     static ChunkSweep unpack(int coefficientCount, int size, DD[] packed) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
 
@@ -43,9 +44,6 @@ public final class ChunkedFilter implements Likelihood {
     /** The longest history whose seeds have failed their check, which is not tried again. */
     private int failedHistoryLength;
 
-    /** The least gain of a candidate whose scan converged only in compensated arithmetic. Similar candidates skip doubles. */
-    private double failedVarianceGain = Double.POSITIVE_INFINITY;
-
     public ChunkedFilter(ChunkedSeries series, LikelihoodSpec spec, FitOptions options, PassListener listener) {
         this.series = series;
         this.spec = spec;
@@ -59,9 +57,9 @@ public final class ChunkedFilter implements Likelihood {
         List<Conditioning> conditions = candidates.stream()
                 .map(coefficients -> new Conditioning(spec.order(), coefficients, series.getRowCount()))
                 .toList();
-        IntPredicate allowsDoubles = index -> conditions.get(index).raisePrecision(minPrecision) == Precision.DOUBLE
-                && conditions.get(index).getVarianceGain() < failedVarianceGain / 2;
         Batch batch = new Batch(candidates);
+        IntPredicate allowsDoubles = index -> conditions.get(index).raisePrecision(minPrecision) == Precision.DOUBLE
+                && !Conditioning.exceedsRoundingLimit(batch.results.get(index));
         for (int historyLength : HISTORY_LENGTHS) {
             if (allowsHistory(historyLength)) {
                 int maxDecayLength = historyLength - shape.getHistoryLength() - OVERLAP_MARGIN;
@@ -72,18 +70,10 @@ public final class ChunkedFilter implements Likelihood {
         }
         batch.evaluateRemaining(allowsDoubles, remaining -> runScan(remaining, Precision.DOUBLE));
         batch.evaluateRemaining(_ -> true, remaining -> runScan(remaining, Precision.COMPENSATED));
-        for (int index = 0; index < candidates.size(); index++) {
-            LikelihoodSums sums = batch.results.get(index);
-            if (allowsDoubles.test(index)
-                    && sums.precision() == Precision.COMPENSATED
-                    && Double.isFinite(sums.boundaryMismatch())) {
-                failedVarianceGain = conditions.get(index).getVarianceGain();
-            }
-        }
         return batch.results;
     }
 
-    /** The latest sums of each candidate. Those with an infinite mismatch remain to be evaluated. */
+    /** The latest sums of each candidate. Those with an infinite mismatch or too large a rounding error remain to be evaluated. */
     private static final class Batch {
         final List<DD[]> candidates;
         final List<LikelihoodSums> results;
@@ -96,9 +86,13 @@ public final class ChunkedFilter implements Likelihood {
                             .withBoundaryMismatch(Double.POSITIVE_INFINITY)));
         }
 
+        static boolean isAccepted(LikelihoodSums sums) {
+            return !Double.isInfinite(sums.boundaryMismatch()) && !Conditioning.exceedsRoundingLimit(sums);
+        }
+
         void evaluateRemaining(IntPredicate isEligible, Function<List<DD[]>, List<LikelihoodSums>> method) {
             List<Integer> indexes = IntStream.range(0, candidates.size())
-                    .filter(index -> Double.isInfinite(results.get(index).boundaryMismatch()))
+                    .filter(index -> !isAccepted(results.get(index)))
                     .filter(isEligible)
                     .boxed()
                     .toList();
@@ -130,14 +124,13 @@ public final class ChunkedFilter implements Likelihood {
         double maxMismatch =
                 results.stream().mapToDouble(LikelihoodSums::boundaryMismatch).reduce(0, Math::max);
         listener.onPass(results.getFirst().sse().hi(), maxMismatch);
-        if (!(maxMismatch <= BoundaryIteration.TOLERANCE)) {
+        Predicate<LikelihoodSums> isConverged =
+                sums -> sums.boundaryMismatch() <= BoundaryIteration.getTolerance(Precision.DOUBLE, sums);
+        if (!results.stream().allMatch(isConverged)) {
             failedHistoryLength = historyLength;
         }
         return Lists.transform(
-                results,
-                sums -> sums.boundaryMismatch() <= BoundaryIteration.TOLERANCE
-                        ? sums
-                        : sums.withBoundaryMismatch(Double.POSITIVE_INFINITY));
+                results, sums -> isConverged.test(sums) ? sums : sums.withBoundaryMismatch(Double.POSITIVE_INFINITY));
     }
 
     private List<LikelihoodSums> runScan(List<DD[]> candidates, Precision precision) {

@@ -4,13 +4,17 @@ import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.ExpandedModel;
+import io.arimadb.model.likelihood.LikelihoodSums;
 import java.util.Arrays;
 import org.apache.commons.numbers.core.DD;
 
-/** How much a model's filter amplifies rounding errors, and how fast it forgets its state. Neither depends on the chunks. */
+/** How much a model's filter amplifies rounding errors, and how fast it forgets its state. See journal/row-filter.md. */
 final class Conditioning {
-    /** The largest variance gain of the inverse AR or MA polynomial that runs in doubles; see journal/row-filter.md. */
+    /** The largest variance gain of the inverse AR or MA polynomial that runs in doubles. */
     private static final double MAX_VARIANCE_GAIN = 1e8;
+
+    /** A Newton step's error has been up to 50,000 times this estimate, and typically 100 times. */
+    private static final double MAX_ROUNDING_ERROR_PER_ROW = 1e-11;
 
     private static final double DECAYED_WEIGHT = 1e-16;
 
@@ -29,9 +33,10 @@ final class Conditioning {
                 computeVarianceGain(inverseMaWeights, order.getMaLag()));
     }
 
-    /** Returns the larger variance gain of the inverse AR and the inverse MA polynomial. */
-    double getVarianceGain() {
-        return varianceGain;
+    /** Returns whether {@code sums} were computed in doubles, and show that those do not suffice. */
+    static boolean exceedsRoundingLimit(LikelihoodSums sums) {
+        return sums.precision() == Precision.DOUBLE
+                && sums.roundingError() > MAX_ROUNDING_ERROR_PER_ROW * Math.max(1, sums.residualCount());
     }
 
     Precision raisePrecision(Precision minPrecision) {

@@ -9,7 +9,7 @@ import io.arimadb.model.series.ChunkedSeries;
 import java.util.List;
 import org.apache.commons.numbers.core.DD;
 
-/** Evaluates the likelihood of any order with the scalar filter, on the calling thread. It reads the rows in order, twice. */
+/** Evaluates the likelihood of any order with the scalar filter, on the calling thread. */
 public final class SequentialFilter implements Likelihood {
     private final FilterRows rows;
     private final LikelihoodSpec spec;
@@ -22,10 +22,16 @@ public final class SequentialFilter implements Likelihood {
     @Override
     public List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision) {
         return candidates.stream()
-                .map(coefficients -> computeSums(
-                        coefficients,
-                        new Conditioning(spec.order(), coefficients, rows.getEndRow()).raisePrecision(minPrecision)))
+                .map(coefficients -> evaluate(coefficients, minPrecision))
                 .toList();
+    }
+
+    @Override
+    public LikelihoodSums evaluate(DD[] coefficients, Precision minPrecision) {
+        Precision precision =
+                new Conditioning(spec.order(), coefficients, rows.getEndRow()).raisePrecision(minPrecision);
+        LikelihoodSums sums = computeSums(coefficients, precision);
+        return Conditioning.exceedsRoundingLimit(sums) ? computeSums(coefficients, Precision.COMPENSATED) : sums;
     }
 
     LikelihoodSums computeSums(DD[] coefficients, Precision precision) {

@@ -10,6 +10,9 @@ import org.apache.commons.numbers.core.DD;
 final class SumAccumulator {
     private static final DD LOG_2 = DD.ofSum(0.6931471805599453, 2.3190468138462996e-17);
 
+    /** A large variance takes many steps to grow. */
+    private static final int VARIANCE_SAMPLE_INTERVAL = 4;
+
     private final FilterModel model;
     private final FilterBuffers buffers;
     private final int size;
@@ -17,6 +20,7 @@ final class SumAccumulator {
     private final WeightGradient sseGradient;
     private final WeightGradient logDeterminantGradient;
     private DD sse = DD.ZERO;
+    private double roundingError;
     private long determinantExponent;
     private long readingCount;
     private long uncertainLagCount;
@@ -44,6 +48,27 @@ final class SumAccumulator {
             for (int part = 0; part < buffers.precision.getWidth(); part++) {
                 buffers.sums[offset + part * buffers.laneCount] *= scale;
             }
+        }
+    }
+
+    /**
+     * Adds the rounding error of a tile with the full covariance, after its backward sweep. The covariance keeps the absolute error
+     * of its largest elements when readings reduce it, and the information is the log determinant's derivative by it.
+     */
+    void addRoundingError(int firstStep, int stepCount) {
+        int tapeStride = model.shape.getTapeStride();
+        for (int lane = 0; lane < buffers.laneCount; lane++) {
+            double variance = 0;
+            for (int step = firstStep + stepCount - 1; step >= firstStep; step -= VARIANCE_SAMPLE_INTERVAL) {
+                variance = Math.max(variance, buffers.tape[buffers.getOffset(step * tapeStride + 1, lane)]);
+            }
+            variance = Math.max(variance, buffers.tape[buffers.getOffset(firstStep * tapeStride + 1, lane)]);
+            double information = 0;
+            for (int i = 0; i < size; i++) {
+                int offset = buffers.getOffset(Boundary.getPackedIndex(size, i, i), lane);
+                information = Math.max(information, buffers.adjoint[offset]);
+            }
+            roundingError += Math.ulp(1.0) * variance * information;
         }
     }
 
@@ -81,7 +106,8 @@ final class SumAccumulator {
                 sseGradient.toCoefficientGradient(model),
                 logDeterminantGradient.toCoefficientGradient(model),
                 0,
-                model.precision);
+                model.precision,
+                roundingError);
     }
 
     private void takeSums(Sum sum, int factor, DD[] totals) {

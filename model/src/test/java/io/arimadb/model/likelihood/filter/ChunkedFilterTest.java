@@ -7,6 +7,9 @@ import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.filter.FilterKernel.Operation;
+import io.arimadb.model.likelihood.filter.FilterShape.Tier;
+import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.SeriesRows;
 import java.util.ArrayList;
@@ -78,19 +81,22 @@ class ChunkedFilterTest {
     }
 
     @Test
-    void stalledScanSwitchesToCompensatedArithmeticAndStaysThere() {
-        FilterCase testCase =
-                FilterCase.simulate("(1,2,2)", "0.9 -1.9899 0.989901", 100_000).withGaps(0.05, 48);
-        ChunkedFilter filter = createFilter(testCase, 4, true);
+    void largeCovarianceInGapsSwitchesBothFiltersToCompensatedArithmetic() {
+        // In doubles, a Newton step from these coefficients is off by 2e-5.
+        FilterCase testCase = FilterCase.simulate(
+                        "(4,2,4)",
+                        "2.9070350221708785 -2.961641947462744 1.1282395782242958 -0.07955834760506972"
+                                + " -3.500095577514178 4.650557411992641 -2.764853892092794 0.6143961537821061",
+                        10_000)
+                .withGap(3000, 250);
+        LikelihoodSums expected = testCase.computeSums(Precision.COMPENSATED);
 
-        LikelihoodSums first = filter.evaluate(testCase.coefficients());
-        int firstPassCount = passMismatches.size();
-        LikelihoodSums second = filter.evaluate(testCase.coefficients());
-
-        assertThat(first.precision()).isEqualTo(Precision.COMPENSATED);
-        assertThat(passMismatches.size() - firstPassCount).isLessThanOrEqualTo(firstPassCount - 4);
-        assertSumsMatch(first, testCase.computeSums(Precision.COMPENSATED), 1e-15);
-        assertSumsMatch(second, first, 0);
+        assertSumsMatch(testCase.createSequentialFilter().evaluate(testCase.coefficients()), expected, 0);
+        for (int chunkCount : new int[] {1, 4, 20}) {
+            LikelihoodSums sums = evaluate(testCase, chunkCount, true);
+            assertThat(sums.precision()).isEqualTo(Precision.COMPENSATED);
+            assertSumsMatch(sums, expected, 1e-15);
+        }
     }
 
     @Test
@@ -130,6 +136,24 @@ class ChunkedFilterTest {
             assertSumsMatch(
                     sums.get(i), createFilter(testCase, 3, true).evaluate(candidates.get(i), Precision.DOUBLE), 0);
         }
+    }
+
+    @Test
+    void repeatedEvaluationHasTheSameBitsAfterItsLoopsAreCompiled() {
+        FilterCase testCase = FilterCase.simulate("(0,2,1)", "-0.9", 30_000).withMixedGaps();
+        LikelihoodSums expected = evaluate(testCase, 3, true);
+
+        for (Operation operation : Operation.values()) {
+            for (Tier tier : Tier.values()) {
+                for (int laneCount : new int[] {1, ChunkValues.LANE_COUNT}) {
+                    FilterShape shape = FilterShape.of(testCase.spec().order());
+                    assertThat(GeneratedFilterKernel.compileLoop(new TileLoop.Key(shape, laneCount, operation, tier)))
+                            .isTrue();
+                }
+            }
+        }
+
+        assertSumsMatch(evaluate(testCase, 3, true), expected, 0);
     }
 
     private LikelihoodSums evaluate(FilterCase testCase, int chunkCount, boolean seedsStates) {
