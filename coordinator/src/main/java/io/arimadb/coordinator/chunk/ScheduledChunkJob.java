@@ -165,6 +165,9 @@ final class ScheduledChunkJob implements Job {
         /** Only a pass takes a time that depends on the rows and on the worker's speed. */
         private volatile boolean isPass;
 
+        /** A peer may have evicted a history. The job then sends it itself, until another chunk is done. */
+        private volatile boolean readsFromPeers;
+
         private volatile @Nullable PassId preemptiblePassId;
 
         /** Creating the request may wait for other workers, which does not count against this one. */
@@ -200,6 +203,7 @@ final class ScheduledChunkJob implements Job {
                             request -> {
                                 preparationNanos = clock.getNanos() - startNanos;
                                 isPass = request.getTasksCount() > 0;
+ readsFromPeers = request.getPartialSumsCount() == 0 && request.getItemsList().stream().anyMatch(item -> item.getPass().getHistoryReadsCount() > 0);
                                 preemptiblePassId = request.getIsPreemptible() ? request.getPassId() : null;
                                 addBuild(request);
                                 ListenableFuture<ProcessChunksResponse> call =
@@ -256,7 +260,7 @@ final class ScheduledChunkJob implements Job {
 
         @Override
         public boolean wasAssignmentOutdated() {
-            return hasNewEviction;
+            return hasNewEviction || readsFromPeers;
         }
 
         @Override

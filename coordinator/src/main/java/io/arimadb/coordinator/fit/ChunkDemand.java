@@ -5,51 +5,34 @@ import static java.util.stream.Collectors.groupingBy;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * Estimates the workers' memory that a search's chunks take. It reads only the catalog, and so assumes that a table's
- * rows are evenly spread over its keys. Not thread-safe.
+ * Estimates the workers' memory that a search's chunks take, from the catalog alone. A clustered block is one chunk. The
+ * blocks of other tables span more keys, which only raises the estimate. Not thread-safe.
  */
 final class ChunkDemand {
     private final TableSnapshot snapshot;
     private final String valueColumn;
+    private final KeyRange keyRange;
     private final long rowCount;
-    private final KeyRange extent;
-    private final int chunkRows;
 
-    /** The queue asks after every change of the catalog, and a comparison reads the change log. */
-    private long comparedVersion = -1;
+    /** The queue asks after every change of the catalog, and a comparison reads the change log and the manifest. */
+    private Comparison lastComparison = new Comparison(-1, KeyRange.ALL, 0);
 
-    private double changedRowCount;
+    private record Comparison(long version, KeyRange keyRange, long absentRowCount) {}
 
     private record ColumnId(long tableId, String name) {}
 
-    /**
-     * @param rowCount the rows of the blocks that overlap the search's time range
-     * @param extent covers the keys of those blocks
-     * @param chunkRows the most rows in a chunk
-     */
-    ChunkDemand(TableSnapshot snapshot, String valueColumn, long rowCount, KeyRange extent, int chunkRows) {
+    ChunkDemand(TableSnapshot snapshot, String valueColumn, KeyRange keyRange) {
         this.snapshot = snapshot;
         this.valueColumn = valueColumn;
-        this.rowCount = rowCount;
-        this.extent = extent;
-        this.chunkRows = chunkRows;
-    }
-
-    static ChunkDemand create(TableSnapshot snapshot, String valueColumn, KeyRange keyRange, int chunkRows) {
-        List<BlockEntry> blocks = snapshot.getBlocks().stream()
-                .filter(block -> block.keyRange().overlaps(keyRange))
-                .toList();
-        return new ChunkDemand(
-                snapshot,
-                valueColumn,
-                blocks.stream().mapToLong(BlockEntry::rowCount).sum(),
-                blocks.stream().map(BlockEntry::keyRange).reduce(KeyRange::span).orElse(keyRange),
-                chunkRows);
+        this.keyRange = keyRange;
+        rowCount = countRows(_ -> true);
     }
 
     long getTableId() {
@@ -63,14 +46,13 @@ final class ChunkDemand {
     /** Returns whether all of {@code demands} fit in {@code memoryBytes}. A chunk that they share counts once. */
     static boolean fitInMemory(Collection<ChunkDemand> demands, long memoryBytes) {
         long maxRowCount = memoryBytes / Double.BYTES;
-        return demands.stream().mapToLong(ChunkDemand::getRowCount).sum() <= maxRowCount
-                || demands.stream()
-                                .collect(groupingBy(demand -> new ColumnId(demand.snapshot.id(), demand.valueColumn)))
-                                .values()
-                                .stream()
-                                .mapToLong(ChunkDemand::countDistinctRows)
-                                .sum()
-                        <= maxRowCount;
+        if (demands.stream().mapToLong(ChunkDemand::getRowCount).sum() <= maxRowCount) {
+            return true;
+        }
+        Collection<List<ChunkDemand>> columns = demands.stream()
+                .collect(groupingBy(demand -> new ColumnId(demand.getTableId(), demand.valueColumn)))
+                .values();
+        return columns.stream().mapToLong(ChunkDemand::countDistinctRows).sum() <= maxRowCount;
     }
 
     /** Counts one column's rows: those of its oldest version, and for each later one those of the chunks that differ. */
@@ -85,17 +67,21 @@ final class ChunkDemand {
         return rowCount;
     }
 
-    /** Each changed range also replaces the unchanged rows of the chunks in which it starts and ends. */
     private long countRowsAbsentFrom(ChunkDemand older) {
-        double rowsPerKey = rowCount / extent.countKeys();
-        double sharedKeyCount =
-                extent.intersect(older.extent).map(KeyRange::countKeys).orElse(0.0);
-        if (comparedVersion != older.snapshot.version()) {
-            comparedVersion = older.snapshot.version();
-            changedRowCount = snapshot.getRowRangesChangedSince(older.snapshot.version()).intersect(extent).stream()
-                    .mapToDouble(range -> range.countKeys() * rowsPerKey + chunkRows)
-                    .sum();
+        long version = older.snapshot.version();
+        if (lastComparison.version != version || !lastComparison.keyRange.equals(older.keyRange)) {
+            KeyRangeSet changedKeys = snapshot.getRowRangesChangedSince(version);
+            lastComparison = new Comparison(
+                    version, older.keyRange, countRows(keys -> changedKeys.overlaps(keys) || !older.keyRange.overlaps(keys)));
         }
-        return (long) Math.min(rowCount, changedRowCount + (extent.countKeys() - sharedKeyCount) * rowsPerKey);
+        return lastComparison.absentRowCount;
+    }
+
+    /** Counts the rows of the blocks that the search reads, and whose keys match {@code filter}. */
+    private long countRows(Predicate<KeyRange> filter) {
+        return snapshot.getBlocks().stream()
+                .filter(block -> block.keyRange().overlaps(keyRange) && filter.test(block.keyRange()))
+                .mapToLong(BlockEntry::rowCount)
+                .sum();
     }
 }

@@ -118,11 +118,10 @@ final class FitDriver implements AutoCloseable {
                     searchId,
                     UserIdentity.ofOwner(search.definition()),
                     table.sumStoredRows(),
-                    ChunkDemand.create(
+                    new ChunkDemand(
                             table,
                             search.definition().getValueColumn(),
-                            BlockMessages.fromMessage(search.definition().getKeyRange()),
-                            state.getChunkRows()),
+                            BlockMessages.fromMessage(search.definition().getKeyRange())),
                     search.getRunningFitIds().size(),
                     crashHistory.isSuspect(search)));
             lastQueuedSearchId = searchId;

@@ -1,5 +1,10 @@
 package io.arimadb.coordinator.fit;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.BlockId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.coordinator.catalog.ChangeLog;
@@ -129,13 +134,17 @@ class SearchQueueTest {
                 searchId, new UserIdentity(owner, 1), demand.getRowCount(), demand, fitCount, false);
     }
 
-    /** The keys are the row indexes, and a chunk has 10 rows. {@code version} has changed {@code changedRanges}. */
+    /** The keys are the row indexes, in ten blocks. {@code version} has changed {@code changedRanges}. */
     private static ChunkDemand createDemand(long tableId, long version, long rowCount, KeyRange... changedRanges) {
         var changeLog = new ChangeLog(
                 0,
                 TreePVector.from(Stream.of(changedRanges)
                         .map(range -> new ChangeLog.Entry(version, range, false))
                         .toList()));
+        long blockRows = rowCount / 10;
+        Map<BlockId, BlockEntry> blocks = IntStream.range(0, 10)
+                .mapToObj(index -> new BlockEntry(new BlockId(1, index), blockRows, 0, new KeyRange(index * blockRows, (index + 1) * blockRows - 1), CommitOrder.FIRST))
+                .collect(Collectors.toMap(BlockEntry::id, block -> block));
         var schema = new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0);
         var snapshot = new TableSnapshot(
                 tableId,
@@ -143,11 +152,11 @@ class SearchQueueTest {
                 "owner",
                 schema,
                 version,
-                TreePMap.empty(),
+                TreePMap.from(blocks),
                 Tombstones.EMPTY,
                 changeLog,
                 TreePSet.empty());
-        return new ChunkDemand(snapshot, "value", rowCount, new KeyRange(0, rowCount - 1), 10);
+        return new ChunkDemand(snapshot, "value", KeyRange.ALL);
     }
 
     private List<Long> startSearches() {
