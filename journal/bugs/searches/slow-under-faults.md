@@ -1,4 +1,6 @@
-# Two delays in fault runs (open)
+# Two delays in fault runs
+
+The causes and the fixes are in [a later entry](../../search-admission.md). What follows are the attempts before it.
 
 No case scripts. Each was seen once by a model that ran the [fault tests](../../fault-testing.md). Neither gave a wrong answer.
 
@@ -38,7 +40,7 @@ That run had 99 workers, power losses and a partition, and what the clients wait
 4 workers, and 170 s of kills and partitions, without power loss. Every request that began during the faults had ended 7 s after the last one.
 [A request that neither fails nor advances](stalled-request.md) is a possible cause, but that is a guess. There is no test.
 
-## Full cycles (open)
+## Full cycles
 
 `arimadb check --seed 30001` failed with `NO_PROGRESS` in its clustering round on 68db9657 and on d2d0566f, at load averages of 40 to 160 on 32 cores. It counted 25 and 5 violations, and printed three each time:
 one request timed out, and two searches of the largest table had not finished over 20 minutes after their submission. Whether they hung or were slow is not known.

@@ -3,7 +3,6 @@ package io.arimadb.coordinator.chunk;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import com.google.common.collect.SetMultimap;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.membership.WorkerStatus;
@@ -83,7 +82,6 @@ final class ChunkPlacement {
     /**
      * Assigns the chunks at the ascending {@code indexes}, or throws {@code UNAVAILABLE}.
      *
-     * @param evictingWorkerIds workers that must be able to build a chunk even if they are listed as its holders
      * @param helperRates the speeds of idle workers, which divide the chunks that they hold
      * @param repeatsSummary whether a chunk stays on the worker that summarized it, even if it has a new primary one
      */
@@ -92,7 +90,6 @@ final class ChunkPlacement {
             List<Chunk> chunks,
             List<Integer> indexes,
             WorkerSet workers,
-            SetMultimap<Chunk, Integer> evictingWorkerIds,
             Map<Integer, Double> helperRates,
             boolean repeatsSummary) {
         if (workers.getLiveWorkers().isEmpty()) {
@@ -121,9 +118,11 @@ final class ChunkPlacement {
                                 null));
                 assignment.indexes.add(indexes.get(i));
                 assignment.holderIds.addAll(chunk.bootIdsByHolder.keySet());
-                if (!chunk.isHeldBy(assignment.worker) || evictingWorkerIds.containsEntry(chunk, workerIds[i])) {
+                if (!chunk.isHeldBy(assignment.worker)) {
                     assignment.absentChunks.add(chunk);
                     recordBuilder(chunk, workerIds[i]);
+                } else if (context.isEvictingWorker(workerIds[i])) {
+                    assignment.absentChunks.add(chunk);
                 }
             }
         }

@@ -2,9 +2,7 @@ package io.arimadb.coordinator.chunk;
 
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.SetMultimap;
 import com.google.common.util.concurrent.FluentFuture;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -42,8 +40,6 @@ final class ScheduledChunkJob implements Job {
     private final HedgePolicy hedgePolicy = new HedgePolicy();
     private final WorkSharing sharing;
     private final List<WorkerSpeeds.Sample> speedSamples = new ArrayList<>();
-    /** The workers that have reported a chunk, or another of its request, as missing. Another job may list them as holders again before they evict it again. */
-    private final SetMultimap<Chunk, Integer> evictingWorkerIds = HashMultimap.create();
 
     private boolean hasNewFailure;
     private int retryCount;
@@ -100,16 +96,7 @@ final class ScheduledChunkJob implements Job {
         List<ChunkAttempt> attempts;
         try {
             attempts =
-                    placement
-                            .assignChunks(
-                                    context,
-                                    chunks,
-                                    candidates,
-                                    workers,
-                                    evictingWorkerIds,
-                                    helperRates,
-                                    repeatsSummary)
-                            .stream()
+                    placement.assignChunks(context, chunks, candidates, workers, helperRates, repeatsSummary).stream()
                             .map(assignment -> assignment.withIndexes(job.selectRunnable(assignment.indexes())))
                             .filter(assignment -> !assignment.indexes().isEmpty())
                             .map(assignment -> new ChunkAttempt(
@@ -203,7 +190,9 @@ final class ScheduledChunkJob implements Job {
                             request -> {
                                 preparationNanos = clock.getNanos() - startNanos;
                                 isPass = request.getTasksCount() > 0;
- readsFromPeers = request.getPartialSumsCount() == 0 && request.getItemsList().stream().anyMatch(item -> item.getPass().getHistoryReadsCount() > 0);
+                                readsFromPeers = request.getPartialSumsCount() == 0
+                                        && request.getItemsList().stream()
+                                                .anyMatch(item -> item.getPass().getHistoryReadsCount() > 0);
                                 preemptiblePassId = request.getIsPreemptible() ? request.getPassId() : null;
                                 addBuild(request);
                                 ListenableFuture<ProcessChunksResponse> call =
@@ -225,12 +214,9 @@ final class ScheduledChunkJob implements Job {
             for (int index : response.getMissingIndexesList()) {
                 if (Collections.binarySearch(assignment.indexes(), index) >= 0) {
                     placement.removeHolder(chunks.get(index), getWorkerId());
-                    hasNewEviction |= evictingWorkerIds.put(chunks.get(index), getWorkerId());
+                    hasNewEviction |= !assignment.absentChunks().contains(chunks.get(index));
+                    context.addEvictingWorker(getWorkerId());
                 }
-            }
-            if (hasNewEviction) {
-                // Rebuilding the missing chunks may evict the others, which would each cost another request.
-                assignment.indexes().forEach(index -> evictingWorkerIds.put(chunks.get(index), getWorkerId()));
             }
             if (response.getMissingIndexesCount() > 0) {
                 countRetries();

@@ -5,6 +5,8 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.scheduler.RetryPolicy;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -16,6 +18,7 @@ public final class SeriesContext {
     private final Duration waitTimeout;
     private final Consumer<SeriesPhase> phaseListener;
     private final LongAdder bytesRedistributed = new LongAdder();
+    private final Set<Integer> evictingWorkerIds = ConcurrentHashMap.newKeySet();
     private volatile SeriesPhase phase = SeriesPhase.Step.PLANNING;
 
     /** The time since the table's sort last advanced, until a chunk has been built. */
@@ -83,6 +86,16 @@ public final class SeriesContext {
     /** Returns the bytes fetched to build the first copy of each chunk. Hedges and repairs do not count. */
     public long getBytesRedistributed() {
         return bytesRedistributed.sum();
+    }
+
+    /** Records that a worker has lacked a chunk of this series that it was listed as holding. */
+    void addEvictingWorker(int workerId) {
+        evictingWorkerIds.add(workerId);
+    }
+
+    /** Returns whether requests must let the worker build all their chunks, since rebuilding some may evict the others. */
+    boolean isEvictingWorker(int workerId) {
+        return evictingWorkerIds.contains(workerId);
     }
 
     void addBytesRedistributed(long byteCount) {

@@ -72,7 +72,9 @@ final class ChunkDemand {
         if (lastComparison.version != version || !lastComparison.keyRange.equals(older.keyRange)) {
             KeyRangeSet changedKeys = snapshot.getRowRangesChangedSince(version);
             lastComparison = new Comparison(
-                    version, older.keyRange, countRows(keys -> changedKeys.overlaps(keys) || !older.keyRange.overlaps(keys)));
+                    version,
+                    older.keyRange,
+                    countRows(keys -> changedKeys.overlaps(keys) || !older.keyRange.overlaps(keys)));
         }
         return lastComparison.absentRowCount;
     }

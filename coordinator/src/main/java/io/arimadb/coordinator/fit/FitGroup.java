@@ -11,6 +11,7 @@ import io.arimadb.model.FitPhase;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -27,12 +28,16 @@ import java.util.stream.Stream;
 final class FitGroup {
     private static final int MAX_THREAD_COUNT = 32;
 
+    /** A shorter wait for workers is an ordinary retry. */
+    private static final Duration MIN_OUTAGE = Duration.ofSeconds(2);
+
     private final List<RunningFit> fits;
     private final Estimator estimator;
     private final Consumer<FitOutcome> outcomeListener;
     private final Queue<RunningFit> unstartedFits;
     private final AtomicInteger unfinishedCount;
     private volatile SeriesPhase seriesPhase = SeriesPhase.Step.PLANNING;
+    private volatile long outageStartNanos;
     private volatile String durationNotice = "";
 
     FitGroup(List<RunningFit> fits, FitOptions options, Consumer<FitOutcome> outcomeListener) {
@@ -50,7 +55,7 @@ final class FitGroup {
      */
     void runFits(Function<Consumer<SeriesPhase>, TableSeries> seriesOpener) {
         try {
-            var _ = TableSeries.callWithSeries(() -> seriesOpener.apply(phase -> seriesPhase = phase), series -> {
+            var _ = TableSeries.callWithSeries(() -> seriesOpener.apply(this::setSeriesPhase), series -> {
                 runThreads(series);
                 if (!unstartedFits.isEmpty() && !Thread.currentThread().isInterrupted()) {
                     throw new ArimadbException(
@@ -68,7 +73,15 @@ final class FitGroup {
     }
 
     boolean isWaitingForWorkers() {
-        return seriesPhase instanceof SeriesPhase.WaitingForWorkers;
+        return seriesPhase instanceof SeriesPhase.WaitingForWorkers
+                && System.nanoTime() - outageStartNanos >= MIN_OUTAGE.toNanos();
+    }
+
+    private void setSeriesPhase(SeriesPhase phase) {
+        if (!(seriesPhase instanceof SeriesPhase.WaitingForWorkers)) {
+            outageStartNanos = System.nanoTime();
+        }
+        seriesPhase = phase;
     }
 
     void addProgress(ProgressResponse.Builder response, boolean includePasses) {

@@ -1,22 +1,22 @@
 package io.arimadb.coordinator.fit;
 
-import java.util.Map;
-import java.util.stream.Collectors;
-import io.arimadb.coordinator.catalog.BlockEntry;
-import io.arimadb.storage.CommitOrder;
-import io.arimadb.storage.BlockId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.ChangeLog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.Tombstones;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -143,7 +143,12 @@ class SearchQueueTest {
                         .toList()));
         long blockRows = rowCount / 10;
         Map<BlockId, BlockEntry> blocks = IntStream.range(0, 10)
-                .mapToObj(index -> new BlockEntry(new BlockId(1, index), blockRows, 0, new KeyRange(index * blockRows, (index + 1) * blockRows - 1), CommitOrder.FIRST))
+                .mapToObj(index -> new BlockEntry(
+                        new BlockId(1, index),
+                        blockRows,
+                        0,
+                        new KeyRange(index * blockRows, (index + 1) * blockRows - 1),
+                        CommitOrder.FIRST))
                 .collect(Collectors.toMap(BlockEntry::id, block -> block));
         var schema = new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0);
         var snapshot = new TableSnapshot(

@@ -114,6 +114,25 @@ final class ChunkProcessor {
     }
 
     /**
+     * Returns the item that follows this request's last, with the history that it needs to begin another request. Returns
+     * empty if it takes a state from its predecessor.
+     */
+    Optional<ChunkItem> prepareNextItem(ChunkItem item) {
+        if (!item.hasPass() || request.getItemsList().getLast().getIndex() != item.getIndex() - 1) {
+            return Optional.of(item);
+        }
+        if (tasks.stream().anyMatch(task -> task.groups().isChained(item.getIndex()))) {
+            return Optional.empty();
+        }
+        return historyLength == 0
+                ? Optional.of(item)
+                : readHistory(item, request.getItemsCount())
+                        .map(history -> item.toBuilder()
+                                .setPass(item.getPass().toBuilder().addHistory(ChunkMessages.toMessage(history)))
+                                .build());
+    }
+
+    /**
      * Starts with the chunks in memory, which loading the others could evict. Once the response is full, the remaining
      * items are left to the coordinator's next request.
      */
@@ -245,7 +264,7 @@ final class ChunkProcessor {
         // The chunk comes first, so that threads derive their own views before they wait for their predecessors'.
         return store.readChunk(
                 item.getView(),
-                chunk -> readHistory(position)
+                chunk -> readHistory(item, position)
                         .map(history -> finisher.apply(
                                 chunk,
                                 new MergeNode(
@@ -271,12 +290,11 @@ final class ChunkProcessor {
     }
 
     /** Collects the rows before a chunk from the preceding items, back to one that carries its own history. */
-    private Optional<SeriesRows> readHistory(int position) {
-        int remainingCount = (int)
-                Math.min(historyLength, request.getItems(position).getPass().getFirstRowIndex());
+    private Optional<SeriesRows> readHistory(ChunkItem item, int position) {
+        int remainingCount = (int) Math.min(historyLength, item.getPass().getFirstRowIndex());
         List<SeriesRows> newestFirst = new ArrayList<>();
         for (int current = position; remainingCount > 0; current--) {
-            PassInput pass = request.getItems(current).getPass();
+            PassInput pass = (current == position ? item : request.getItems(current)).getPass();
             int maximumCount = remainingCount;
             Optional<SeriesRows> preceding = pass.getHistoryCount() > 0
                     ? Optional.of(ChunkMessages.toRows(ChunkMessages.sliceTail(pass.getHistoryList(), maximumCount)))

@@ -1,6 +1,5 @@
 package io.arimadb.worker.chunk;
 
-import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
@@ -27,7 +26,6 @@ import io.arimadb.rpc.proto.DropChunksRequest;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.FetchRowsResponse;
 import io.arimadb.rpc.proto.ListChunksRequest;
-import io.arimadb.rpc.proto.PartialSumMessage;
 import io.arimadb.rpc.proto.PreemptRequest;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
@@ -41,6 +39,7 @@ import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -177,8 +176,9 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
                     observer,
                     () -> partialSums
                             .findResponse(request)
-                            .orElseGet(() ->
-                                    loader.processWindow(request, window -> computeResponse(window, reservation))));
+                            .orElseGet(() -> new WindowedRequest(
+                                            this::createProcessor, reservation, budget.getMaxShareBytes() / 2)
+                                    .processWindows(loader, request)));
         }
     }
 
@@ -234,12 +234,8 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         };
     }
 
-    private ProcessChunksResponse computeResponse(ProcessChunksRequest request, MemoryBudget.Reservation reservation) {
+    private Optional<ChunkProcessor> createProcessor(ProcessChunksRequest request) {
         return PeerHistories.addHistories(peers, statistics, request)
-                .map(completed -> new ChunkProcessor(store, statistics, executor, preemptions, blockWriter, completed)
-                        .process(reservation, budget.getMaxShareBytes() / 2))
-                .orElseGet(() -> ProcessChunksResponse.newBuilder()
-                        .addAllFailedSumIds(Lists.transform(request.getPartialSumsList(), PartialSumMessage::getId))
-                        .build());
+                .map(completed -> new ChunkProcessor(store, statistics, executor, preemptions, blockWriter, completed));
     }
 }

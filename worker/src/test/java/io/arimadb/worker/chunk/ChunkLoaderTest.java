@@ -3,8 +3,15 @@ package io.arimadb.worker.chunk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.block.BlockWriter;
+import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.BuildChunksResponse;
 import io.arimadb.rpc.proto.ChunkItem;
@@ -14,6 +21,7 @@ import io.arimadb.rpc.proto.ProcessChunksResponse;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -62,6 +70,43 @@ class ChunkLoaderTest {
         TaskGroup.mapConcurrently(Collections.nCopies(8, 1), tableId -> scanChunks(tableId, CAPACITY / 2));
 
         assertThat(builtCount).hasValue(CAPACITY / 2);
+    }
+
+    @Test
+    void oneRequestScansMoreChunksThanFitInMemory() {
+        int chunkCount = 3 * CAPACITY;
+        ProcessChunksRequest.Builder request =
+                ProcessChunksRequest.newBuilder().setBuild(createBuild(1, 0, chunkCount));
+        for (int index = 0; index < chunkCount; index++) {
+            request.addItemsBuilder()
+                    .setIndex(index)
+                    .setView(ChunkStore.toWholeView(
+                            request.getBuild().getChunks(index).getId()))
+                    .getReadBuilder()
+                    .setCount(1);
+        }
+        MemoryBudget budget = new MemoryBudget(1 << 24);
+        try (FairExecutor executor = new FairExecutor("compute", 2);
+                RpcChannels channels = new RpcChannels(null);
+                MemoryBudget.Reservation reservation = budget.openStepReservation("test", "a pass")) {
+            var statistics = new BudgetedCache(budget, "statistics", 1 << 20);
+            var writer = new BlockWriter(new WorkerDirectory(channels));
+
+            ProcessChunksResponse response = new WindowedRequest(
+                            window -> Optional.of(new ChunkProcessor(
+                                    store, statistics, executor, new Preemptions(System::nanoTime), writer, window)),
+                            reservation,
+                            1 << 20)
+                    .processWindows(loader, request.build());
+
+            assertThat(response.getResultsList())
+                    .hasSize(chunkCount)
+                    .allSatisfy(result -> assertThat(
+                                    ChunkMessages.decodeDoubles(result.getRows().getColumns(0)))
+                            .containsExactly(result.getIndex()));
+            assertThat(builtCount).hasValue(chunkCount);
+            assertThat(store.getUsedBytes()).isLessThanOrEqualTo(store.getBudgetBytes());
+        }
     }
 
     @Test
