@@ -38,7 +38,7 @@ final class ChunkScan {
         windowLength = getWindowLength(stateSize);
         boundaries = createSkippedInputs();
         transfers = createSkippedInputs();
-        total = new SolverResult(LikelihoodSums.createZero(task.coefficients().length()), 0);
+        total = new SolverResult(LikelihoodSums.createZero(task.coefficients().length()), RoundingErrors.NONE);
     }
 
     /** {@code tasks} gives the task of each phase. */
@@ -81,7 +81,7 @@ final class ChunkScan {
                 .toList();
         SolverSums sums = new SolverSums(stateSize);
         new StageSolver().solve(stages, Estimate.createZero(stateSize), QuadraticForm.createZero(stateSize), sums);
-        return new SolverResult(total.sums(), total.inflationSum() + sums.inflationSum);
+        return new SolverResult(total.sums(), total.errors().add(sums.errors));
     }
 
     /** A window's transfers and boundaries exist as arrays and as messages. A stage's tape includes its transition. */

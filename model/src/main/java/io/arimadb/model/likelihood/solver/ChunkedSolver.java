@@ -42,7 +42,7 @@ record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsSta
             TaskResult pass = series.runTask(createTask(coefficients, Phase.SEEDED, roundUp(length)), List.of());
             SolverResult result = SolverResult.decode(pass.sums());
             double mismatch = computeMismatch(pass.chunkOutputs(), result.sums().getResidualVariance());
-            result = reportPass(new SolverResult(result.sums().withBoundaryMismatch(mismatch), result.inflationSum()));
+            result = reportPass(new SolverResult(result.sums().withBoundaryMismatch(mismatch), result.errors()));
             if (mismatch <= MAX_MISMATCH || !result.isAccurate()) {
                 return result;
             }

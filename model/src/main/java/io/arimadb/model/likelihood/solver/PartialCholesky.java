@@ -78,16 +78,9 @@ final class PartialCholesky {
         return estimate;
     }
 
-    /**
-     * Returns the sum of the variance inflation factors. Times the unit roundoff, it estimates the error that rounding the
-     * matrix causes in the log determinant.
-     */
-    double sumInflationFactors(Estimate estimate) {
-        double sum = 0;
-        for (int i = 0; i < diagonal.length; i++) {
-            sum += Math.abs(diagonal[i] * estimate.covariance().get(i, i));
-        }
-        return sum;
+    /** {@code estimate} is the result of {@link #extendEstimate}. */
+    RoundingErrors estimateErrors(Estimate estimate) {
+        return RoundingErrors.estimateErrors(diagonal, estimate);
     }
 
     /** Returns the columns of {@code panel} after its triangle. */

@@ -54,7 +54,7 @@ final class RangeEvaluation {
                 sums.sseGradient.toCoefficientGradient(expandedModel),
                 sums.logDeterminantGradient.toCoefficientGradient(expandedModel),
                 0);
-        return new Outcome(new SolverResult(likelihoodSums, sums.inflationSum), endState);
+        return new Outcome(new SolverResult(likelihoodSums, sums.errors), endState);
     }
 
     /**

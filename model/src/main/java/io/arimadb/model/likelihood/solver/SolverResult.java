@@ -6,12 +6,9 @@ import java.nio.DoubleBuffer;
 import java.util.Arrays;
 import org.apache.commons.numbers.core.DD;
 
-/** The sums of some rows, and the {@linkplain PartialCholesky#sumInflationFactors measure} of their rounding errors. */
-record SolverResult(LikelihoodSums sums, double inflationSum) {
-    private static final int SCALAR_COUNT = 4;
-
-    /** The limit on the estimated error of the log determinant, for each residual; see journal/gap-solver.md. */
-    private static final double MAX_ERROR = 1e-12;
+/** The sums of some rows, with the estimates of their rounding errors. */
+record SolverResult(LikelihoodSums sums, RoundingErrors errors) {
+    private static final int SCALAR_COUNT = 5;
 
     static int countDoubles(int coefficientCount) {
         return SCALAR_COUNT + 2 * coefficientCount;
@@ -29,29 +26,27 @@ record SolverResult(LikelihoodSums sums, double inflationSum) {
                         Arrays.copyOfRange(values, SCALAR_COUNT, SCALAR_COUNT + count),
                         Arrays.copyOfRange(values, SCALAR_COUNT + count, values.length),
                         0),
-                encoded[3]);
+                new RoundingErrors(encoded[3], encoded[4]));
     }
 
     double[] encode() {
         DoubleBuffer buffer = DoubleBuffer.allocate(countDoubles(sums.sseGradient().length));
         buffer.put(sums.sse().hi()).put(sums.logDeterminant().hi());
-        buffer.put((double) sums.residualCount()).put(inflationSum);
+        buffer.put((double) sums.residualCount()).put(errors.logDeterminant()).put(errors.sseGradient());
         Arrays.stream(sums.sseGradient()).forEach(value -> buffer.put(value.hi()));
         Arrays.stream(sums.logDeterminantGradient()).forEach(value -> buffer.put(value.hi()));
         return buffer.array();
     }
 
     SolverResult add(SolverResult other) {
-        return new SolverResult(sums.add(other.sums), inflationSum + other.inflationSum);
+        return new SolverResult(sums.add(other.sums), errors.add(other.errors));
     }
 
     SolverResult subtract(SolverResult other) {
-        return new SolverResult(sums.subtract(other.sums), inflationSum + other.inflationSum);
+        return new SolverResult(sums.subtract(other.sums), errors.add(other.errors));
     }
 
-    /** Returns false also if a pivot was not positive. */
     boolean isAccurate() {
-        return Math.ulp(0.5) * inflationSum <= MAX_ERROR * Math.max(1, sums.residualCount())
-                && Double.isFinite(sums.logDeterminant().hi());
+        return errors.areNegligibleIn(sums);
     }
 }

@@ -9,17 +9,15 @@ final class SolverSums {
     DD sse = DD.ZERO;
     DD logDeterminant = DD.ZERO;
     long residualCount;
-
-    /** See {@link PartialCholesky#sumInflationFactors}. */
-    double inflationSum;
+    RoundingErrors errors = RoundingErrors.NONE;
 
     SolverSums(int stateSize) {
         sseGradient = new FilterGradient(stateSize);
         logDeterminantGradient = new FilterGradient(stateSize);
     }
 
-    void addPivots(double logDeterminantTerm, double inflationTerm) {
+    void addPivots(double logDeterminantTerm, RoundingErrors pivotErrors) {
         logDeterminant = logDeterminant.add(logDeterminantTerm);
-        inflationSum += inflationTerm;
+        errors = errors.add(pivotErrors);
     }
 }

@@ -143,7 +143,7 @@ final class StageSolver {
         PartialCholesky cholesky = elimination.cholesky();
         Problem problem = elimination.problem();
         Estimate variables = cholesky.extendEstimate(start, multiplier);
-        sums.addPivots(cholesky.computeLogDeterminant(), cholesky.sumInflationFactors(variables));
+        sums.addPivots(cholesky.computeLogDeterminant(), cholesky.estimateErrors(variables));
 
         Matrix transition = problem.buildTransition();
         double[] endMean = problem.getEndOffset().clone();

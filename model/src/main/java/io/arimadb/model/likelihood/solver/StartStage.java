@@ -143,7 +143,7 @@ final class StartStage implements Stage, Stage.Problem {
         MatrixMultiplier multiplier = new MatrixMultiplier();
         PartialCholesky cholesky = new PartialCholesky(prior, size, _ -> size, multiplier);
         Estimate inverse = cholesky.extendEstimate(Estimate.EMPTY, multiplier);
-        sums.addPivots(-cholesky.computeLogDeterminant(), cholesky.sumInflationFactors(inverse));
+        sums.addPivots(-cholesky.computeLogDeterminant(), cholesky.estimateErrors(inverse));
         addPrecisionAdjoints(inverse.covariance(), -1, sums.logDeterminantGradient);
     }
 

@@ -183,6 +183,17 @@ class GapSolverTest {
     }
 
     @Test
+    void fillFarFromTheReadingsKeepsTheGradientAccurate() {
+        FilterCase gapped = FilterCase.simulate("(1,0,1)(0,1,1)[12]", "0.7 0.3 -0.6", 2000).withGaps(0.1, 5);
+        double[] readings = gapped.readings().clone();
+        // Where the previous season is missing too, the fill does not have this shape.
+        Arrays.setAll(readings, row -> readings[row] + 1e7 * (row % 12 % 5));
+        FilterCase testCase = new FilterCase(gapped.spec(), gapped.coefficients(), readings);
+        GapSolver solver = GapSolver.createSequential(LocalSeries.of(testCase.getRows(), 1), testCase.spec());
+        assertSumsMatch(solver.evaluate(testCase.coefficients()), runFilter(testCase), 1e-6);
+    }
+
+    @Test
     void stationaryStartOfANonStationaryModelHasNoFiniteSse() {
         FilterCase stationary =
                 FilterCase.simulate("(0,0,1)(1,0,0)[4]", "0.3 0.5", 200).withStationaryStart(true);
