@@ -46,7 +46,7 @@ final class LikelihoodMessages {
                 .addAllCoefficients(task.coefficients().asList())
                 .setPhase(GapSolverTaskMessage.Phase.valueOf(task.phase().name()))
                 .setHistoryLength(task.historyLength())
-                .setFilledRowCount(task.filledRowCount())
+                .setSolverBytes(task.solverBytes())
                 .build();
     }
 
@@ -56,7 +56,7 @@ final class LikelihoodMessages {
                 ImmutableDoubleArray.copyOf(message.getCoefficientsList()),
                 GapSolverTask.Phase.valueOf(message.getPhase().name()),
                 message.getHistoryLength(),
-                message.getFilledRowCount());
+                message.getSolverBytes());
     }
 
     static GapResidualsMessage toMessage(GapResiduals task) {

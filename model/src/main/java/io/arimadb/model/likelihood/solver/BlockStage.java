@@ -11,18 +11,9 @@ import java.util.Arrays;
  */
 record BlockStage(Block block, int[] startRows, RowSource rows, Responses responses) implements Stage {
     @Override
-    public int getUnknownCount() {
-        return block.missingCount();
-    }
-
-    @Override
-    public int getStartSize() {
-        return startRows.length;
-    }
-
-    @Override
-    public int getEndSize() {
-        return block.hasEndState() ? responses.model().getStateSize() : 0;
+    public StageShape getShape() {
+        int stateSize = responses.model().getStateSize();
+        return new StageShape(block.missingCount(), startRows.length, block.hasEndState() ? stateSize : 0, stateSize);
     }
 
     @Override
@@ -37,7 +28,7 @@ record BlockStage(Block block, int[] startRows, RowSource rows, Responses respon
 
         double[] sequence = applyAr(readDifferences());
         model.divideByMa(sequence, rowCount);
-        double[] endOffset = new double[getEndSize()];
+        double[] endOffset = new double[getShape().endSize()];
         for (int lag : model.ma().lags()) {
             for (int i = Math.max(0, lag - rowCount); i < Math.min(lag, endOffset.length); i++) {
                 endOffset[endOffset.length - 1 - i] -= model.ma().weights()[lag] * sequence[rowCount + i - lag];

@@ -84,12 +84,13 @@ final class ChunkScan {
         return new SolverResult(total.sums(), total.errors().add(sums.errors));
     }
 
-    /** A window's transfers and boundaries exist as arrays and as messages. A stage's tape includes its transition. */
+    /** A window's transfers and boundaries exist as arrays and as messages, and one transfer also as a matrix. */
     private long estimateBytes() {
         int chunkCount = series.getChunkCount();
         long windowDoubles = (long) Math.min(chunkCount, windowLength) * QuadraticForm.countDoubles(2 * stateSize);
-        return Double.BYTES
-                * (3 * windowDoubles + StageSolver.estimateDoubles(chunkCount, stateSize, stateSize) * 5 / 4);
+        long solverDoubles =
+                StageSolver.estimateDoubles(Collections.nCopies(chunkCount, ChunkStage.getShape(stateSize)));
+        return Double.BYTES * (3 * windowDoubles + 4L * stateSize * stateSize + solverDoubles);
     }
 
     private List<double[]> createSkippedInputs() {

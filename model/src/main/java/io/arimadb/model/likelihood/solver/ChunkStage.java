@@ -10,19 +10,14 @@ import java.util.Arrays;
  * <p>The unknowns are independent with variance 1, and a square root of {@code C} maps them to the end state.
  */
 record ChunkStage(ChunkScan scan, int chunkIndex, int stateSize) implements Stage {
-    @Override
-    public int getUnknownCount() {
-        return stateSize;
+    /** The transition stays on the tape, where it takes two states for each unknown. */
+    static StageShape getShape(int stateSize) {
+        return new StageShape(stateSize, stateSize, stateSize, 2 * stateSize);
     }
 
     @Override
-    public int getStartSize() {
-        return stateSize;
-    }
-
-    @Override
-    public int getEndSize() {
-        return stateSize;
+    public StageShape getShape() {
+        return getShape(stateSize);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.arimadb.model.likelihood.solver.GapSolverTask.Phase;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.TaskResult;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +22,7 @@ record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsSta
     private static final double MAX_MISMATCH = 1e-8;
     private static final int MAX_SEED_ROWS = 1 << 21;
     private static final int MAX_SEED_CHUNKS = 4;
+    private static final long MAX_UNMEASURED_BYTES = 128 << 20;
 
     /** Gaps slow the decay, so a seed that failed is repeated with this many times the rows. */
     private static final int SEED_GROWTH = 3;
@@ -31,11 +33,7 @@ record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsSta
                     .sums()));
         }
         int historyLength = StagePlan.getHistoryLength(spec.order());
-        int maxChunkRowCount = IntStream.range(0, series.getChunkCount())
-                .map(series::getChunkRowCount)
-                .max()
-                .orElseThrow();
-        long maxSeedLength = Math.min(MAX_SEED_ROWS, (long) MAX_SEED_CHUNKS * maxChunkRowCount);
+        long maxSeedLength = Math.min(MAX_SEED_ROWS, (long) MAX_SEED_CHUNKS * getMaxChunkRowCount());
         for (double length = historyLength + computeDecayLength(coefficients);
                 seedsStates && length <= maxSeedLength;
                 length *= SEED_GROWTH) {
@@ -57,9 +55,24 @@ record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsSta
         return result;
     }
 
-    private GapSolverTask createTask(double[] coefficients, Phase phase, int historyLength) {
-        return new GapSolverTask(
-                spec, ImmutableDoubleArray.copyOf(coefficients), phase, historyLength, series.getFilledRowCount());
+    /** Few chunks have the stages that the order's bound allows for, so a large bound is replaced by a pass that plans them. */
+    GapSolverTask createTask(double[] coefficients, Phase phase, int historyLength) {
+        LongFunction<GapSolverTask> tasks = bytes ->
+                new GapSolverTask(spec, ImmutableDoubleArray.copyOf(coefficients), phase, historyLength, bytes);
+        long bound = SolverCost.estimateBytes(
+                spec.order(), (long) getMaxChunkRowCount() + historyLength, series.getFilledRowCount());
+        if (bound <= MAX_UNMEASURED_BYTES || phase == Phase.TRANSFER || phase == Phase.SCANNED) {
+            return tasks.apply(bound);
+        }
+        return tasks.apply(series.runTask(tasks.apply(GapSolverTask.MEASURE_BYTES), List.of()).chunkOutputs().stream()
+                .mapToLong(output -> (long) output[0])
+                .reduce(1, Math::max));
+    }
+
+    private int getMaxChunkRowCount() {
+        return IntStream.range(0, series.getChunkCount())
+                .map(series::getChunkRowCount)
+                .reduce(0, Math::max);
     }
 
     /** Returns the number of rows in which the MA terms alone reduce a state and its derivatives to a negligible weight. */

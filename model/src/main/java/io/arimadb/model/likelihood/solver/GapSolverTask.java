@@ -16,11 +16,17 @@ import java.util.List;
 /**
  * One pass of the {@link GapSolver} on a chunk. Its sums are an encoded {@link SolverResult}.
  *
- * @param filledRowCount that of the series, which only bounds the task's memory
+ * @param solverBytes a bound on the heap for any chunk, besides its rows; or {@link #MEASURE_BYTES}
  */
 public record GapSolverTask(
-        LikelihoodSpec spec, ImmutableDoubleArray coefficients, Phase phase, int historyLength, long filledRowCount)
+        LikelihoodSpec spec, ImmutableDoubleArray coefficients, Phase phase, int historyLength, long solverBytes)
         implements ChunkTask {
+    /** Makes the task output the bytes that it would need for the chunk, and evaluate nothing. */
+    static final long MEASURE_BYTES = 0;
+
+    /** A transfer's forms have twice the size of a state, and up to this many exist at a time. */
+    private static final long TRANSFER_FORM_COUNT = 4;
+
     private static final double[] EMPTY = {};
 
     /** A row's value and mask, in the history or the chunk and again in their concatenation. */
@@ -49,11 +55,14 @@ public record GapSolverTask(
                         * Math.min(chunkCount, ChunkScan.getWindowLength(stateSize));
         };
         long windowRowCount = (long) rowCount + historyLength;
+        long transferBytes =
+                phase == Phase.TRANSFER ? TRANSFER_FORM_COUNT * 4 * stateSize * stateSize * Double.BYTES : 0;
+        long tableBytes = SolverCost.estimateBytes(
+                List.of(), (int) Math.min(windowRowCount, StagePlan.MAX_BLOCK_ROWS), stateSize);
         return new TaskSize(
                 (long) Double.BYTES * SolverResult.countDoubles(coefficients.length()),
-                Double.BYTES * outputCount,
-                BYTES_PER_ROW * windowRowCount
-                        + SolverCost.estimateBytes(spec.order(), windowRowCount, filledRowCount));
+                Double.BYTES * Math.max(outputCount, chunkCount),
+                BYTES_PER_ROW * windowRowCount + Math.max(tableBytes, solverBytes) + transferBytes);
     }
 
     @Override
@@ -68,18 +77,26 @@ public record GapSolverTask(
         RowSource rows = new RowSource(input.readRowsWithHistory(chunk), windowStart);
         RangeEvaluation evaluation =
                 createEvaluation(rows, windowStart, phase == Phase.SEEDED ? windowStart : firstRow, endRow);
+        if (solverBytes == MEASURE_BYTES) {
+            long historyBytes = phase == Phase.SEEDED
+                    ? createEvaluation(rows, windowStart, windowStart, firstRow).estimateBytes()
+                    : 0;
+            return new TaskResult(zeroSums, List.of(new double[] {
+                (double) Math.max(evaluation.estimateBytes(), historyBytes)
+            }));
+        }
         int stateSize = SolverModel.getStateSize(spec.order());
         return switch (phase) {
             case WHOLE -> new TaskResult(evaluation.evaluate().result().encode(), List.of(EMPTY));
             case SEEDED -> {
                 Outcome whole = evaluation.evaluate();
+                SolverResult wholeResult = whole.result();
+                double[] endProjection = StateProjection.project(whole.endState());
                 Outcome history = createEvaluation(rows, windowStart, windowStart, firstRow)
                         .evaluate();
                 yield new TaskResult(
-                        whole.result().subtract(history.result()).encode(),
-                        List.of(Doubles.concat(
-                                StateProjection.project(history.endState()),
-                                StateProjection.project(whole.endState()))));
+                        wholeResult.subtract(history.result()).encode(),
+                        List.of(Doubles.concat(StateProjection.project(history.endState()), endProjection)));
             }
             case TRANSFER -> {
                 DoubleBuffer output = DoubleBuffer.allocate(QuadraticForm.countDoubles(2 * stateSize));

@@ -18,7 +18,7 @@ final class MatrixMultiplier {
     private static final int TILE_COLUMNS = 2 * WIDTH;
 
     /** A strip of the right operand of this depth fits the L1 cache. */
-    private static final int MAX_DEPTH = 200;
+    static final int MAX_DEPTH = 200;
 
     private final double[] packedRight = new double[MAX_DEPTH * TILE_COLUMNS];
     private final double[] tile = new double[TILE_ROWS * TILE_COLUMNS];

@@ -1,5 +1,6 @@
 package io.arimadb.model.likelihood.solver;
 
+import com.google.common.collect.Lists;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.LikelihoodSpec;
@@ -14,12 +15,14 @@ final class RangeEvaluation {
     private final Responses responses;
     private final List<Stage> stages;
     private final StageSolver solver;
+    private final int maxBlockRowCount;
 
     record Outcome(SolverResult result, Estimate endState) {}
 
     RangeEvaluation(LikelihoodSpec spec, double[] coefficients, RowSource rows, Extent extent, StageSolver solver) {
         expandedModel = new ExpandedModel(spec.order(), DoubleDoubles.fromDoubles(coefficients));
-        responses = Responses.tabulate(SolverModel.of(spec.order(), coefficients), extent.getMaxBlockRowCount());
+        maxBlockRowCount = extent.getMaxBlockRowCount();
+        responses = Responses.tabulate(SolverModel.of(spec.order(), coefficients), maxBlockRowCount);
         stages = new StagePlan(spec, rows, responses, extent).getStages();
         this.solver = solver;
     }
@@ -77,11 +80,19 @@ final class RangeEvaluation {
         return padded;
     }
 
+    /** Returns a bound on the heap, besides the rows, that {@link #evaluate} takes. */
+    long estimateBytes() {
+        return SolverCost.estimateBytes(
+                Lists.transform(stages, Stage::getShape),
+                maxBlockRowCount,
+                responses.model().getStateSize());
+    }
+
     private int getStartSize() {
-        return stages.isEmpty() ? 0 : stages.getFirst().getStartSize();
+        return stages.isEmpty() ? 0 : stages.getFirst().getShape().startSize();
     }
 
     private int getEndSize() {
-        return stages.isEmpty() ? 0 : stages.getLast().getEndSize();
+        return stages.isEmpty() ? 0 : stages.getLast().getShape().endSize();
     }
 }

@@ -1,50 +1,64 @@
 package io.arimadb.model.likelihood.solver;
 
 import io.arimadb.model.Order;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
-/** Estimates what one evaluation of {@link GapSolver} takes, without reading rows. */
+/** Estimates what one evaluation of {@link GapSolver} takes. See journal/gap-solver.md for the times. */
 public final class SolverCost {
-    /** The response tables and their adjoints, a page of rows, and a block's differences, residuals and scores. */
-    private static final int DOUBLES_PER_BLOCK_ROW = 12;
+    /** The response tables, their adjoints and tile sums, and a block's values, differences, residuals and scores. */
+    private static final int DOUBLES_PER_BLOCK_ROW = 10;
 
-    /** A block's record, stage and missing rows, which its matrices do not cover if they are small. */
-    private static final int DOUBLES_PER_BLOCK = 128;
+    /** The row buffers are padded by this many states. */
+    private static final long PADDING_STATE_COUNT = 6;
 
-    private static final double SECONDS_PER_ROW = 15e-9;
-    private static final double SECONDS_PER_MULTIPLY_ADD = 0.05e-9;
-    private static final double SECONDS_PER_MISSING_STATE_ELEMENT = 20e-9;
-    private static final int MULTIPLY_ADDS_PER_MISSING_SQUARE = 10;
-    private static final int MULTIPLY_ADDS_PER_BLOCK_CUBE = 5;
+    /** A stage's records, which its matrices do not cover if they are small. */
+    private static final long DOUBLES_PER_STAGE = 128;
+
+    /** The fewest rows that {@link io.arimadb.model.series.GapRule#getRowCount} gives a long gap. */
+    private static final int MIN_LONG_GAP_ROWS = 16;
+
+    private static final double SECONDS_PER_ROW = 30e-9;
+    private static final double SECONDS_PER_MISSING_STATE_ELEMENT = 170e-9;
+    private static final double SECONDS_PER_MISSING_MATRIX_ELEMENT = 0.5e-9;
 
     private SolverCost() {}
 
-    /** Returns the CPU time on one core with AVX-512, for {@code rowCount} rows of which {@code missingCount} are in short gaps. */
+    /**
+     * Returns the CPU time on one core with AVX-512, for {@code rowCount} rows of which {@code missingCount} are in short gaps. It
+     * is within a factor of about 2, or too high if there are few missing readings within the decay length of the MA terms.
+     */
     public static double estimateSeconds(Order order, long rowCount, long missingCount) {
         double size = SolverModel.getStateSize(order);
-        double multiplyAddCount = size
-                * size
-                * (MULTIPLY_ADDS_PER_MISSING_SQUARE * (double) missingCount
-                        + MULTIPLY_ADDS_PER_BLOCK_CUBE * size * (countBlocks(order, rowCount, missingCount) - 1));
         return SECONDS_PER_ROW * rowCount
-                + SECONDS_PER_MISSING_STATE_ELEMENT * size * missingCount
-                + SECONDS_PER_MULTIPLY_ADD * multiplyAddCount;
+                + missingCount * size * (SECONDS_PER_MISSING_STATE_ELEMENT + SECONDS_PER_MISSING_MATRIX_ELEMENT * size);
     }
 
-    /** Returns a bound on the heap, besides the rows, for {@code rowCount} rows of which at most {@code filledCount} are filled. */
-    public static long estimateBytes(Order order, long rowCount, long filledCount) {
+    /** Returns a bound on the heap, besides the rows, for any {@code rowCount} rows of which at most {@code filledCount} are filled. */
+    static long estimateBytes(Order order, long rowCount, long filledCount) {
         int stateSize = SolverModel.getStateSize(order);
         long missingCount = Math.min(rowCount, filledCount);
-        long blockCount = countBlocks(order, rowCount, missingCount);
+        // A block holds the preferred number of missing readings, or ends at the row limit or at a long gap.
+        long blockCount =
+                1 + rowCount / StagePlan.MAX_BLOCK_ROWS + missingCount / StagePlan.getPreferredMissingCount(order);
+        int segmentCount = (int) (1
+                + Math.min(
+                        missingCount / MIN_LONG_GAP_ROWS, rowCount / (order.getDifferencingLag() + MIN_LONG_GAP_ROWS)));
         int blockMissingCount = (int) Math.min(missingCount, StagePlan.getMaxMissingCount(order));
-        // A stationary start has up to a state's size of unknowns besides its missing lags.
-        int unknownCount = Math.max(blockMissingCount, stateSize + Math.min(blockMissingCount, stateSize));
-        return Double.BYTES
-                * (StageSolver.estimateDoubles(blockCount + 1, unknownCount, stateSize)
-                        + DOUBLES_PER_BLOCK * blockCount
-                        + DOUBLES_PER_BLOCK_ROW * (Math.min(rowCount, StagePlan.MAX_BLOCK_ROWS) + 6L * stateSize));
+        int startUnknownCount =
+                (int) Math.min(missingCount, order.getDifferencingLag()) + Math.max(order.getArLag(), order.getMaLag());
+        List<StageShape> shapes = new ArrayList<>(Collections.nCopies(
+                (int) blockCount + segmentCount, new StageShape(blockMissingCount, stateSize, stateSize, stateSize)));
+        shapes.addAll(Collections.nCopies(segmentCount, new StageShape(startUnknownCount, 0, stateSize, stateSize)));
+        return estimateBytes(shapes, (int) Math.min(rowCount, StagePlan.MAX_BLOCK_ROWS), stateSize);
     }
 
-    private static long countBlocks(Order order, long rowCount, long missingCount) {
-        return 1 + rowCount / StagePlan.MAX_BLOCK_ROWS + missingCount / StagePlan.getPreferredMissingCount(order);
+    /** Returns a bound on the heap, besides the rows, for stages of {@code shapes}. */
+    static long estimateBytes(List<StageShape> shapes, int maxBlockRowCount, int stateSize) {
+        return Double.BYTES
+                * (StageSolver.estimateDoubles(shapes)
+                        + DOUBLES_PER_STAGE * shapes.size()
+                        + DOUBLES_PER_BLOCK_ROW * (maxBlockRowCount + PADDING_STATE_COUNT * stateSize));
     }
 }

@@ -5,11 +5,7 @@ package io.arimadb.model.likelihood.solver;
  * and its end state, which is the start state of the next stage, are affine in them. A state has size 0 between independent stages.
  */
 interface Stage {
-    int getUnknownCount();
-
-    int getStartSize();
-
-    int getEndSize();
+    StageShape getShape();
 
     /** Adds the stage's sum of squares to the leading variables of {@code form}, in the upper triangle. */
     Problem formulate(QuadraticForm form);

@@ -21,7 +21,7 @@ final class StagePlan {
     private static final int MIN_BLOCK_MISSING_COUNT = 24;
 
     /** Bounds the memory for very long seasons. */
-    private static final int MAX_BLOCK_MISSING_COUNT = 1536;
+    private static final int MAX_BLOCK_MISSING_COUNT = 2048;
 
     private final LikelihoodSpec spec;
     private final RowSource rows;
@@ -95,7 +95,8 @@ final class StagePlan {
 
     /** Returns the number of missing readings in a block that gives the fewest operations for each. */
     static int getPreferredMissingCount(Order order) {
-        return Math.clamp(SolverModel.getStateSize(order) * 3L / 4, MIN_BLOCK_MISSING_COUNT, MAX_BLOCK_MISSING_COUNT);
+        return Math.clamp(
+                SolverModel.getStateSize(order) * 3L / 4, MIN_BLOCK_MISSING_COUNT, MAX_BLOCK_MISSING_COUNT / 2);
     }
 
     /** Returns the most missing readings in a block. So many are cheaper than several blocks if its matrix is banded. */
@@ -143,8 +144,8 @@ final class StagePlan {
             int missingCount = Math.min(maxCount, missingRows.length);
             long end = missingCount < missingRows.length ? missingRows[missingCount] : limit;
             boolean isBanded = end - row >= 2L * responses.getLength();
-            // A last block of up to half the maximum is cheaper than two.
-            if (!isBanded && missingCount > (end == endRow ? Math.max(preferredCount, maxCount / 2) : preferredCount)) {
+            // A last block with up to twice a state's size is cheaper than two.
+            if (!isBanded && missingCount > Math.max(preferredCount, end == endRow ? 2 * stateRows.length : 0)) {
                 missingCount = preferredCount;
                 end = missingRows[missingCount];
             }

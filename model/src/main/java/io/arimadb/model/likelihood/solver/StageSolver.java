@@ -7,6 +7,7 @@ import io.arimadb.model.likelihood.solver.Stage.Solution;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -21,9 +22,6 @@ final class StageSolver {
     /** What one level of checkpoints keeps, unless that is less than two forms. */
     private static final long CHECKPOINT_DOUBLES = 1 << 20;
 
-    /** Besides its square matrix, a stage that is being solved has at most this many matrices of its transition's size. */
-    private static final long WORKING_TRANSITION_COUNT = 7;
-
     private final MatrixMultiplier multiplier = new MatrixMultiplier();
     private final long tapeDoubles;
 
@@ -37,16 +35,19 @@ final class StageSolver {
         this.tapeDoubles = tapeDoubles;
     }
 
-    /** Returns a bound on the doubles that {@link #solve} holds for {@code stageCount} stages of at most these sizes. */
-    static long estimateDoubles(long stageCount, int unknownCount, int stateSize) {
-        long stageDoubles = countTapeDoubles(unknownCount, stateSize);
-        long variableCount = (long) unknownCount + stateSize;
-        long doubles = variableCount * (variableCount + WORKING_TRANSITION_COUNT * stateSize)
-                + Math.min(stageCount * stageDoubles, Math.max(stageDoubles, TAPE_DOUBLES));
-        for (long count = stageCount; count > 1 && count * stageDoubles > TAPE_DOUBLES; ) {
-            int partCount = countParts(count * stageDoubles, TAPE_DOUBLES, stateSize);
-            doubles += (partCount + 1L) * stateSize * stateSize;
+    /** Returns a bound on the doubles that {@link #solve} holds for stages of {@code shapes}. */
+    static long estimateDoubles(List<StageShape> shapes) {
+        LongSummaryStatistics tape =
+                shapes.stream().mapToLong(StageShape::countTapeDoubles).summaryStatistics();
+        long doubles =
+                shapes.stream().mapToLong(StageShape::countWorkingDoubles).reduce(0, Math::max)
+                        + Math.min(tape.getSum(), Math.max(tape.getMax(), TAPE_DOUBLES));
+        long formDoubles = countFormDoubles(shapes);
+        for (long count = shapes.size(), length = tape.getSum(); count > 1 && length > TAPE_DOUBLES; ) {
+            int partCount = countParts(length, TAPE_DOUBLES, formDoubles);
+            doubles += (partCount - 1) * formDoubles;
             count = Math.ceilDiv(count, partCount);
+            length = Math.min(length, count * tape.getMax());
         }
         return doubles;
     }
@@ -58,17 +59,13 @@ final class StageSolver {
      * @param later the form in their end state
      */
     Estimate solve(List<? extends Stage> stages, Estimate start, QuadraticForm later, SolverSums sums) {
-        long tapeLength = stages.stream()
-                .mapToLong(stage ->
-                        countTapeDoubles(stage.getUnknownCount(), Math.max(stage.getStartSize(), stage.getEndSize())))
-                .sum();
+        List<StageShape> shapes = Lists.transform(stages, Stage::getShape);
+        long tapeLength =
+                shapes.stream().mapToLong(StageShape::countTapeDoubles).sum();
         if (stages.size() <= 1 || tapeLength <= tapeDoubles) {
             return solveWithTape(stages, start, later, sums);
         }
-        int partCount = countParts(
-                tapeLength,
-                tapeDoubles,
-                stages.stream().mapToInt(Stage::getEndSize).max().orElseThrow());
+        int partCount = countParts(tapeLength, tapeDoubles, countFormDoubles(shapes));
         List<? extends List<? extends Stage>> parts = Lists.partition(stages, Math.ceilDiv(stages.size(), partCount));
         Deque<QuadraticForm> checkpoints = new ArrayDeque<>(List.of(later));
         for (List<? extends Stage> part : parts.subList(1, parts.size()).reversed()) {
@@ -109,9 +106,10 @@ final class StageSolver {
 
     private QuadraticForm eliminate(Stage stage, QuadraticForm later, Deque<Elimination> tape) {
         Blocking.checkInterrupted();
-        int endSize = stage.getEndSize();
+        StageShape shape = stage.getShape();
+        int endSize = shape.endSize();
         int laterSize = later.getSize();
-        int variableCount = stage.getUnknownCount() + stage.getStartSize();
+        int variableCount = shape.getVariableCount();
         int size = variableCount + laterSize - endSize;
         QuadraticForm form = QuadraticForm.createZero(size);
         Problem problem = stage.formulate(form);
@@ -133,9 +131,9 @@ final class StageSolver {
         System.arraycopy(score, endSize, form.vector(), variableCount, laterSize - endSize);
 
         IntUnaryOperator bandEnds = size > variableCount ? _ -> size : problem::getBandEnd;
-        PartialCholesky cholesky = new PartialCholesky(form, stage.getUnknownCount(), bandEnds, multiplier);
+        PartialCholesky cholesky = new PartialCholesky(form, shape.unknownCount(), bandEnds, multiplier);
         tape.push(new Elimination(problem, cholesky, later));
-        return form.copyRange(stage.getUnknownCount(), size);
+        return form.copyRange(shape.unknownCount(), size);
     }
 
     private Estimate substitute(Elimination elimination, Estimate start, SolverSums sums) {
@@ -165,13 +163,13 @@ final class StageSolver {
         return new Estimate(endMean, endCovariance);
     }
 
-    /** A stage keeps its triangular factor, a matrix such as its columns' weights, and the form in its end state. */
-    private static long countTapeDoubles(long unknownCount, long stateSize) {
-        return unknownCount * (unknownCount / 2 + 2 * stateSize) + stateSize * stateSize;
+    private static long countFormDoubles(List<StageShape> shapes) {
+        long size = shapes.stream().mapToInt(StageShape::endSize).reduce(1, Math::max);
+        return size * size;
     }
 
-    private static int countParts(long tapeLength, long tapeDoubles, long stateSize) {
-        long maxCount = Math.max(2, CHECKPOINT_DOUBLES / Math.max(1, stateSize * stateSize));
+    private static int countParts(long tapeLength, long tapeDoubles, long formDoubles) {
+        long maxCount = Math.max(2, CHECKPOINT_DOUBLES / formDoubles);
         return (int) Math.min(maxCount, Math.ceilDiv(tapeLength, tapeDoubles));
     }
 

@@ -52,18 +52,8 @@ final class StartStage implements Stage, Stage.Problem {
     }
 
     @Override
-    public int getUnknownCount() {
-        return uncertainLagCount + presampleLength;
-    }
-
-    @Override
-    public int getStartSize() {
-        return 0;
-    }
-
-    @Override
-    public int getEndSize() {
-        return endRows.length;
+    public StageShape getShape() {
+        return new StageShape(getUnknownCount(), 0, endRows.length, model.getStateSize());
     }
 
     @Override
@@ -77,10 +67,10 @@ final class StartStage implements Stage, Stage.Problem {
 
     @Override
     public Matrix buildTransition() {
-        Matrix transition = Matrix.createZero(getEndSize(), getUnknownCount());
+        Matrix transition = Matrix.createZero(endRows.length, getUnknownCount());
         transition
-                .slice(0, getEndSize(), 0, uncertainLagCount)
-                .copyFrom(buildLagEffects().slice(0, getEndSize(), 0, uncertainLagCount));
+                .slice(0, endRows.length, 0, uncertainLagCount)
+                .copyFrom(buildLagEffects().slice(0, endRows.length, 0, uncertainLagCount));
         double[] ar = model.ar().weights();
         double[] ma = model.ma().weights();
         forEachPresampleTerm((row, column, sign, arLag, maLag) ->
@@ -90,7 +80,7 @@ final class StartStage implements Stage, Stage.Problem {
 
     @Override
     public double[] getEndOffset() {
-        double[] offset = new double[getEndSize()];
+        double[] offset = new double[endRows.length];
         buildLagEffects().addProductTo(offset, start.lineOffsets());
         return offset;
     }
@@ -135,6 +125,10 @@ final class StartStage implements Stage, Stage.Problem {
         subtractPriorDeterminant(sums);
     }
 
+    private int getUnknownCount() {
+        return uncertainLagCount + presampleLength;
+    }
+
     /** The precision matrices of all presamples of at least the AR lag have one determinant. A non-stationary model has none. */
     private void subtractPriorDeterminant(SolverSums sums) {
         int size = Math.min(presampleLength, model.ar().getDegree());
@@ -164,7 +158,7 @@ final class StartStage implements Stage, Stage.Problem {
 
     /** Returns the derivative of the state by the missing lags. */
     private Matrix buildLagEffects() {
-        Matrix effects = Matrix.createZero(getEndSize(), start.missingLags().length);
+        Matrix effects = Matrix.createZero(endRows.length, start.missingLags().length);
         double[] ar = model.ar().weights();
         double[] differencing = LagPolynomials.expandDifferencing(model.order());
         forEachLagTerm((row, column, _, arLag, differencingLag) ->

@@ -137,6 +137,21 @@ class GapSolverTest {
     }
 
     @Test
+    void memoryForALongSeasonFollowsTheChunksStages() {
+        FilterCase testCase =
+                FilterCase.simulate("(1,0,0)(0,1,0)[2016]", "0.5", 7000).withGap(5000, 50);
+        LocalSeries series = LocalSeries.of(testCase.getRows(), 1);
+        GapSolverTask task = new ChunkedSolver(series, testCase.spec(), true, PassListener.NONE)
+                .createTask(testCase.coefficients(), GapSolverTask.Phase.WHOLE, 0);
+        // One covariance of the state would take 31 MiB.
+        assertThat(task.estimateSize(1, 7000).workingBytes()).isLessThan(8 << 20);
+        assertThat(SolverResult.decode(series.runTask(task, List.of()).sums())
+                        .sums()
+                        .residualCount())
+                .isEqualTo(7000 - 2017 - 50);
+    }
+
+    @Test
     void checkpointsGiveIdenticalBits() {
         FilterCase testCase = FilterCase.simulate(AIRLINE, "-0.4 -0.6", 5000).withMixedGaps();
         assertThat(solveSequentially(testCase, new StageSolver(1)))
@@ -184,7 +199,8 @@ class GapSolverTest {
 
     @Test
     void fillFarFromTheReadingsKeepsTheGradientAccurate() {
-        FilterCase gapped = FilterCase.simulate("(1,0,1)(0,1,1)[12]", "0.7 0.3 -0.6", 2000).withGaps(0.1, 5);
+        FilterCase gapped =
+                FilterCase.simulate("(1,0,1)(0,1,1)[12]", "0.7 0.3 -0.6", 2000).withGaps(0.1, 5);
         double[] readings = gapped.readings().clone();
         // Where the previous season is missing too, the fill does not have this shape.
         Arrays.setAll(readings, row -> readings[row] + 1e7 * (row % 12 % 5));
