@@ -90,6 +90,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Savepoints and REPEATABLE READ](savepoints.md)
 - [COPY throughput](copy.md)
 - [Loading files](file-loading.md)
+- [Rules instead of guesses in the loader](loader-rules.md)
 
 ## Tests
 

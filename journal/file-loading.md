@@ -159,3 +159,5 @@ Tried without gain, and removed:
 | Finding line ends with the vectorized `String.indexOf` (splitter CPU per row) | 42, 46, 139 ns | 39, 40, 41 ns |
 | Parsing a timestamp once where it cannot have an offset (encoder CPU per row) | 421, 433, 644 ns | 418, 448, 457 ns |
 | The parallel collector instead of G1 (client alone) | 3.7 s | 3.8 s |
+
+Several of these heuristics were later replaced by [rules](loader-rules.md).

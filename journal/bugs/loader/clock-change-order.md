@@ -117,10 +117,16 @@ A model testing deb41859 found four regressions. With their fixes, 14 of the ref
 | `loader_complete_hourly_file_refused` | Beside a series of interval ends, the single `02:00` after two `01:00` counted as an incomplete pair | `resolvesHourlySeriesOfIntervalStartsBesideOneOfEnds` |
 | `loader_wide_file_exhausts_heap` | `MergedSeriesCheck` held all cells of 60 hours. It now holds 8 columns of at most 10,000 rows | Only the case |
 
-## Open
+## Left open in 0.5.2
 
 - Undetected stations with too few rows to show their intervals, mostly in files of 12 hours or less (`refusesUndetectedStationsWithFewRows`). The check also skips hours of over 300 rows, and labels after the eighth column.
 - A single `02:00` that ends an interval of a two-hourly series, as its first or last row. Nothing shows that convention, and `02:00` is a valid local time, so a refusal would hit ordinary files.
 - A series that has the hour once gets the documented default, also if it lacks the second occurrence.
 
-A model testing the limit of eight columns showed its effect (`load_ninth_column_label_shifts_hour`). `AmbiguousHourTest.refusesUndetectedStationsInTheNinthColumn` is expected to fail. Keeping eight candidate columns, wherever they are, is untried.
+A model testing the limit of eight columns showed its effect (`load_ninth_column_label_shifts_hour`). `AmbiguousHourTest.refusesUndetectedStationsInTheNinthColumn` was expected to fail. Keeping eight candidate columns, wherever they are, is untried.
+
+## Resolution
+
+The heuristics above are deleted. The hour needs offsets, suffixes, an exact interval in each declared series, or `--repeated-hour`.
+Tests: `RepeatedHourTest`, which replaces `AmbiguousHourTest`, and `RepeatedHourPropertyTest`.
+See [the rules of the loader](../../loader-rules.md).

@@ -76,7 +76,7 @@ Conversely, a constant or recurring 1.10 is now refused in a column named like `
 `refusesToDeleteReadingsByFractionThatMayHaveLostItsFinalZero` therefore stores its 1.10 with `--column-type`. All 7,826 generated files, whose names are neutral, keep their result.
 Cost: a constant reading with a final zero needs `--column-type` in a column of such a name.
 
-## Open
+## Left open in 0.5.2
 
 A price with a final zero still needs `--column-type` beside changing numbers whose column has another name, or follows it.
 
@@ -95,9 +95,16 @@ Rows of 1.1 then join that series. A replacing load deletes its rows only if the
 these files would refuse a reading such as 12.50 in every ordinary file of two numeric columns. The second load cannot detect the merge either, since the table
 holds the same bytes after 1.10 as after 1.1.
 
-## Columns named `meter`, `contract` or `circuit` (open)
+## Columns named `meter`, `contract` or `circuit`
 
 A model testing the use of column names found that an integer register named `meter` or `contract` let the identifier `1.10` beside it pass as a price (`load_meter_reading_hides_identifier`).
-That part is undone, since a refusal is the lesser harm: these two names no longer count, while `meter_id` does. `FinalZeroCheckTest.acceptsTariffBesideExchangedMeter` is expected to fail again.
+That part is undone, since a refusal is the lesser harm: these two names no longer count, while `meter_id` does. `FinalZeroCheckTest.acceptsTariffBesideExchangedMeter` was expected to fail again.
 
-Recurring readings named `circuit` are refused beside a text series column (`load_refuses_circuit_readings`). No fix was tried; `acceptsRecurringReadingsNamedCircuit` is expected to fail.
+Recurring readings named `circuit` are refused beside a text series column (`load_refuses_circuit_readings`). No fix was tried; `acceptsRecurringReadingsNamedCircuit` was expected to fail.
+
+## Resolution
+
+No load deletes by a fraction in a floating-point series column without `--column-type`, even beside equal rows
+(`ReplacedSeriesTest.refusesToReplaceEqualRowsOfSeriesThatMayHaveLostItsFinalZero`). Separate appends of `1.10` and `1.1` still merge: the printed column type is the
+contract. The refusals of a tariff and of `circuit` stay, and `FinalZeroCheckTest` loads both with the advised option.
+See [the rules of the loader](../../loader-rules.md).

@@ -20,5 +20,11 @@ A model testing that fix found two more forms:
 
 - An append of 23:00 and the next day's 00:00 was stored at midnight (`load_two_dates_drop_time_of_day`). The check now covers appends of two dates, so an append of two daily rows with a `Time` column
   needs an option too. Test: `ShortAppendTest.refusesTimesOfDayOnBothSidesOfMidnight`.
-- **Open:** the single row `2024-03-02 00:00:00,48` under `SETTLEMENTDATE,PERIOD` is refused (`load_refuses_midnight_timestamp`), which 0.5.1 loaded. Its cells are those of a date with a period, which
-  would overwrite a reading, so the refusal stays. `ShortAppendTest.acceptsMidnightTimestampBesideItsPeriod` is expected to fail.
+- Left open in 0.5.2: the single row `2024-03-02 00:00:00,48` under `SETTLEMENTDATE,PERIOD` is refused (`load_refuses_midnight_timestamp`), which 0.5.1 loaded. Its cells are those of a date with a period, which
+  would overwrite a reading, so the refusal stays. `ShortAppendTest.acceptsMidnightTimestampBesideItsPeriod` was expected to fail.
+
+## Resolution
+
+An append of three dates, or beside a column named `Start Time`, still lost its time of day. An append of only midnights beside several other columns is
+now refused without a time option, whatever the names and the number of dates. `AppendedTimeTest`, formerly `ShortAppendTest`, also loads the row beside `PERIOD` with `--time-column`.
+See [the rules of the loader](../../loader-rules.md).

@@ -13,3 +13,8 @@ Case: `loader_misread_cells`. Found by a model testing the loader.
 
 The common cause is that text from different sources was treated alike. A file in which every row has the split number cannot be
 told from one with a trailing delimiter.
+
+## Resolution
+
+A row with more cells than the header is now refused unless `--trailing-delimiters` declares them (`AmbiguousInputTest.refusesNumberThatIsSplitInEveryRow`).
+See [the rules of the loader](../../loader-rules.md).

@@ -15,3 +15,9 @@ A file of under nine times now has a step of its own only if all its spacings ar
 
 No rule can tell a few hourly rows among the same series' quarter hours from corrections at full hours: the files are identical. Such a load
 replaces exactly the rows at its times.
+
+## Resolution
+
+The counts of spacings are deleted. `--replace` keeps no stored row of the series between the first and last time of a file, and scattered corrections pass
+`--replace-times` (`ReplacedSeriesTest.refusesFewHourlyRowsInsideQuarterHourlyFile`).
+See [the rules of the loader](../../loader-rules.md).

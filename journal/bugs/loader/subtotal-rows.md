@@ -18,3 +18,8 @@ one such file need `--where`.
 
 A range from `00:00` to `23:59`, or to `24:00` without a second date, counted as 0 days and escaped that check. It now counts as a day
 (`SubtotalRangeCheckTest`).
+
+## Resolution
+
+The checks above are replaced by one: a range that contains a shorter range or a time of its file needs `--subtotals skip` or `keep` (`SubtotalRangeCheckTest`).
+See [the rules of the loader](../../loader-rules.md).

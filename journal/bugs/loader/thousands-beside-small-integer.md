@@ -7,3 +7,9 @@ Any integer from 1 to 999 now does, unless commas delimit the cells: such files 
 writers of decimals often omit its fraction. Test: `AmbiguousInputTest.refusesThreeDecimalsBesideSmallInteger`.
 
 Cost: such a file needs `--decimal-separator` if no other number shows its convention.
+
+## Resolution
+
+A file without such an integer was still misread. If no number shows the convention, only a point in a comma-delimited file now loads without the option
+(`AmbiguousInputTest.refusesNumbersThatAllFitBothConventions`).
+See [the rules of the loader](../../loader-rules.md).
