@@ -73,6 +73,8 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [A leader whose fsync does not return](disk-stall.md)
 - [Concurrent Raft messages](raft-message-races.md)
 - [Failure detection on a busy coordinator](failure-detection.md)
+- [The cluster version](cluster-version.md)
+- [Witnesses across zones](witness-zones.md)
 - [Identities of users and tables](user-and-table-identity.md)
 
 ## Memory

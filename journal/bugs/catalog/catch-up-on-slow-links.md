@@ -1,4 +1,4 @@
-# A follower on a slow link may never catch up (open)
+# A follower on a slow link never caught up
 
 Both cases were found by a model that tested the [resumed transfers](snapshot-part-size.md). No data is lost.
 
@@ -6,18 +6,14 @@ Both cases were found by a model that tested the [resumed transfers](snapshot-pa
 
 Case `slow_link_log_catch_up_without_third.py`. With one coordinator down, a follower that lacks 4 MB of log stores nothing over 250 KB/s, and no statement succeeds.
 
-**Probable cause.** Ratis sends up to 4 MiB of entries in one request. Keepalives queue behind it, the leader steps down, and the request arrives in a later term.
+**Cause.** Ratis sends up to 4 MiB of entries in one request. Keepalives queue behind it, the leader steps down, and the request arrives in a later term.
 Entries need requests that adapt to the link, as those of snapshots do. A small fixed limit would cost a round trip and two fsyncs for every 19 KiB.
-
-**Test.** `CatchUpTest.entriesArriveInRequestsThatASlowLinkCarriesWithinTheElectionTimeout` is expected to fail.
 
 ## Superseded snapshots
 
 Case `writes_restart_snapshot_transfer.py`. If the link breaks more often than one transfer takes, and tables are compacted meanwhile, each transfer starts at byte 0.
 
 **Cause.** One failed request bounds the follower's log. `BlockReleaser` then raises the catch-up index past the partly sent snapshot, which must no longer be installed.
-
-**Test.** `CatchUpTest.interruptedSnapshotTransferDoesNotBoundTheLogOfTheFollower` is expected to fail.
 
 ## Failed attempt
 
@@ -34,3 +30,22 @@ loosened three tests, so it was reverted. No release has it.
 
 A repair passed all four cases, once each. It added the largest record's transfer time to the second connection's ping timeout, replaced that connection
 after a failed request, and sent no keepalives during the retry. It was not merged: its unit tests had not finished, and one slow record still blocked writes for 39 s.
+
+## Fix
+
+No request size suits both a link that slows down and one with a long round trip, as long as only whole requests are signs of life. So a large request now
+travels on one stream of the same connection, in parts of 19 KiB (`PartSender`, `PartReceiver`). Each part resets the follower's election timer, and its
+acknowledgement the leader's. The follower keeps the bytes under the hash of the entries, which no term changes, so a repeated request resumes.
+
+- `TransferWindow` limits the unacknowledged parts by the rule that used to size snapshot requests. Without it, status calls would queue behind megabytes.
+- An append has the entries that fit the window, but at least 256 KiB, since each costs two fsyncs.
+- The acknowledgement of the last part is no sign of life. Otherwise a follower that has all bytes and refuses the request would keep its leader in office, as in the failed attempt.
+- `SnapshotProgress` removes the bound of a follower's log while its snapshot advances. "Never" would let a follower that died in a transfer retain blocks for ever, so a minute without a new part ends it.
+
+Concurrent unary calls were rejected on paper, since HTTP/2 interleaves them and none would complete early.
+
+MEASUREMENTS
+
+**Tests.** The last four of `CatchUpTest`, `TransferWindowTest` and `SnapshotBatcherTest`.
+
+**What remains.** The leader still purges its log at each new snapshot. A transfer that takes longer than 10,000 records is followed by another.

@@ -26,7 +26,7 @@ may now always take 100 ms longer than the fastest one.
 **A link that keeps slowing down.** If it alternates between 1 MB/s and 100 KB/s, a grown request can outlast the election timeout. A leader that needed
 this follower then stepped down and began again, as in release 0.5.0 (`snapshot_restarts_on_varying_link.py`). No request size suits both that link and one with
 a long round trip, so a transfer now resumes. The follower keeps what it has of the same leader's snapshot, and the leader skips those parts.
-Each slowdown can still cost an election, so `SnapshotBatcherTest.noRequestOutlastsTheElectionTimeoutIfAFastLinkSlowsDown` is expected to fail.
+Each slowdown could still cost an election, until [each part was acknowledged](catch-up-on-slow-links.md#fix). The sizes are now those of `TransferWindow`.
 The test is `CatchUpTest.snapshotTransferResumesAfterTheLeaderHasSteppedDown`.
 
 A model that tested this found that an installed snapshot was sent again in full, followed by up to 4 MiB of entries that the follower only had to refuse

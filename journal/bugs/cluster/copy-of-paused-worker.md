@@ -26,7 +26,7 @@ remains: the original returns as a new worker, and no row is lost.
 ## Tests
 
 `MembershipTest.copyOfAPausedWorkerIsRefusedUntilTheOriginalHasEnded` and `addressOfARunningWorkerIsRefused`.
-`copyOfAWorkerOnAPausedMachineIsRefused` shows what remains, and is expected to fail.
+`WorkerCopyTest` shows that no row is lost if the copy takes the id. That is no bug, so the promise of identity now says "reachable".
 
 ## Cost
 

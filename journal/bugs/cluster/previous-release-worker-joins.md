@@ -9,3 +9,5 @@ Case `operator_previous_release_worker_joins.py`, found by a model that tested t
 **Fix.** It is now 3, followed by `GapSampler.VERSION`, so a change of the draws changes it too.
 
 **Test.** `NodeIdentityTest.callOfANodeThatDrawsOtherValuesIsRefused`.
+
+The protocol version has since been replaced by the range of [cluster versions](../../cluster-version.md).

@@ -1,6 +1,6 @@
 # A user could get the searches of another of the same name
 
-K26, with no script. It was admitted in the documents. One part is open.
+K26, with no script. It was admitted in the documents.
 
 ## Symptom
 
@@ -25,7 +25,7 @@ lists the other evidence that was examined. Dropping and creating the user once 
 ## Test
 
 `CatalogRestoreTest.refusesToGiveAnExistingUserTheRightsOfABackedUpOne` and the two tests after it.
-`userWhoseNameWasReusedBeforeIdsExistedOwnsNoEarlierSearch` is expected to fail. The two tests that restored over an existing user now make that user
+The old names have no test, since the information was never stored. The two tests that restored over an existing user now make that user
 an administrator.
 
 ## Cost

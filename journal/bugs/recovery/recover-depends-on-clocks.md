@@ -7,13 +7,22 @@ valid recovery was refused. And of two recoveries, the earlier one won if its ma
 
 **Cause.** Times of different machines were compared, directly or as the term that a recovery takes from its clock.
 
-**Fix.** Coordinators exchange ages: how long ago the recovery was made, and how long ago each applied its last record (`disk-history` format 4). A
+**First fix, since deleted.** Coordinators exchanged ages: how long ago the recovery was made, and how long ago each applied its last record (`disk-history` format 4). A
 recovery's term also exceeds that of any recovery that a worker has saved.
 
-**What remains.** No message orders a recovery that reaches no worker, so something must measure time. A clock that is set between the event and the
-next start still distorts its age. Entries of a coordinator's last second are judged by the clock that wrote them. Two such recoveries are still ordered by
-their clocks, unless the directory of the first is emptied. Refusing every later disk would need no clock, but would refuse the recovery from an older one.
+**What remained.** A clock that was set between the event and the next start still distorted its age.
 
-**Tests.** `UnwitnessedRecoveryTest`, `RecoveryTest.recoveryFollowsAnEarlierOneWhoseClockWasAhead`.
+**Rule.** No message orders a recovery that the workers have not saved, so it is not ordered at all. It starts as a new cluster does, once all other coordinators
+are up and empty (`RecoveryGuard`). A coordinator with an earlier log does not answer it. The ages are deleted.
 
-**Cost.** None.
+The ages had also covered two cases in which some worker did save the recovery, so deleting them needed two more changes:
+
+- The others' survey could miss the few workers that had saved it. A recovery now counts as witnessed only if every survey meets one of them.
+- Four of five coordinators started without any survey. They now need one unless their peers already vote.
+
+**Rejected on paper.** A majority of empty directories is not enough: the third coordinator may hold later commits, whose other copy was on a disk that has since been replaced.
+Admitting logs up to the term that the workers had seen needs no clock either, but would refuse the usual recovery after a rollback, whose other logs have later terms.
+
+**Tests.** `UnwitnessedRecoveryTest`, `AdmissionTest.startOfFourOfFive...`, `RecoveryTest.recoveryFollowsAnEarlierOneWhoseClockWasAhead`.
+
+**Cost.** After such a recovery, the operator empties the other directories, and all coordinators must be up. With one of five coordinators missing, a start of the other four needs the workers.

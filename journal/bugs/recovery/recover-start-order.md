@@ -20,6 +20,6 @@ been destroyed, so they must continue, and refusing such a recovery would lose t
 instead. It is admitted only once a majority has answered, and a coordinator with a record that is newer than the recovery does not answer
 (`RecoveryGuard`). The operator then empties the recovered directory, or recovers again.
 
-Only [clocks](recover-depends-on-clocks.md) can order the two.
+Only clocks could order the two, so such a recovery [now needs empty directories](recover-depends-on-clocks.md).
 
 `UnwitnessedRecoveryTest` expected the others to wait, which is impossible. It now expects their commits to survive, and failed before the fix.

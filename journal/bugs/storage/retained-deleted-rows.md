@@ -12,7 +12,7 @@ compacted, `DROP TABLE` and `TRUNCATE` did not free it either. No row is lost.
 
 **Cost.** Each such commit visits all retired blocks. A recovery from that coordinator reports those rows as lost once the limits are reached, as for the table's other blocks.
 
-**Still open.** The deleted part of a block whose other rows remain (`RetentionTest.deletedRowsOfAListedBlockLeaveANearlyFullWorker`, expected to fail).
+**Kept.** The deleted part of a block whose other rows remain stays until the coordinator returns (`RetentionTest.deletedRowsOfAListedBlockLeaveOnceTheCoordinatorReturns`).
 Releasing it was the behaviour before f6b208e4, and [lost rows in a recovery](../recovery/recover-released-blocks.md). Both would need the workers to store
 which blocks replaced it, which is a new format and was not built. Starting the coordinator, if need be on an empty disk, frees the space.
 

@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -229,9 +230,7 @@ class RecoveryTest {
                 .setTerm(Instant.now().plus(Duration.ofHours(1)).toEpochMilli())
                 .build();
         try (RpcChannels channels = new RpcChannels(null)) {
-            var _ = WitnessServiceGrpc.newBlockingStub(channels.getChannel(
-                            new NodeAddress(LocalCluster.HOST, worker.getSpec().rpcPort())))
-                    .saveRecovery(earlier);
+            var _ = createWitnessStub(channels, worker).saveRecovery(earlier);
         }
 
         assertThat(runRecover(coordinator, "--accept-loss").checkSuccess()).contains("Start all coordinators as usual");
@@ -278,6 +277,51 @@ class RecoveryTest {
         await().atMost(TIMEOUT)
                 .ignoreExceptionsInstanceOf(SQLException.class)
                 .until(() -> runSql(0, "SELECT count(value) FROM load"), List.of("500")::equals);
+    }
+
+    @Test
+    void undecidableDeletionNeedsTheLastIndex() throws Exception {
+        cluster = ProcessCluster.start(1, 1, ChunkBoundaries.DEFAULT_CHUNK_ROWS);
+        ProcessNode coordinator = cluster.getCoordinators().getFirst();
+        ProcessNode worker = cluster.getWorkers().getFirst();
+        createTable();
+        insertRows(0, 0, 499, 0);
+        runSql(0, "DELETE FROM load WHERE ts = 7");
+        coordinator.kill();
+        Files.write(coordinator.getDataDirectory().resolve("catalog/disk-history"), new byte[20]);
+        // As a full worker does, this one knows of a later leader, but not where that leader's log continued.
+        CatalogPosition position = CatalogPositions.FILE_FORMAT.readMessage(
+                worker.getDataDirectory().resolve("catalog-position"));
+        try (RpcChannels channels = new RpcChannels(null)) {
+            var _ = createWitnessStub(channels, worker)
+                    .savePosition(position.toBuilder()
+                            .setTerm(position.getTerm() + 1)
+                            .setIncarnation(position.getIncarnation() + 2)
+                            .clearPadding()
+                            .build());
+        }
+
+        String report = runRecover(coordinator).checkSuccess();
+
+        assertThat(report).contains("It removes rows of \"load\"");
+        assertThat(runRecover(coordinator, "--accept-loss").stderr()).contains("nothing was changed", "--last-index");
+        assertThat(runRecover(coordinator, "--accept-loss", "--last-index", "1").stderr())
+                .contains("only from log index");
+        String lastIndex = Pattern.compile("(\\d+) to keep all")
+                .matcher(report)
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1);
+        runRecover(coordinator, "--accept-loss", "--last-index", lastIndex).checkSuccess();
+        cluster.startStoppedNodes();
+        assertThat(runSql(0, "SELECT count(value) FROM load")).containsExactly("499");
+    }
+
+    private static WitnessServiceGrpc.WitnessServiceBlockingStub createWitnessStub(
+            RpcChannels channels, ProcessNode worker) {
+        return WitnessServiceGrpc.newBlockingStub(channels.getChannel(
+                new NodeAddress(LocalCluster.HOST, worker.getSpec().rpcPort())));
     }
 
     private static Instant readWitnessedTime(ProcessNode worker) throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import io.arimadb.cli.client.Client;
@@ -14,9 +15,10 @@ import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.Programs;
 import io.arimadb.testing.TestLaunchSettings;
+import io.arimadb.testing.commands.Arimadb;
 import java.io.IOException;
 import java.io.StringWriter;
-import java.net.URISyntaxException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -59,7 +61,7 @@ class UpgradeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"release-0.3.0.tar.gz", "release-0.4.0.tar.gz"})
+    @ValueSource(strings = {"release-0.3.0.tar.gz", "release-0.4.0.tar.gz", "release-0.5.2.tar.gz"})
     void opensDataOfReleaseWithClustering(String archiveName) throws Exception {
         try (ProcessCluster cluster = startCluster(archiveName)) {
             assertUpgrade(cluster);
@@ -69,6 +71,22 @@ class UpgradeTest {
                     assertClusteredTable(client, table, cluster.getDirectory().resolve("expected/" + table + ".tsv"));
                 }
             }
+        }
+    }
+
+    @Test
+    void restoresBackupOfLastReleaseWithoutAClusterVersion() throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.start(1, 1)) {
+            extractArchive("release-0.5.2.tar.gz", cluster.getDirectory(), "expected", "forecasts");
+
+            Arimadb.runCommand(
+                            cluster.getClientEnvironment(),
+                            "restore",
+                            cluster.getDirectory().resolve("expected/cluster.backup"))
+                    .checkSuccess();
+
+            assertStoredData(cluster);
+            assertUsers(cluster);
         }
     }
 
@@ -98,6 +116,10 @@ class UpgradeTest {
     private static void assertUpgrade(ProcessCluster cluster) throws IOException, SQLException {
         assertStoredData(cluster);
         assertUsers(cluster);
+        try (Client client = new Client(cluster.connect())) {
+            assertThat(copyRows(client, "SELECT count(max_version), max(cluster_version) FROM arimadb_versions"))
+                    .containsExactly("6\t1");
+        }
         assertThat(cluster.getWorkers().getFirst().getDataDirectory().resolve("segment-0"))
                 .isDirectoryNotContaining("glob:**/chunks");
 
@@ -120,15 +142,20 @@ class UpgradeTest {
         }
     }
 
-    private static ProcessCluster startCluster(String archiveName) throws URISyntaxException {
-        Path archive =
-                Path.of(Resources.getResource(UpgradeTest.class, archiveName).toURI());
+    private static ProcessCluster startCluster(String archiveName) {
         return ProcessCluster.start(
                 new ClusterOptions(0, 3, 3, 2, 3),
                 new TestLaunchSettings(),
-                directory -> Programs.run(
-                                Map.of(), List.of("tar", "-xzf", archive.toString(), "-C", directory.toString()))
-                        .checkSuccess());
+                directory -> extractArchive(archiveName, directory));
+    }
+
+    /** Extracts all members if {@code memberNames} is empty. */
+    private static void extractArchive(String archiveName, Path directory, String... memberNames) {
+        Path archive = Path.of(
+                URI.create(Resources.getResource(UpgradeTest.class, archiveName).toString()));
+        List<String> command = Lists.newArrayList("tar", "-xzf", archive.toString(), "-C", directory.toString());
+        command.addAll(List.of(memberNames));
+        Programs.run(Map.of(), command).checkSuccess();
     }
 
     private static void assertStoredData(ProcessCluster cluster) throws IOException, SQLException {

@@ -1,0 +1,18 @@
+# A coordinator that could not serve kept its clients
+
+Cases `load_isolated_first_host.py` and `load_healthy_without_workers.py`, found by a model that studied operations.
+
+**Symptom.** With the first of three hosts cut off from the others, every new libpq connection took 30 s. A coordinator that no worker reached failed
+every read of a table, and its `/health` was `ok`.
+
+**Cause.** A login is a linearizable read, and waited as long as any. `/health` tested only the quorum.
+
+**Fix.** `QuorumTracker` follows the status rounds. During an election a majority of voters still answers, so a login waits. After 5 s of rounds without one, it fails
+at once with `57P03`, on which libpq tries the next host. `/health` fails if workers are registered and none is live.
+
+**Rejected on paper.** A short timeout for the login's read would refuse clients during an election on slow disks, which takes up to 17 s. The time since the last
+successful round would refuse the first login after a pause of the process.
+
+**Cost.** A script that waits for a restarted coordinator's health must start the workers first. A coordinator that reaches a majority but not its leader still delays logins.
+
+**Tests.** `LoginTest`, `MissingWorkersTest`.

@@ -1,0 +1,41 @@
+# The cluster version
+
+## Problem
+
+Release 0.5.2 could be upgraded only by stopping every process. Reading the code showed two causes. `RpcProtocol` required equal versions. And each record
+carried the format of its binary, so the first record of an upgraded coordinator stopped every other replica. Four planned features each change a format.
+
+## Decision
+
+One integer in the catalog gates everything that a node writes for another: records, snapshots, messages and files. The catalog format is that number plus 7,
+and the RPC header is the sender's range.
+
+| Option | Why not |
+|---|---|
+| A version for each format, or a set of feature flags | Each combination is a state to test, and the operator must know which belong together |
+| Raise the version as soon as all nodes support it | The last restart would end the chance to go back, which is when a fault of the new release shows |
+| Check the ranges of the live heartbeats | A worker that is down is not asked, and the check is not atomic with the raise |
+| Stamp the raise with the new format | A refused raise would stop the coordinator because of which it was refused |
+
+These were compared on paper. No choice here affects speed.
+
+The ranges are catalog state. A coordinator reports in the record that starts its session, and a worker when it joins with another range than the stored one. The state machine
+never refuses a report. The node compares its range with the version once its report is applied, so in a race either the raise or the node is refused.
+A heartbeat repeats the range, so a worker reports again if a recovery has lost the record.
+
+A coordinator that was down during the raise and returns with the earlier release must not receive records that it cannot apply. `disk-history` therefore carries
+the highest version that any coordinator has applied, and peers exchange it before any Raft message. That is only a lower bound, so a release that is too new is
+refused later, after its first linearizable read.
+
+A catalog without a version counts as version 1. The first upgrade needs a full stop anyway, so a version 0 with an automatic raise would have gated nothing.
+
+## Adding a version
+
+Add a constant to `ClusterVersion`, and extend `VersionRange.SUPPORTED`. Write the new format only where `isAtLeast` holds: a coordinator asks `CatalogState`, the
+state machine the record's format, and a worker its `WorkerMembership`. Refuse a statement that needs it with `checkAtLeast`. Read the new format unconditionally, since nodes
+learn of a raise at different times. A change of numerical results on workers needs a version too, or a fit's bits would depend on which worker ran a chunk.
+
+## Tests and limits
+
+`ClusterVersionTest` covers the state machine. `RollingUpgradeTest` restarts real processes with injected ranges, back and forth. Both run one build, so
+no two real releases have been mixed yet. A recovery from a log before the raise lowers the catalog's version, although workers may have written later files: raise it again.
