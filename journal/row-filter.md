@@ -84,3 +84,4 @@ machine with more runnable threads than cores; repeated measurements differed by
 - **Double-double on lanes is an interpreter** over the graph of one step. One sweep of one lane on `DD` objects takes 1,400 ns for (2,1,1) and 4,300 for (5,1,3). A generated loop would have over 3,000 vector
   operations, ten times the largest loop in doubles, which already takes C2 1.1 s; it was not tried.
 - **Warm-up.** A shape has nine loops, which take 1.5 s of CPU for (2,1,1) and 3 s for (5,1,3). All 72 common shapes are too many for every worker's start, so a worker compiles them only after it has filtered a long series.
+  On a local cluster, the first search of four orders on 1.6e7 rows took 26 s, with its layout, and the second 4.5 s.

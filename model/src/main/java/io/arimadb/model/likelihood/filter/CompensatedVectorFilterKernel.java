@@ -115,6 +115,17 @@ final class CompensatedVectorFilterKernel implements FilterKernel {
         }
     }
 
+    /** Returns a bound on the size of the programs of a sweep and its lookahead, and of the graph from which one is built. */
+    static long estimateDoubleCount(FilterShape shape) {
+        long size = Math.min(shape.getSize(), GeneratedFilterKernel.MAX_STATE_SIZE) + 3;
+        long nodeCount = 6 * size * size;
+        return 2L
+                * Operation.values().length
+                * Tier.values().length
+                * nodeCount
+                * (REGISTER_LENGTH + INSTRUCTION_LENGTH);
+    }
+
     /** All calls must pass the same {@code buffers}. */
     @Override
     public void runTile(Operation operation, Tier tier, FilterBuffers buffers, int firstStep, int stepCount) {

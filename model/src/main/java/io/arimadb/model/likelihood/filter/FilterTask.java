@@ -65,7 +65,10 @@ public record FilterTask(
                 mode == Mode.SEEDED_SUMS ? (long) candidates.size() * SeededSums.getSumCount(getCoefficientCount()) : 0,
                 (long) chunkCount * candidates.size() * getOutputLength() * precision.getWidth(),
                 (numberCount + 2 * LaneFilter.estimateNumberCount(shape, historyLength)) * precision.getWidth()
-                        + scanLength);
+                        + scanLength
+                        + (precision == Precision.COMPENSATED
+                                ? CompensatedVectorFilterKernel.estimateDoubleCount(shape)
+                                : 0));
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.likelihood.filter.FilterBits;
 import io.arimadb.model.likelihood.filter.FilterCase;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.LocalSeries;
@@ -32,12 +33,13 @@ class SolverVectorWidthTest {
                 .start();
         int expectedBytes = Math.min(vectorBytes, ChunkValues.SPECIES.vectorByteSize());
         assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
-                .contains(List.of(expectedBytes, hashResults()).toString());
+                .contains(List.of(expectedBytes, hashResults(), FilterBits.hashResults())
+                        .toString());
     }
 
     /** The child process of {@link #narrowerVectorsGiveIdenticalBits}. */
     public static void main(String[] arguments) {
-        System.out.println(List.of(ChunkValues.SPECIES.vectorByteSize(), hashResults()));
+        System.out.println(List.of(ChunkValues.SPECIES.vectorByteSize(), hashResults(), FilterBits.hashResults()));
     }
 
     private static List<Integer> hashResults() {
