@@ -8,6 +8,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [The optimizer](optimizer.md)
 - [The feasible region](feasible-region.md)
 - [The starting rule](starting-rule.md)
+- [Maximizing the likelihood of the observed readings](likelihood-estimator.md)
 - [Starts that the summary did not reach](slow-starts.md)
 - [The lagged-product summary](summary.md)
 - [Long summaries: reduction and transforms](summary-reduction.md)

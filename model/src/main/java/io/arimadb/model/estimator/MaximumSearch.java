@@ -1,5 +1,6 @@
 package io.arimadb.model.estimator;
 
+import com.google.common.collect.Maps;
 import io.arimadb.common.Memo;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
@@ -80,22 +81,12 @@ final class MaximumSearch {
                 Likelihoods.createChunkedIteration(series, order, options, levels.getTransform(), listener);
         Start first = plan.starts().candidates().getFirst();
         Result best = iterateFrom(first, iteration, levels);
-        // A seasonal order has many nested orders that are slow to fit, so it skips those that the filled series
-        // excludes.
-        // The first run's gain measures how far that series misleads.
-        double maxFilledLoss = MIN_MISLEADING_GAIN
-                + 2 * Start.computeGain(best.startValue(), best.expansion().value(), series.getRowCount());
         Map<Order, Integer> passCounts = new HashMap<>();
-        for (Map.Entry<Order, Start> nested : plan.nestedMinima().entrySet()) {
-            double filledLoss =
-                    Start.computeGain(nested.getValue().sumOfSquares(), first.sumOfSquares(), series.getRowCount());
-            if (order.isSeasonal() && best.outcome() != Outcome.FAILED && filledLoss > maxFilledLoss) {
-                continue;
-            }
-            Maximum maximum = findMaximum(series, nested.getKey(), FitListener.NONE);
+        for (Order nested : listCompetingOrders(order, plan, best, series.getRowCount())) {
+            Maximum maximum = findMaximum(series, nested, FitListener.NONE);
             passCounts.putAll(maximum.passCounts);
             if (maximum.end.outcome() != Outcome.FAILED && !isMeasurablyBetter(best, maximum.end)) {
-                double[] point = NestedOrders.embedPoint(maximum.end.point(), nested.getKey(), order);
+                double[] point = NestedOrders.embedPoint(maximum.end.point(), nested, order);
                 Result next = iteration.maximize(point, null, maximum.end.precision() == Precision.COMPENSATED);
                 best = isMeasurablyBetter(best, next) ? best : next;
             }
@@ -107,6 +98,28 @@ final class MaximumSearch {
         }
         passCounts.put(order, iteration.getPassCount());
         return new Maximum(best, passCounts, plan.getPassCount(), listener);
+    }
+
+    /**
+     * Returns the nested orders whose maxima bound that of {@code order}. A seasonal order has many, which are slow to fit, so it omits
+     * those that the filled series excludes. The gain of {@code firstRun} measures how far that series misleads.
+     */
+    private List<Order> listCompetingOrders(Order order, Plan plan, Result firstRun, long rowCount) {
+        if (options.initialValues() == FitOptions.InitialValues.ZERO) {
+            return List.of();
+        }
+        double filledMinimum = plan.starts().candidates().getFirst().sumOfSquares();
+        if (!order.isSeasonal() || firstRun.outcome() == Outcome.FAILED || !Double.isFinite(filledMinimum)) {
+            return NestedOrders.listWithSmallerQ(order);
+        }
+        double maxLoss = MIN_MISLEADING_GAIN
+                + 2
+                        * Start.computeGain(
+                                firstRun.startValue(), firstRun.expansion().value(), rowCount);
+        return List.copyOf(Maps.filterValues(
+                        plan.nestedMinima(),
+                        minimum -> Start.computeGain(minimum.sumOfSquares(), filledMinimum, rowCount) <= maxLoss)
+                .keySet());
     }
 
     private static Result iterateFrom(Start start, LikelihoodIteration iteration, SummaryLevels levels) {

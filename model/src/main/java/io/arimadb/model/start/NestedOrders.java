@@ -22,7 +22,7 @@ public final class NestedOrders {
     }
 
     /** Returns one order for each MA polynomial. Each has the conditioning rows of {@code order}. */
-    static List<Order> listWithSmallerQ(Order order) {
+    public static List<Order> listWithSmallerQ(Order order) {
         List<Order> nested = new ArrayList<>();
         for (int i = 0; i < order.factors().size(); i++) {
             Factor factor = order.factors().get(i);
