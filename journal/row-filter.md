@@ -83,5 +83,6 @@ machine with more runnable threads than cores; repeated measurements differed by
 - **Generated scalar loops** took the sequential filter from 114 to 19 ns for (2,1,1), and from 381 to 37 for (5,1,3).
 - **Double-double on lanes is an interpreter** over the graph of one step. One sweep of one lane on `DD` objects takes 1,400 ns for (2,1,1) and 4,300 for (5,1,3). A generated loop would have over 3,000 vector
   operations, ten times the largest loop in doubles, which already takes C2 1.1 s; it was not tried.
+- **The size of a loop.** C2 optimizes backward loops of up to 382 nodes, in about 2 s and 300 MB. On the 462 of (8,0,8) it failed, and the retries held the compiler's thread for 83 s.
 - **Warm-up.** A shape has nine loops, which take 1.5 s of CPU for (2,1,1) and 3 s for (5,1,3). All 72 common shapes are too many for every worker's start, so a worker compiles them only after it has filtered a long series.
   On a local cluster, the first search of four orders on 1.6e7 rows took 26 s, with its layout, and the second 4.5 s.

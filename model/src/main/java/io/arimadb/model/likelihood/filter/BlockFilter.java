@@ -52,7 +52,7 @@ final class BlockFilter {
         if (buffers.precision == Precision.COMPENSATED) {
             return buffers.laneCount == 1 ? new CompensatedFilterKernel() : new CompensatedVectorFilterKernel();
         }
-        return buffers.shape.getSize() <= GeneratedFilterKernel.MAX_STATE_SIZE
+        return GeneratedFilterKernel.supportsShape(buffers.shape)
                 ? new GeneratedFilterKernel(buffers)
                 : new ScalarFilterKernel(buffers.shape, buffers.weights);
     }

@@ -30,7 +30,7 @@ final class ChunkLanes {
     }
 
     static boolean usesLanes(FilterShape shape, long rowCount) {
-        return shape.getSize() <= GeneratedFilterKernel.MAX_STATE_SIZE && rowCount >= LANE_COUNT * MIN_LANE_LENGTH;
+        return GeneratedFilterKernel.supportsShape(shape) && rowCount >= LANE_COUNT * MIN_LANE_LENGTH;
     }
 
     ChunkSweep sweep(Boundary startState, Boundary endAdjoint) {

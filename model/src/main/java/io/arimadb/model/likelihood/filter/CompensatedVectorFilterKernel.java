@@ -117,7 +117,7 @@ final class CompensatedVectorFilterKernel implements FilterKernel {
 
     /** Returns a bound on the size of the programs of a sweep and its lookahead, and of the graph from which one is built. */
     static long estimateDoubleCount(FilterShape shape) {
-        long size = Math.min(shape.getSize(), GeneratedFilterKernel.MAX_STATE_SIZE) + 3;
+        long size = GeneratedFilterKernel.supportsShape(shape) ? shape.getSize() + 3 : 0;
         long nodeCount = 6 * size * size;
         return 2L
                 * Operation.values().length

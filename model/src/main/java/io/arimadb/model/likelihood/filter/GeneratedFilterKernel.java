@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * ScalarFilterKernel}, which gives the same bits. Not thread-safe, but all instances share the loops.
  */
 final class GeneratedFilterKernel implements FilterKernel {
-    /** A larger state does not fit the registers, and its loops take seconds to compile. */
-    static final int MAX_STATE_SIZE = 8;
+    /** The products of the information in a backward step of (5,3,3). C2 exceeds its node limit on the 192 of (8,0,8). */
+    private static final int MAX_PRODUCT_COUNT = 152;
 
     /** The scalar kernel runs this many steps in a tenth to a quarter of the time that a compilation takes. */
     private static final long COMPILATION_STEP_COUNT = 50_000;
@@ -77,6 +77,10 @@ final class GeneratedFilterKernel implements FilterKernel {
                         .map(tier -> getLoop(new TileLoop.Key(buffers.shape, buffers.laneCount, operation, tier)))
                         .toArray(TieredLoop[]::new))
                 .toArray(TieredLoop[][]::new);
+    }
+
+    static boolean supportsShape(FilterShape shape) {
+        return shape.getSize() * (2L * shape.getSize() + shape.maLag()) <= MAX_PRODUCT_COUNT;
     }
 
     /** Blocks until this process has run enough steps of a chunk's lanes to compile a loop for them. */

@@ -24,7 +24,7 @@ class GeneratedFilterKernelTest {
     private static final int STEP_COUNT = 7;
 
     static List<Order> listOrders() {
-        List<Order> orders = new ArrayList<>(List.of(Order.of(8, 0, 8), Order.of(0, 3, 7)));
+        List<Order> orders = new ArrayList<>(List.of(Order.of(5, 3, 3), Order.of(0, 3, 7)));
         for (int p : new int[] {0, 1, 2, 5}) {
             for (int d = 0; d <= 2; d++) {
                 for (int q : new int[] {0, 1, 3}) {
