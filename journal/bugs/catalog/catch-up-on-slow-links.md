@@ -44,7 +44,13 @@ acknowledgement the leader's. The follower keeps the bytes under the hash of the
 
 Concurrent unary calls were rejected on paper, since HTTP/2 interleaves them and none would complete early.
 
-MEASUREMENTS
+One coordinator is down, and another restarts 4.8 MB behind. The table has the time from that restart, which takes about 5 s, until an INSERT succeeds.
+Each figure is one run on a loaded machine.
+
+| Link | 0.5.2 | In parts | The bytes alone |
+|---|---|---|---|
+| 100 KB/s | None in 130 s | 60 s | 48 s |
+| 250 KB/s | 44 s | 30 s | 19 s |
 
 **Tests.** The last four of `CatchUpTest`, `TransferWindowTest` and `SnapshotBatcherTest`.
 
