@@ -1,5 +1,7 @@
 # Filling missing readings
 
+**Superseded** as the default by [the likelihood](likelihood-on-chunks.md). The draws remain as `on_gap => 'draw'`.
+
 ## Problem
 
 The summary and the passes need consecutive values. In 0.2.0 a gap got a straight line, shortened if it was long. A line is

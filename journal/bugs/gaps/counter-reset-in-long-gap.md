@@ -1,6 +1,6 @@
 # The reset of a counter in a long gap gave an AR coefficient of 1
 
-Found by a model that tested the draws beside jumps. **Open: a fix was undone.**
+Found by a model that tested the draws beside jumps. **Closed by [the likelihood](../../likelihood-on-chunks.md), the default, in which a gap of over 256 readings ends a segment. A fix of the draws was undone, so it remains a stated limit of `'draw'`.** A reset in a shorter gap is data, as in R.
 
 **Symptom.** With a reset inside a gap of 300 to 1,000 readings, `(1,1,0)` had an AR coefficient of 1 instead of 0, and under a thousandth of the complete series' variance.
 
@@ -21,4 +21,4 @@ instead of 0.75. That window's readings are those of a counter. In `draws_counte
 
 Any other jump in a gap of 321 to 1,024 readings is spread too.
 
-**Tests.** `GapRobustnessTest.counterResetInALongGapGetsNoAutocorrelation` and `levelShiftInALongGapGetsNoAutocorrelation` are expected to fail. `drainingTankIsNoCounterReset` passes.
+**Tests.** `GapRecoveryTest.jumpInALongGapGetsNoAutocorrelation` fits the likelihood. `GapRobustnessTest.drainingTankIsNoCounterReset` passes.

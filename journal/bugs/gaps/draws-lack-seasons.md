@@ -1,5 +1,7 @@
 # Draws that reached too few seasons multiplied a seasonal fit's variance
 
+**What remains is a stated limit of `'draw'`. The default is now [the likelihood](../../likelihood-on-chunks.md).**
+
 Found by models that tested the draws beside jumps and of slow MA roots. A cell has the largest mean shift of a coefficient in standard errors, and the variance ratio to the complete series.
 
 ## Between two level shifts
@@ -42,8 +44,8 @@ The last column includes [the test of two jumps together](jump-after-stray-readi
 
 **Cost.** Such a window is drawn twice.
 
-**Open.** With two seasons or fewer, or about 20 rows after the first season, the variance can still be 1.1 to 3 times too large. Some rows then have no equation in either direction of time. With under 12 readings
-beyond one season, nothing changed. `gapsDoNotBiasASeriesOfUnderTwoSeasons` is expected to fail.
+**Limit.** With two seasons or fewer, or about 20 rows after the first season, the variance can still be 1.1 to 3 times too large. Some rows then have no equation in either direction of time. With under 12 readings
+beyond one season, nothing changed. `biasOfASeriesOfUnderTwoSeasonsIsWithinItsDocumentedLimit` bounds it.
 
 ## Slow seasonal MA factors
 
@@ -65,4 +67,4 @@ beyond one season, nothing changed. `gapsDoNotBiasASeriesOfUnderTwoSeasons` is e
 
 **Cost.** Two more fits for each such segment, and twice the draws if the profile wins.
 
-**Open.** The last two rows, which neither one season nor a fixed profile describes, and longer gaps. `gapsDoNotBiasAWeakSeasonalMaFactorOfAVeryLongPeriod` is expected to fail.
+**Limit.** The last two rows, which neither one season nor a fixed profile describes, and longer gaps. `biasOfASeasonalMaFactorOfAVeryLongPeriodIsWithinItsDocumentedLimit` bounds it.

@@ -1,5 +1,7 @@
 # Stray readings hid a jump from seasonal orders
 
+**This concerns `'draw'` alone.** The default is now [the likelihood](../../likelihood-on-chunks.md), which shifts no level.
+
 Case `jump_after_stray_readings`, found by a model that tested [the previous fix](rank-across-jump.md). Its script was lost, and this one was rewritten from its name.
 
 **Symptom.** Ten readings at the old level separated two gaps of 1,200, after which the level was 70 standard deviations higher. `(1,0,0)(0,1,1)[336]` had a residual

@@ -1,5 +1,6 @@
 package io.arimadb.benchmarks.search;
 
+import io.arimadb.model.readings.OnGap;
 import com.google.common.base.Ascii;
 import io.arimadb.benchmarks.BenchmarkCluster;
 import io.arimadb.benchmarks.Measurements;
@@ -38,6 +39,9 @@ public final class GapsBenchmark implements Callable<Integer> {
 
     @Option(names = "--missing", description = "The share of the readings, or of the days, that is missing.")
     private double missingShare = 0.01;
+
+    @Option(names = "--on-gap", description = "The gap policy of every search.")
+    private OnGap onGap = OnGap.DEFAULT;
 
     private enum Pattern {
         COMPLETE,
@@ -78,7 +82,7 @@ public final class GapsBenchmark implements Callable<Integer> {
         RandomGenerator random = new SplittableRandom(seed);
         for (int index = 0; index <= warmCount; index++) {
             String caseName = (index == 0 ? "cold, " : "warm, ") + Ascii.toLowerCase(pattern.name());
-            SearchResult result = client.runSearch(series.drawOrders(random));
+            SearchResult result = client.runSearch("value", series.drawOrders(random), onGap);
             timings.addTiming(caseName, result.seconds());
             System.out.printf(
                     "%-16s %8.3f s  %,15d rows  passes %s%n",

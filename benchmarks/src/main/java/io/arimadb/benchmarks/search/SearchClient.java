@@ -1,5 +1,6 @@
 package io.arimadb.benchmarks.search;
 
+import io.arimadb.model.readings.OnGap;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
@@ -94,13 +95,17 @@ public record SearchClient(Connection connection, String table, long keyStep) {
     }
 
     SearchResult runSearch(String column, String orders) throws SQLException {
+        return runSearch(column, orders, OnGap.DEFAULT);
+    }
+
+    SearchResult runSearch(String column, String orders, OnGap onGap) throws SQLException {
         List<ModelRow> models = new ArrayList<>();
         List<Integer> passCounts = new ArrayList<>();
         List<List<Double>> standardErrors = new ArrayList<>();
         long bytesRedistributed = 0;
         long snapshotVersion = 0;
         long startNanos = System.nanoTime();
-        try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM arima_fit(?, ?, ?)")) {
+        try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM arima_fit(?, ?, ?%s)".formatted(onGap == OnGap.DEFAULT ? "" : ", on_gap => '" + onGap + "'"))) {
             statement.setString(1, table);
             statement.setString(2, column);
             statement.setString(3, orders);

@@ -105,6 +105,12 @@ final class RunningFit implements FitListener {
             StoredFit message = StoredFits.toMessage(result);
             options.checkSameRows(message);
             return buildOutcome(message).build();
+        } catch (ArimadbException e) {
+            return createFailure(
+                    e.getCode() == ErrorCode.LIMIT_EXCEEDED && series.getFilledRowCount() > 0
+                            ? new ArimadbException(
+                                    e.getCode(), e.getMessage() + "; on_gap => 'draw' may need less, but is biased", e)
+                            : e);
         } catch (RuntimeException | Error e) {
             return createFailure(e);
         }

@@ -66,10 +66,16 @@ record ModelEquation(
 
     /** Returns whether the state after {@code rowCount} rows without gaps is the same for every start. */
     boolean forgetsStart(long rowCount) {
-        double decayLength = (double) (rowCount - order.getConditioningRowCount() - order.getMaLag());
+        return computeDecay(rowCount) < START_TOLERANCE;
+    }
+
+    /** Returns about the share of an error in a filter's start that remains after {@code rowCount} rows. */
+    double computeDecay(long rowCount) {
+        double length = (double) (rowCount - order.getConditioningRowCount() - order.getMaLag());
         return order.getMaPolynomials().stream()
-                .allMatch(ma -> LagPolynomials.findInverseRoots(ma.copyFrom(coefficients)).stream()
-                        .allMatch(root -> StrictMath.pow(root.norm(), decayLength / ma.period()) < START_TOLERANCE));
+                .flatMapToDouble(ma -> LagPolynomials.findInverseRoots(ma.copyFrom(coefficients)).stream()
+                        .mapToDouble(root -> StrictMath.pow(root.norm(), length / ma.period())))
+                .reduce(0, Math::max);
     }
 
     int getStateLength() {

@@ -25,6 +25,9 @@ record RecentReadings(double[] values, boolean startsSeries) {
     /** The last 10,000 rows of a weekly model of half hours are filtered at full rank, however many are missing. */
     private static final long OPERATION_COUNT = 1L << 31;
 
+    /** What may remain, at the origin, of the errors that this limit causes in the first rows. */
+    private static final double MAX_DECAY = 1e-3;
+
     /** The readings without their gaps' rows. The arrays are never changed. */
     private record Tail(KeyRuns keys, double[] values, boolean startsSeries) {
         RecentReadings markGaps(TimeGrid grid, int period) {
@@ -124,8 +127,10 @@ record RecentReadings(double[] values, boolean startsSeries) {
                 findLastReadings(capacity + model.order().getConditioningRowCount()));
         int row = filter.skipRows(values, firstRow, findLastReadings(capacity));
         ResidualWindow residuals = new ResidualWindow(model, values, row);
+        long operationCount =
+                equation.computeDecay(values.length - row) < MAX_DECAY ? OPERATION_COUNT : GapResiduals.OPERATION_COUNT;
         for (; row < values.length; row++) {
-            filter.limitWork(OPERATION_COUNT, values.length - row);
+            filter.limitWork(operationCount, values.length - row);
             residuals.addResidual(values[row], filter.consumeValue(values[row]));
         }
         return new ForecastOrigin(filter, residuals);

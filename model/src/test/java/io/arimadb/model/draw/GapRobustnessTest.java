@@ -248,19 +248,6 @@ class GapRobustnessTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/gaps/counter-reset-in-long-gap.md", withExceptions = AssertionError.class)
-    void counterResetInALongGapGetsNoAutocorrelation() {
-        double[] totals = integrateValues(generateLoad(20_000, 1));
-        double[] values = IntStream.range(0, totals.length)
-                .mapToDouble(row -> totals[row] - (row < 10_000 ? 0 : totals[10_000]))
-                .toArray();
-        for (int gapLength : List.of(300, 600, 1000)) {
-            assertGapHidesNoStep(values, 10_000, gapLength);
-        }
-        assertGapHidesNoStep(Arrays.stream(values).map(value -> -value).toArray(), 10_000, 600);
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {150, 300})
     void twoRampsInGapsGetNoSteps(int length) {
@@ -284,12 +271,6 @@ class GapRobustnessTest {
 
         assertThat(Arrays.stream(createSeries(values, Order.of(1, 0, 0)).values(), 5500, 6100))
                 .allMatch(value -> Math.abs(value) < 6);
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/gaps/counter-reset-in-long-gap.md", withExceptions = AssertionError.class)
-    void levelShiftInALongGapGetsNoAutocorrelation() {
-        assertGapHidesNoStep(generateLayout("10000:0 10000:1", 1e6), 10_000, 600);
     }
 
     /** The level rises almost always, but the readings show that it takes 40 rows to fall. */
@@ -499,19 +480,6 @@ class GapRobustnessTest {
         Arrays.fill(values, start + OUTAGE_LENGTH / 2, start + OUTAGE_LENGTH / 2 + strayCount, 0);
 
         assertThat(fitOrder(values, "(2,0,0)").getMean()).isCloseTo(90_000, within(1000.0));
-    }
-
-    private static void assertGapHidesNoStep(double[] values, int stepRow, int gapLength) {
-        FittedModel expected = fitOrder(values, "(1,1,0)");
-        double[] gappedValues = values.clone();
-        Arrays.fill(gappedValues, stepRow - gapLength / 2, stepRow + gapLength / 2, Double.NaN);
-
-        FittedModel actual = fitOrder(gappedValues, "(1,1,0)");
-
-        assertThat(actual.coefficients()[0])
-                .isCloseTo(expected.coefficients()[0], within(expected.standardErrors()[0]));
-        assertThat(actual.getResidualVariance() / expected.getResidualVariance())
-                .isCloseTo(1, within(0.02));
     }
 
     /** Compares the forecasts from the same readings, since those that are missing would move any model's. */

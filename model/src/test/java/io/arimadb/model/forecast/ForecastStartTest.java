@@ -93,6 +93,22 @@ class ForecastStartTest {
         }
     }
 
+    /** The covariance of the start has 336 columns, which the work limit of a fast MA factor would cut to 140. */
+    @Test
+    void earlyGapKeepsTheStartOfASlowWeeklyFactor() {
+        FittedModel model = createModel("(0,0,0)(0,1,1)[336]", -0.99);
+        double[] values = TestSeries.simulateAr1(45_000, 1);
+        List<ForecastStep> expected = forecastSteps(model, values, 336);
+        values[344] = Double.NaN;
+
+        List<ForecastStep> steps = forecastSteps(model, values, 336);
+
+        // The phases are independent, so the gap changes only its own.
+        assertThat(IntStream.range(0, 336)
+                        .filter(i -> Math.abs(steps.get(i).forecast() - expected.get(i).forecast()) > 1e-9))
+                .containsExactly(Math.floorMod(344 - values.length, 336));
+    }
+
     @Test
     void jumpInLongGapLeavesNoTraceInForecasts() {
         FittedModel model = createModel("(1,1,1)", 0.5, -0.98);
@@ -138,8 +154,10 @@ class ForecastStartTest {
     }
 
     private static ForecastStep forecastStep(FittedModel model, double[] values) {
-        return Forecaster.forecastFromEnd(model, TestReadings.toTimedSeries(values, 3), 1, 0.9)
-                .steps()
-                .getFirst();
+        return forecastSteps(model, values, 1).getFirst();
+    }
+
+    private static List<ForecastStep> forecastSteps(FittedModel model, double[] values, int stepCount) {
+        return Forecaster.forecastFromEnd(model, TestReadings.toTimedSeries(values, 3), stepCount, 0.9).steps();
     }
 }

@@ -101,7 +101,7 @@ class FitMemoryTest {
                 .getFirst()
                 .getFirst();
 
-        assertThat(fit.error()).contains("MiB", "heap");
+        assertThat(fit.error()).contains("MiB", "heap", "on_gap => 'draw'");
     }
 
     @Test
