@@ -36,7 +36,8 @@ of its time, and some name reproduction scripts that are not in the repository. 
 ## Times and missing readings
 
 - [The time grid and missing readings](time-grid.md)
-- [Filling missing readings](gap-fill.md)
+- [Filling missing readings](gap-fill.md). **Superseded** as the default by [the likelihood](likelihood-on-chunks.md)
+- [The likelihood on a cluster's chunks](likelihood-on-chunks.md)
 
 ## Chunks and scheduling
 

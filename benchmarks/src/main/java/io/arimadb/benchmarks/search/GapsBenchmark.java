@@ -1,11 +1,11 @@
 package io.arimadb.benchmarks.search;
 
-import io.arimadb.model.readings.OnGap;
 import com.google.common.base.Ascii;
 import io.arimadb.benchmarks.BenchmarkCluster;
 import io.arimadb.benchmarks.Measurements;
 import io.arimadb.benchmarks.search.SearchClient.SearchResult;
 import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.readings.OnGap;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;

@@ -1,10 +1,10 @@
 package io.arimadb.benchmarks.search;
 
-import io.arimadb.model.readings.OnGap;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
 import io.arimadb.model.generator.SeriesSpec;
+import io.arimadb.model.readings.OnGap;
 import io.arimadb.storage.KeyRangeSet;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -105,7 +105,8 @@ public record SearchClient(Connection connection, String table, long keyStep) {
         long bytesRedistributed = 0;
         long snapshotVersion = 0;
         long startNanos = System.nanoTime();
-        try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM arima_fit(?, ?, ?%s)".formatted(onGap == OnGap.DEFAULT ? "" : ", on_gap => '" + onGap + "'"))) {
+        try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM arima_fit(?, ?, ?%s)"
+                .formatted(onGap == OnGap.DEFAULT ? "" : ", on_gap => '" + onGap + "'"))) {
             statement.setString(1, table);
             statement.setString(2, column);
             statement.setString(3, orders);

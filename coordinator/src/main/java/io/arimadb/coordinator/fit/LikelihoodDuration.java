@@ -5,7 +5,7 @@ import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.solver.SolverCost;
 import java.util.List;
 
-/** Tells the user of a search that its missing readings will make it slow. */
+/** Tells the user of a search that its missing readings will make it slow. See journal/likelihood-on-chunks.md. */
 final class LikelihoodDuration {
     private static final double SECONDS_PER_MINUTE = 60;
 

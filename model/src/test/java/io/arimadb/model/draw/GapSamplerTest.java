@@ -33,7 +33,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GapSamplerTest {
     private static final int ROW_COUNT = 10_000;
@@ -567,7 +566,11 @@ class GapSamplerTest {
     }
 
     private static Bias measureBias(
-            Order order, boolean includeMean, int seedCount, IntFunction<double[]> series, IntFunction<IntPredicate> masks) {
+            Order order,
+            boolean includeMean,
+            int seedCount,
+            IntFunction<double[]> series,
+            IntFunction<IntPredicate> masks) {
         double[] errorSums = new double[order.getCoefficientCount() + 1];
         double varianceRatioSum = 0;
         for (int seed = 1; seed <= seedCount; seed++) {

@@ -105,7 +105,9 @@ class ForecastStartTest {
 
         // The phases are independent, so the gap changes only its own.
         assertThat(IntStream.range(0, 336)
-                        .filter(i -> Math.abs(steps.get(i).forecast() - expected.get(i).forecast()) > 1e-9))
+                        .filter(i -> Math.abs(steps.get(i).forecast()
+                                        - expected.get(i).forecast())
+                                > 1e-9))
                 .containsExactly(Math.floorMod(344 - values.length, 336));
     }
 
@@ -158,6 +160,7 @@ class ForecastStartTest {
     }
 
     private static List<ForecastStep> forecastSteps(FittedModel model, double[] values, int stepCount) {
-        return Forecaster.forecastFromEnd(model, TestReadings.toTimedSeries(values, 3), stepCount, 0.9).steps();
+        return Forecaster.forecastFromEnd(model, TestReadings.toTimedSeries(values, 3), stepCount, 0.9)
+                .steps();
     }
 }

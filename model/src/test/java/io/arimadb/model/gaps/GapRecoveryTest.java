@@ -33,8 +33,10 @@ class GapRecoveryTest {
 
         FittedModel actual = fitOrder("(1,1,0)", values, row -> row >= 10_000 && row < 10_000 + gapLength);
 
-        assertThat(actual.coefficients()).containsExactly(expected.coefficients(), within(expected.standardErrors()[0]));
-        assertThat(actual.getResidualVariance() / expected.getResidualVariance()).isCloseTo(1, within(0.02));
+        assertThat(actual.coefficients())
+                .containsExactly(expected.coefficients(), within(expected.standardErrors()[0]));
+        assertThat(actual.getResidualVariance() / expected.getResidualVariance())
+                .isCloseTo(1, within(0.02));
     }
 
     @ParameterizedTest
@@ -62,7 +64,9 @@ class GapRecoveryTest {
 
     @Test
     void gapOfBillionsOfReadingsGetsFewRows() {
-        long[] keys = IntStream.range(0, 2000).mapToLong(row -> row + (row < 1000 ? 0 : 1L << 40)).toArray();
+        long[] keys = IntStream.range(0, 2000)
+                .mapToLong(row -> row + (row < 1000 ? 0 : 1L << 40))
+                .toArray();
 
         PreparedSeries series =
                 prepareSeries(new Readings(keys, TestSeries.simulateAr1(2000, 1), 2000), Order.of(1, 0, 0));
@@ -72,11 +76,16 @@ class GapRecoveryTest {
 
     private static FittedModel fitOrder(String orderText, double[] values, IntPredicate isMissing) {
         Order order = Order.parse(orderText);
-        long[] keys = IntStream.range(0, values.length).filter(isMissing.negate()).asLongStream().toArray();
-        Readings readings =
-                new Readings(keys, Arrays.stream(keys).mapToDouble(key -> values[(int) key]).toArray(), keys.length);
+        long[] keys = IntStream.range(0, values.length)
+                .filter(isMissing.negate())
+                .asLongStream()
+                .toArray();
+        Readings readings = new Readings(
+                keys, Arrays.stream(keys).mapToDouble(key -> values[(int) key]).toArray(), keys.length);
         return new SequentialSeries(
-                        prepareSeries(readings, order), ChunkBoundaries.ofDefaultSize(keys, keys.length), FitOptions.DEFAULT)
+                        prepareSeries(readings, order),
+                        ChunkBoundaries.ofDefaultSize(keys, keys.length),
+                        FitOptions.DEFAULT)
                 .fitOrder(order);
     }
 
