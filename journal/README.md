@@ -30,6 +30,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [One pass for slow MA roots](one-pass.md)
 - [Handing states from chunk to chunk](state-handoff.md). **Superseded in part** by [seasonal seeding](seasonal-seeding.md)
 - [The row filter](row-filter.md)
+- [The gap solver](gap-solver.md)
 - [Seasonal searches on long series](seasonal-seeding.md)
 - [Compilation and warm-up](jit-compilation.md)
 

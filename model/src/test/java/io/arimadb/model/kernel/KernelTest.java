@@ -1,11 +1,11 @@
 package io.arimadb.model.kernel;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.NarrowVectors;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
@@ -16,7 +16,6 @@ import io.arimadb.model.summary.Differencing;
 import io.arimadb.model.summary.FirstLevelSums;
 import io.arimadb.model.summary.SeriesSummary;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,18 +82,9 @@ class KernelTest {
     @ParameterizedTest
     @ValueSource(ints = {16, 32})
     void narrowerVectorsGiveIdenticalBits(int vectorBytes) throws IOException {
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "--add-modules=jdk.incubator.vector",
-                        "-XX:MaxVectorSize=" + vectorBytes,
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        KernelTest.class.getName())
-                .redirectErrorStream(true)
-                .start();
         int expectedBytes = Math.min(vectorBytes, VectorKernel.SPECIES.vectorByteSize());
         int expectedHash = hashResults(KernelKind.SCALAR);
-        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        assertThat(NarrowVectors.runMain(KernelTest.class, vectorBytes))
                 .contains(List.of(expectedBytes, expectedHash, expectedHash).toString());
     }
 

@@ -1,15 +1,14 @@
 package io.arimadb.model.likelihood.solver;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.model.NarrowVectors;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.likelihood.filter.FilterBits;
 import io.arimadb.model.likelihood.filter.FilterCase;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.LocalSeries;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,17 +21,8 @@ class SolverVectorWidthTest {
     @ParameterizedTest
     @ValueSource(ints = {16, 32})
     void narrowerVectorsGiveIdenticalBits(int vectorBytes) throws IOException {
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "--add-modules=jdk.incubator.vector",
-                        "-XX:MaxVectorSize=" + vectorBytes,
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        SolverVectorWidthTest.class.getName())
-                .redirectErrorStream(true)
-                .start();
         int expectedBytes = Math.min(vectorBytes, ChunkValues.SPECIES.vectorByteSize());
-        assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        assertThat(NarrowVectors.runMain(SolverVectorWidthTest.class, vectorBytes))
                 .contains(List.of(expectedBytes, hashResults(), FilterBits.hashResults())
                         .toString());
     }
