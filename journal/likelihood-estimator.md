@@ -35,6 +35,8 @@ A cell is batches / gradient evaluations for the whole search, nested orders and
 | The filled series' Hessian, unchanged | 78, 138 | 70, 137 | 165, 242 | 11 |
 | Finite differences at every step | 124, 161 | 124, 158 | 161, 237 | 21 |
 
+On 1e7 rows with 1% missing, 44 of 45 plain orders on four generated series took 1 to 15 evaluations. A (3,1,2) on a simulated (2,1,1) took 97, along a valley.
+
 All but the last fall back to differences after `k + 1` steps that fail to halve their predecessor, and halve that allowance each time.
 With 1% missing, 19 of the 74 evaluations on vic_elec are final Hessians. Computing standard errors on demand would save them, but a stored
 model has no rows, and without that Hessian nothing shows that a small quasi-Newton step means convergence.
@@ -66,6 +68,8 @@ The survey compares standard errors with central differences over 1e-13 in compe
 | A shorter step of the mean. I took the error for truncation | Still 2% on trends: it was now rounding |
 | Central steps of 1e-4 where the curvature is below 1e-4 | Valleys fell to about 1% |
 | **Also steps of `1e-7 cosh(u)`, and a long central step of the mean alone,** in which the gradient is quadratic | At most 0.24% in the same cases |
+
+A later survey of 960 seasonal fits found one more, 9% off: a (1,1,1)(0,1,1)[12] whose AR and MA roots cancel at -0.995, on a series with huge level shifts. It is not fixed.
 
 Forward differences were also too coarse for the reference: with two roots next to 1, its answer changed by 33% with the step.
 

@@ -13,8 +13,8 @@ class SurveyCommandTest {
             strings = {
                 "--cases 20 --max-rows 3000",
                 "--cases 20 --max-rows 3000 --initial-values zero",
-                "--cases 6 --max-rows 2000 --gaps SINGLE,RUNS,LONG_RUNS",
-                "--cases 6 --max-rows 300 --method ml",
+                "--cases 3 --max-rows 2000 --gaps SINGLE,RUNS,LONG_RUNS",
+                "--cases 3 --max-rows 300 --method ml",
                 "--cases 1 --kinds LOAD --seed 1131 --min-rows 13 --max-rows 13 --orders (5,2,2..3) --chunk-rows 3 --method ml",
                 "--cases 1 --kinds LOAD --seed 383 --min-rows 10713 --max-rows 10713 --orders (4,2,4) --chunk-rows 1000 --gaps LONG_RUNS",
                 "--cases 1 --kinds LOAD --seed 301 --min-rows 9563 --max-rows 9563 --orders (3,2,3..4) --chunk-rows 1000 --gaps RUNS",

@@ -1,9 +1,8 @@
 package io.arimadb.model.likelihood;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.LagPolynomials;
+import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Polynomial;
 import java.util.Arrays;
@@ -25,17 +24,16 @@ public final class ExpandedModel {
     private static final int MA_SIGN = 1;
 
     private final Order order;
+    private final ModelSpec spec;
     private final DD[] coefficients;
     private final DD[] differencing;
     private final DD[] arWeights;
     private final DD[] integratedArWeights;
     private final DD[] maWeights;
 
-    /** {@code coefficients} has the layout of {@link Order}. */
+    /** {@code coefficients} has the layout of {@link ModelSpec}. */
     public ExpandedModel(Order order, DD[] coefficients) {
-        int meanCount = coefficients.length - order.getCoefficientCount();
-        checkArgument(
-                meanCount == 0 || meanCount == 1, "order %s cannot have %s coefficients", order, coefficients.length);
+        spec = ModelSpec.inferLayout(order, coefficients.length);
         this.order = order;
         this.coefficients = coefficients.clone();
         differencing = DoubleDoubles.fromDoubles(LagPolynomials.expandDifferencing(order));
@@ -79,11 +77,11 @@ public final class ExpandedModel {
     }
 
     public boolean hasMean() {
-        return coefficients.length > order.getCoefficientCount();
+        return spec.hasMean();
     }
 
     public DD getMean() {
-        return hasMean() ? coefficients[coefficients.length - 1] : DD.ZERO;
+        return hasMean() ? coefficients[spec.getRegressorOffset()] : DD.ZERO;
     }
 
     /** Returns {@code k}. */
@@ -106,7 +104,7 @@ public final class ExpandedModel {
         writeFactorGradients(order.getArPolynomials(), AR_SIGN, totalByAr, gradient);
         writeFactorGradients(order.getMaPolynomials(), MA_SIGN, byMa, gradient);
         if (hasMean()) {
-            gradient[gradient.length - 1] = byMean;
+            gradient[spec.getRegressorOffset()] = byMean;
         }
         return gradient;
     }

@@ -126,6 +126,16 @@ class LikelihoodEstimatorTest {
         assertThat(model.getResidualVariance()).isCloseTo(1, within(0.02));
     }
 
+    /** Without the filled series' minimum and Hessian, or with a Hessian for each step, the pass count would be higher. */
+    @Test
+    void ordinaryOrderTakesFewSteps() {
+        FittedModel model =
+                fitReadings(removeRuns(simulateOrder("(2,1,0)", 50_000), 500, 1, 8), "(2,1,0)", FitOptions.DEFAULT, 1);
+
+        assertThat(model.iterationCount()).isBetween(1, 4);
+        assertThat(model.passCount()).isEqualTo(model.iterationCount() + 2);
+    }
+
     @Test
     void zeroStartReachesTheSameMaximum() {
         double[] readings = removeRuns(simulateOrder("(1,1,1)", 3000), 100, 2, 6);
