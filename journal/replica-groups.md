@@ -27,6 +27,21 @@ substitute, and the blocks of earlier releases with one rule.
 Workers without a zone form one zone. As zones of their own, three workers that were added without `--zone` at one site would form a group, and that site's loss would lose
 rows. The cost is that the first labeled worker of a cluster is due a replica of every block, which is why moves wait for 30 s of unchanged groups.
 
+## Measured
+
+Twelve tables of 100,000 rows in 156 blocks, on local processes; one run. The loss share is that of all three-worker losses that destroy a block. The sets were counted from the files.
+
+| Step | Workers | Replica sets | Loss share | Disks, kB |
+|---|---|---|---|---|
+| Release 0.5.2, new | 12 | 4 | 1.8% | 1,825 to 1,906 |
+| It adds nine workers and decommissions seven | 14 | 45 | 12.4% | 0 to 3,149 |
+| Upgraded, 34 s later | 14 | 8 | 2.2% | 1,240 to 2,403 |
+| Another 20 s later, after balancing | 14 | 8 | 2.2% | 1,572 to 1,618 |
+| Restarted in zones of 5, 5 and 4 workers, 54 s later | 14 | 5 | 1.4% | 1,852 to 1,882; four workers 762 to 1,113 |
+
+The last row shows a limit. Each zone stores a full copy, so the four-worker zone sets the maximum, and the two pairs that share a position hold about half of it each. Evening
+them out would need groups that share workers, and would not lower the maximum. Decommissioning one whole group of twelve workers gave 20 sets in 0.5.2, and gives 3.
+
 ## The outage of a zone
 
 | Option | Outcome |
@@ -38,8 +53,14 @@ rows. The cost is that the first labeled worker of a cluster is due a replica of
 A worker leaves its group only while at least half of its zone is up. Otherwise the first worker to return from an outage would be its zone's
 only member, and the cluster would become one group around it.
 
+In seven losses of the leader's zone with six workers, the longest pause was 2.6 s for a write and 4.8 s for a search ([the table](../docs/replication.md#losing-a-zone)).
+All 1,679 acknowledged rows remained, and every search had the same bits. Blocks were back on their sets 4 to 21 s after the zone was started again.
+
 Spares alone cannot keep a block out of a single zone. If the links to both other sites are slow, every hedge ends at a local worker. So a spare is
 first taken from the same zone, and the commit checks the result. It demands two zones and not three, because one stalled disk in a small zone would otherwise stop all commits.
+
+The first simulation reported that repair used the disk reserve in 21 of 100 seeds. The simulated workers had ignored `keeps_disk_reserve`, which real ones
+enforce, and the planner's free space is up to a heartbeat old. With that check in the simulated workers, no seed fails.
 
 ## Even disks
 

@@ -1,5 +1,7 @@
 package io.arimadb.testing;
 
+import java.util.stream.Stream;
+
 import io.arimadb.cli.Main;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.InvalidInputException;
@@ -73,8 +75,8 @@ public final class CheckCommand implements Callable<Integer> {
             names = "--faults",
             split = ",",
             paramLabel = "KIND",
-            description = "Faults of the local cluster: ${COMPLETION-CANDIDATES} (default: all).")
-    List<FaultKind> faultKinds = List.of(FaultKind.values());
+            description = "Faults of the local cluster: ${COMPLETION-CANDIDATES} (default: all, but without zone for --installation).")
+@Nullable List<FaultKind> faultKinds;
 
     @Option(
             names = "--installation",
@@ -114,8 +116,11 @@ public final class CheckCommand implements Callable<Integer> {
 
     /** Returns whether all runs have passed. */
     private boolean checkLocalClusters(WorkloadOptions options) throws SQLException, IOException {
-        for (FaultOptions faults :
-                new FaultOptions(faultKinds, workerCount, installation, chunkRows).splitByCluster()) {
+        // Releases up to 0.5.2 have no zones.
+        List<FaultKind> kinds = faultKinds != null
+                ? faultKinds
+                : Stream.of(FaultKind.values()).filter(kind -> installation == null || kind != FaultKind.ZONE).toList();
+        for (FaultOptions faults : new FaultOptions(kinds, workerCount, installation, chunkRows).splitByCluster()) {
             if (!printVerdict(FaultRun.checkLocalCluster(options, faults))) {
                 return false;
             }

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.catalog;
 
+import java.util.Set;
+
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static io.arimadb.coordinator.catalog.CatalogFixture.SCHEMA;
 import static io.arimadb.coordinator.catalog.CatalogFixture.assertRefused;
@@ -217,6 +219,20 @@ class CatalogStateMachineTest {
                 ErrorCode.WORKER_DECOMMISSIONED,
                 "worker 3",
                 CatalogCommands.replaceDiskId(third, "new-disk", "moved-disk"));
+    }
+
+    @Test
+    void zonesAndReplicaGroupsSurviveASnapshot() {
+        NodeAddress address = new NodeAddress("zoned", 1);
+        long workerId = catalog.execute(CatalogCommands.registerWorker(address, "east", "zoned-disk"));
+        assertThat(catalog.execute(CatalogCommands.registerWorker(address, "west", "zoned-disk"))).isEqualTo(workerId);
+        GroupAssignment groups = new GroupAssignment(List.of(List.of(3, 1), List.of(2, 5)), Set.of(4));
+        catalog.execute(CatalogCommands.assignGroups(groups));
+
+        CatalogState restored = CatalogCodec.decodeState(CatalogCodec.encodeState(catalog.read()));
+
+        assertThat(restored.findWorker((int) workerId)).map(WorkerEntry::zone).hasValue("west");
+        assertThat(restored.getGroupAssignment()).isEqualTo(groups);
     }
 
     @Test

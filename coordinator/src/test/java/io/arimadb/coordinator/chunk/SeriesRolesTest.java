@@ -1,0 +1,59 @@
+package io.arimadb.coordinator.chunk;
+
+import io.arimadb.coordinator.membership.Membership;
+import io.arimadb.rpc.NodeAddress;
+import java.util.stream.IntStream;
+import java.util.Set;
+import io.arimadb.rpc.WorkerDirectory;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.arimadb.rpc.proto.ChunkId;
+import java.util.List;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.rpc.RpcChannels;
+import com.google.common.reflect.Reflection;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.rpc.block.BlockMessages;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class SeriesRolesTest {
+    /** The zone of each worker, from id 1. */
+    private static final String ZONES = "aaaaaabb";
+
+    private final List<WorkerStatus> statuses = IntStream.rangeClosed(1, ZONES.length())
+            .mapToObj(id -> new WorkerStatus(
+                    id, new NodeAddress("127.0.0.1", id), getZone(id), true, false, 1, 1, 0, List.of()))
+            .toList();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void standbyIsInAnotherZoneThanThePrimary(boolean isClustered) {
+        List<Chunk> chunks = IntStream.range(0, 24)
+                .mapToObj(index -> createChunk(index, isClustered ? List.of(1, 2, 7) : List.of()))
+                .toList();
+        WorkerSet workers = new WorkerSet(
+                Reflection.newProxy(Membership.class, (_, _, _) -> statuses),
+                new WorkerDirectory(new RpcChannels(null)).getScheduler().getHealth(),
+                Set.of());
+
+        new SeriesRoles(workers, _ -> 1, 3).assignRoles(chunks);
+
+        assertThat(chunks).allMatch(chunk -> !getZone(chunk.standbyWorkerId).equals(getZone(chunk.primaryWorkerId)));
+    }
+
+    /** The chunk starts with a standby in its primary's zone, as after a change of zones. */
+    private static Chunk createChunk(int index, List<Integer> replicaIds) {
+        Chunk chunk = new Chunk(ChunkId.newBuilder()
+                .setInterval(BlockMessages.toMessage(new KeyRange(index, index)))
+                .build());
+        chunk.storedRowCount = 1;
+        chunk.replicaIds = replicaIds;
+        chunk.primaryWorkerId = 1;
+        chunk.standbyWorkerId = 2;
+        return chunk;
+    }
+
+    private static String getZone(int workerId) {
+        return ZONES.substring(workerId - 1, workerId);
+    }
+}
