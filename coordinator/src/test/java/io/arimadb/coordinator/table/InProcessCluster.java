@@ -100,7 +100,7 @@ public final class InProcessCluster implements AutoCloseable {
         startWorker(workerId, 0);
     }
 
-    /** Starts a stopped worker and waits until it is live. */
+    /** Starts a stopped worker, and waits until it is live and knows the addresses of its peers. */
     public void startWorker(int workerId, long diskBudgetBytes) {
         PausableLink link = links.get(workerId - 1);
         Worker worker = Worker.start(new WorkerConfig(
@@ -116,7 +116,7 @@ public final class InProcessCluster implements AutoCloseable {
                 0));
         link.setTargetPort(worker.getPort());
         runningWorkers.put(workerId, worker);
-        waitUntil(() -> membership.isLive(workerId));
+        waitUntil(() -> membership.isLive(workerId) && worker.isJoined());
     }
 
     /** Stops a worker and waits until the coordinator has noticed. */
