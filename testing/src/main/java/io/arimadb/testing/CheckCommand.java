@@ -1,7 +1,5 @@
 package io.arimadb.testing;
 
-import java.util.stream.Stream;
-
 import io.arimadb.cli.Main;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.InvalidInputException;
@@ -19,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,8 +74,10 @@ public final class CheckCommand implements Callable<Integer> {
             names = "--faults",
             split = ",",
             paramLabel = "KIND",
-            description = "Faults of the local cluster: ${COMPLETION-CANDIDATES} (default: all, but without zone for --installation).")
-@Nullable List<FaultKind> faultKinds;
+            description =
+                    "Faults of the local cluster: ${COMPLETION-CANDIDATES} (default: all, but without zone for --installation).")
+    @Nullable
+    List<FaultKind> faultKinds;
 
     @Option(
             names = "--installation",
@@ -119,7 +120,9 @@ public final class CheckCommand implements Callable<Integer> {
         // Releases up to 0.5.2 have no zones.
         List<FaultKind> kinds = faultKinds != null
                 ? faultKinds
-                : Stream.of(FaultKind.values()).filter(kind -> installation == null || kind != FaultKind.ZONE).toList();
+                : Stream.of(FaultKind.values())
+                        .filter(kind -> installation == null || kind != FaultKind.ZONE)
+                        .toList();
         for (FaultOptions faults : new FaultOptions(kinds, workerCount, installation, chunkRows).splitByCluster()) {
             if (!printVerdict(FaultRun.checkLocalCluster(options, faults))) {
                 return false;

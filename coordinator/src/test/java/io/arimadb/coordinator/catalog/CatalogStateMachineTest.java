@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.catalog;
 
-import java.util.Set;
-
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static io.arimadb.coordinator.catalog.CatalogFixture.SCHEMA;
 import static io.arimadb.coordinator.catalog.CatalogFixture.assertRefused;
@@ -22,6 +20,7 @@ import io.arimadb.storage.KeyRangeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -225,7 +224,8 @@ class CatalogStateMachineTest {
     void zonesAndReplicaGroupsSurviveASnapshot() {
         NodeAddress address = new NodeAddress("zoned", 1);
         long workerId = catalog.execute(CatalogCommands.registerWorker(address, "east", "zoned-disk"));
-        assertThat(catalog.execute(CatalogCommands.registerWorker(address, "west", "zoned-disk"))).isEqualTo(workerId);
+        assertThat(catalog.execute(CatalogCommands.registerWorker(address, "west", "zoned-disk")))
+                .isEqualTo(workerId);
         GroupAssignment groups = new GroupAssignment(List.of(List.of(3, 1), List.of(2, 5)), Set.of(4));
         catalog.execute(CatalogCommands.assignGroups(groups));
 

@@ -1,20 +1,21 @@
 package io.arimadb.coordinator.chunk;
 
-import io.arimadb.coordinator.membership.Membership;
-import io.arimadb.rpc.NodeAddress;
-import java.util.stream.IntStream;
-import java.util.Set;
-import io.arimadb.rpc.WorkerDirectory;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.arimadb.rpc.proto.ChunkId;
-import java.util.List;
-import io.arimadb.coordinator.membership.WorkerStatus;
-import io.arimadb.rpc.RpcChannels;
-import com.google.common.reflect.Reflection;
-import io.arimadb.storage.KeyRange;
-import io.arimadb.rpc.block.BlockMessages;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.arimadb.coordinator.membership.Membership;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.storage.KeyRange;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeriesRolesTest {
     /** The zone of each worker, from id 1. */

@@ -1,16 +1,17 @@
 package io.arimadb.rpc.scheduler;
 
-import java.util.stream.IntStream;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Futures;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.RpcCalls;
 import java.time.Duration;
 import java.util.List;
-import com.google.common.util.concurrent.Futures;
-import io.arimadb.rpc.RpcCalls;
 import java.util.Random;
-import io.arimadb.common.ErrorCode;
-import io.arimadb.common.ArimadbException;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class QuorumJobTest {
     private final Scheduler scheduler =
@@ -34,7 +35,8 @@ class QuorumJobTest {
                                 workerId,
                                 workerId % 3,
                                 () -> failingIds.contains(workerId)
-                                        ? Futures.immediateFailedFuture(new ArimadbException(ErrorCode.UNAVAILABLE, "down"))
+                                        ? Futures.immediateFailedFuture(
+                                                new ArimadbException(ErrorCode.UNAVAILABLE, "down"))
                                         : Futures.immediateFuture(workerId)))
                         .toList(),
                 3,

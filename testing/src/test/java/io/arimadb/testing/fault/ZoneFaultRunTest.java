@@ -1,15 +1,16 @@
 package io.arimadb.testing.fault;
 
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import io.arimadb.testing.history.Verdict;
-import java.util.List;
-import java.sql.SQLException;
-import io.arimadb.cli.cluster.ClusterOptions;
-import io.arimadb.testing.history.WorkloadOptions;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.testing.history.Verdict;
+import io.arimadb.testing.history.WorkloadOptions;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /** One seeded round of {@code bin/arimadb check --faults zone}. */
 @Tag("process")
