@@ -3,7 +3,7 @@
 **Problem.** The [row filter](row-filter.md) costs the square of the longest lag `r` for every row. For `(2,0,1)(1,0,1)[48](0,1,1)[336]`, the
 *weekly order* below, a prototype in C took 89 µs a row, or 5 s for each evaluation of three years of half hours. A second prototype paid `14 r^2` only for each
 missing reading. But it had only the CSS start, could not be chunked at a root near the bound, and failed at the opposite bound.
-[The lagged iteration](../docs/iteration.md) describes the result.
+[The lagged iteration](../docs/iteration.md#the-gap-solver) describes the result.
 
 ## One least-squares problem for all starts
 
