@@ -83,7 +83,7 @@ final class SearchRows {
                 failure == null ? null : ErrorCode.valueOf(failure.getErrorCode()),
                 failure == null ? null : failure.getErrorMessage(),
                 isComplete ? () -> getResult(fitId) : null,
-                isComplete ? () -> RANKS_BY_SEARCH.computeIfAbsent(search, _ -> computeRanks())[getIndex(fitId)] : null,
+                isComplete ? () -> getRanks()[getIndex(fitId)] : null,
                 toInstant(search.submittedMicros()),
                 // The two times can come from different coordinators' clocks.
                 outcome == null ? null : toInstant(Math.max(search.submittedMicros(), outcome.getFinishedMicros())));
@@ -101,6 +101,12 @@ final class SearchRows {
                         Order.parse(search.getOrder(fitId)),
                         StoredFits.parseOutcome(
                                 requireNonNull(search.outcomesByFitId().get(fitId)))));
+    }
+
+    /** Only a miss takes a lock, under which concurrent listings wait for one computation. */
+    private int[] getRanks() {
+        int[] ranks = RANKS_BY_SEARCH.get(search);
+        return ranks == null ? RANKS_BY_SEARCH.computeIfAbsent(search, _ -> computeRanks()) : ranks;
     }
 
     private int[] computeRanks() {

@@ -6,7 +6,6 @@ import io.arimadb.model.readings.TimeGrid;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
-import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
@@ -38,36 +37,28 @@ record ClockShifts(long[] keys, long[] phases, long period, ZoneId zone) {
         return Math.min(grid.getNominalStep(), MICROS_PER_DAY);
     }
 
-    /** Returns the first key after a clock change that the rows follow and {@code zone} lacks, or the reverse. */
-    OptionalLong findShiftedKey() {
+    /** Returns whether the rows follow a clock change that {@code zone} lacks, or the reverse. */
+    boolean followsOtherZone() {
         long median = GridPhase.measure(phases, period).median();
-        if (Arrays.stream(phases).allMatch(phase -> getDistance(phase, median) < MIN_SHIFTED_OFFSET)) {
-            return OptionalLong.empty();
-        }
-        return OtherZones.listZones()
-                .flatMapToLong(other -> findShiftedKey(other).stream())
-                .min();
+        return Arrays.stream(phases).anyMatch(phase -> getDistance(phase, median) >= MIN_SHIFTED_OFFSET)
+                && OtherZones.listZones().anyMatch(this::followsZone);
     }
 
     /** Returns whether the rows keep their phase in UTC across a clock change of {@code zone}. */
     boolean followsUtc() {
-        return findShiftedKey(ZoneOffset.UTC).isPresent();
+        return followsZone(ZoneOffset.UTC);
     }
 
     /**
      * Two clocks are usually a constant apart. The rows follow {@code other} if on its clock most of them are within half of the clock change
      * from one phase, both among the rows with that difference and among the others.
      */
-    private OptionalLong findShiftedKey(ZoneId other) {
+    private boolean followsZone(ZoneId other) {
         long[] differences = Arrays.stream(keys)
                 .map(key -> TimeGrid.toLocalKey(key, other) - TimeGrid.toLocalKey(key, zone))
                 .toArray();
-        OptionalLong firstChangedKey = IntStream.range(1, keys.length)
-                .filter(row -> differences[row] != differences[0])
-                .mapToLong(row -> keys[row])
-                .findFirst();
-        if (firstChangedKey.isEmpty()) {
-            return firstChangedKey;
+        if (Arrays.stream(differences).allMatch(difference -> difference == differences[0])) {
+            return false;
         }
         long usualDifference = KeySample.findMode(Arrays.stream(differences));
         long[] usualPhases = selectPhases(differences, difference -> difference == usualDifference);
@@ -78,9 +69,7 @@ record ClockShifts(long[] keys, long[] phases, long period, ZoneId zone) {
                 .min()
                 .orElseThrow();
         long median = GridPhase.measure(usualPhases, period).median();
-        return isMostlyNear(changedPhases, median, tolerance) && isMostlyNear(usualPhases, median, tolerance)
-                ? firstChangedKey
-                : OptionalLong.empty();
+        return isMostlyNear(changedPhases, median, tolerance) && isMostlyNear(usualPhases, median, tolerance);
     }
 
     /** Returns phases on a clock that is {@code differences} ahead. */

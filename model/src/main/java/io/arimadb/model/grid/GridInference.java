@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
@@ -176,14 +175,10 @@ public final class GridInference {
     private void checkZone(GridFitter fitter, TimeGrid grid) {
         long[] keys = fitter.keys();
         boolean followsClock = grid.kind().countsMonths() || GridFitter.followsLocalClock(grid.step());
-        OptionalLong shiftedKey = followsClock ? ClockShifts.ofGrid(keys, grid).findShiftedKey() : OptionalLong.empty();
-        if (shiftedKey.isEmpty() && isConsecutive && grid.getNominalStep() < keysPerDay) {
-            shiftedKey = findShiftedSchedule(grid);
-        }
-        if (shiftedKey.isPresent()) {
+        if ((followsClock && ClockShifts.ofGrid(keys, grid).followsOtherZone())
+                || (isConsecutive && grid.getNominalStep() < keysPerDay && hasShiftedSchedule(grid))) {
             throw createZoneException(
-                    "the times move with a clock change before %s, which time zone %s does not have"
-                            .formatted(columns.formatKey(shiftedKey.getAsLong()), formatZone()),
+                    "the times follow the clock changes of another time zone than " + formatZone(),
                     "time_interval and time_origin to move each row to the nearest time of that grid");
         }
         if (options.isZoneDeclared()) {
@@ -207,17 +202,17 @@ public final class GridInference {
     }
 
     /** Checks the times of day at which the rows resume, such as the start of office hours. */
-    private OptionalLong findShiftedSchedule(TimeGrid grid) {
+    private boolean hasShiftedSchedule(TimeGrid grid) {
         int count = (int) Math.min(rows.keyCount(), ScheduleInference.MAX_ROW_COUNT);
         long[] startKeys = ScheduleInference.findRunStartKeys(
                 grid,
                 reader.readKeys(List.of(new KeySample.Window(rows.keyCount() - count, count)))
                         .getFirst());
         if (startKeys.length < ScheduleInference.MAX_CYCLE_COUNT) {
-            return OptionalLong.empty();
+            return false;
         }
         ClockShifts shifts = ClockShifts.ofTimesOfDay(startKeys, columns.zone());
-        return shifts.followsUtc() ? OptionalLong.empty() : shifts.findShiftedKey();
+        return !shifts.followsUtc() && shifts.followsOtherZone();
     }
 
     private String formatZone() {
