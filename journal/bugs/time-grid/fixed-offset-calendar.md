@@ -1,5 +1,7 @@
 # Weekdays and month ends in a fixed zone got a wrong grid
 
+**Closed** by [declared time grids](../../declared-time-grids.md), which replace the fix below. The zone is an argument of the fit, and no offset is inferred.
+
 Case `analyst_fixed_offset_calendar.py`, found by a model that tested the analyst's functions.
 
 **Symptom.** For local midnights in Brisbane, weekends were drawn and forecast, and month ends became 1 March and 1 May.

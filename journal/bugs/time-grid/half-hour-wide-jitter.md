@@ -1,5 +1,7 @@
 # Midnights with wide jitter were forecast on the previous date
 
+**Closed** by [declared time grids](../../declared-time-grids.md), which replace the fix below. The half-hour priors are gone: the fit has a zone, in which midnight is the roundest time, and such rows are refused in a UTC session.
+
 Case `grid_half_hour_wide_jitter`, a regression of 0.5.1. Found by a model testing [the previous fix](jitter-near-midnight.md).
 
 **Symptom.** Weekdays or month starts at midnight in Kolkata, Adelaide or St John's, up to 25 minutes early or late, were forecast at 23:30 of the day before.

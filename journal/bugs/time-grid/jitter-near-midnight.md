@@ -1,5 +1,7 @@
 # Jittering times got another schedule
 
+**Closed** by [declared time grids](../../declared-time-grids.md), which replace the fix below. Jitter of over a tenth of the interval is refused, and rows that jitter around 23:59 need `time_origin`.
+
 No script. Found by a model fixing the time grid, and by one testing that fix on 500 generated series.
 
 | Symptom | Cause | Fix |

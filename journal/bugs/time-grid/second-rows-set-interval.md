@@ -1,5 +1,7 @@
 # Second rows set the interval
 
+**Closed** by [declared time grids](../../declared-time-grids.md), which replace the fix below. The longest interval that fits wins, so `RowBursts` is gone. Over two rows for each reading need `time_interval`.
+
 Case: `second_rows_set_interval`. Found by a model testing the time grid. 1aa1bb47 has it too.
 
 Hourly readings, of which 40% had a second row one second later, got the interval `1 second`. Forecasts stepped by seconds, and the fit joined all rows,

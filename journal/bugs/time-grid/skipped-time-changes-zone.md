@@ -1,5 +1,7 @@
 # A daily series at 02:15 in New York got Chicago's zone
 
+**Closed** by [declared time grids](../../declared-time-grids.md), which replace the fix below. The zone is an argument of the fit, which also decides the case that remained.
+
 No case script. Noticed by a model testing the time grid.
 
 **Symptom.** The forecast for the day of the autumn clock change was an hour off, if the rows spanned more changes in spring than in autumn.

@@ -1,5 +1,7 @@
 # Local calendars in a timestamptz got wrong forecast times
 
+**Closed** by [declared time grids](../../declared-time-grids.md), which replace the fix below. Zones are no longer inferred, and rows that follow another zone are refused.
+
 No script. A model that tested forecasts saw hourly weekday rows of New York forecast on Saturdays, and jittering quarter ends of Auckland a day early.
 
 **Symptom.** Both were general. Of 206 combinations of a calendar and a jitter, each in 13 zones, 136 had wrong forecast times in some zone.
