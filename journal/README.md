@@ -36,7 +36,8 @@ of its time, and some name reproduction scripts that are not in the repository. 
 
 ## Times and missing readings
 
-- [The time grid and missing readings](time-grid.md)
+- [The time grid and missing readings](time-grid.md). **Superseded in part** by [declared time grids](declared-time-grids.md)
+- [Declared time grids](declared-time-grids.md)
 - [Filling missing readings](gap-fill.md). **Superseded** as the default by [the likelihood](likelihood-on-chunks.md)
 - [The likelihood on a cluster's chunks](likelihood-on-chunks.md)
 
@@ -88,6 +89,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 
 ## SQL and loading
 
+- [One description of each search option](search-options.md)
 - [Serving the PostgreSQL protocol](wire-protocol.md)
 - [Query engine](query-engine.md). **Superseded in part** by [query processes](query-processes.md) and [translation](query-translation.md)
 - [Translating queries](query-translation.md)
