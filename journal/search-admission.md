@@ -31,6 +31,7 @@ number of running searches, so a backlog lowers the throughput that would clear 
 | One call to a peer for a whole history. Cache the queue's comparison of snapshots, which had taken 40% of the leader's samples | Not separated from the load, which fell |
 | Estimate shared chunks from blocks instead of key ranges. No backoff for an evicted history | Passes of the largest table still took about 3 s, with 300 retries |
 | A worker runs all windows of a request. A worker that has evicted gets the means to build all chunks of that series | Passes took 0.8 to 2.7 s with 0 to 180 retries, beside ten other searches. The queue stayed short, although the likelihood had meanwhile become the default, with three times the passes |
+| A worker whose part exceeds its memory shares it with the other replicas | Before, one worker was saturated and four were half idle, with passes of 3 to 9 s on a saturated machine. A chunk moves to a new primary only once that has built it as a second copy, which full workers refuse |
 
 **Wrong guess.** Admission alone was expected to be enough. But the largest table nearly fills the memory by itself, so even one search evicts.
 

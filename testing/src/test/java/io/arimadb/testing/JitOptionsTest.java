@@ -17,7 +17,8 @@ class JitOptionsTest {
     private static final Pattern CLASS_PREFIX =
             Pattern.compile("CompileCommand=\\w+,((?!java\\.|com\\.sun\\.)[\\w.]+)\\*::");
 
-    private static final String GENERATED_PREFIX = "io.arimadb.model.kernel.GeneratedLoop";
+    /** A loop generator defines classes of this name in its own package, at run time. */
+    private static final String GENERATED_NAME = "GeneratedLoop";
 
     @Test
     void everyCompileCommandMatchesAClass() throws IOException {
@@ -30,13 +31,15 @@ class JitOptionsTest {
             CLASS_PREFIX.matcher(Files.readString(file)).results().forEach(match -> prefixes.add(match.group(1)));
         }
 
-        assertThat(prefixes).contains("io.arimadb.model.", GENERATED_PREFIX);
-        assertThat(prefixes)
-                .filteredOn(prefix -> !prefix.equals(GENERATED_PREFIX))
-                .allSatisfy(prefix -> assertThat(classNames).as(prefix).anyMatch(name -> name.startsWith(prefix)));
-        assertThat(RepositoryFiles.ROOT.resolve("model/src/main/java/io/arimadb/model/kernel/LoopGenerator.java"))
+        assertThat(prefixes).contains("io.arimadb.model.", "io.arimadb.model.kernel." + GENERATED_NAME);
+        for (String prefix : prefixes) {
+            Pattern expected = prefix.endsWith(GENERATED_NAME)
+                    ? Pattern.compile(Pattern.quote(prefix.replace(GENERATED_NAME, "")) + "\\w*LoopGenerator")
+                    : Pattern.compile(Pattern.quote(prefix) + ".*");
+            assertThat(classNames.stream().anyMatch(expected.asMatchPredicate())).as("a class matches %s", prefix).isTrue();
+        }
+        assertThat(RepositoryFiles.ROOT.resolve("model/src/main/java/io/arimadb/model/kernel/LoopCompiler.java"))
                 .content()
-                .contains("ClassDesc.of(Loop.class.getPackageName(), \"GeneratedLoop\")");
-        assertThat(classNames).contains("io.arimadb.model.kernel.Loop");
+                .contains('"' + GENERATED_NAME + '"');
     }
 }

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.chunk;
 
+import java.util.HashMap;
+import java.util.function.IntToDoubleFunction;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -222,8 +224,31 @@ final class ChunkPlacement {
         List<List<Integer>> candidates =
                 new ArrayList<>(Lists.transform(chunks, chunk -> listCandidates(chunk, workers, repeatsSummary)));
         spreadChunks(chunks, candidates, workers.getPlacementTargets());
-        return RunSplitter.assignWorkers(
-                chunks, candidates, id -> cluster.speeds().getCapacity(workers.getStatus(id)));
+        IntToDoubleFunction capacities = id -> cluster.speeds().getCapacity(workers.getStatus(id));
+        int[] workerIds = RunSplitter.assignWorkers(chunks, candidates, capacities);
+        Set<Integer> overfullIds = findOverfullWorkers(chunks, workerIds, workers);
+        if (overfullIds.isEmpty()) {
+            return workerIds;
+        }
+        // Such a worker rebuilds chunks on every pass, and no second copy has the room that a new primary would need.
+        for (int i = 0; i < workerIds.length; i++) {
+            List<Integer> replicaIds = chunks.get(i).replicaIds.stream().filter(workers::isPreferred).sorted().toList();
+            candidates.set(i, overfullIds.contains(workerIds[i]) && !replicaIds.isEmpty() ? replicaIds : List.of(workerIds[i]));
+        }
+        return RunSplitter.assignWorkers(chunks, candidates, capacities);
+    }
+
+    /** Returns the workers whose chunks exceed their memory. A worker's memory is 0 before its first heartbeat. */
+    private static Set<Integer> findOverfullWorkers(List<Chunk> chunks, int[] workerIds, WorkerSet workers) {
+        Map<Integer, Long> bytesByWorker = new HashMap<>();
+        for (int i = 0; i < workerIds.length; i++) {
+            bytesByWorker.merge(workerIds[i], (long) Double.BYTES * chunks.get(i).storedRowCount, Long::sum);
+        }
+        bytesByWorker.entrySet().removeIf(entry -> {
+            long memoryBytes = workers.getStatus(entry.getKey()).getMemoryBudgetBytes();
+            return memoryBytes == 0 || entry.getValue() <= memoryBytes;
+        });
+        return bytesByWorker.keySet();
     }
 
     /** Returns the workers that are equally good for the chunk, or none if any worker is. */
