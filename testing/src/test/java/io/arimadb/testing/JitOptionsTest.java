@@ -36,7 +36,9 @@ class JitOptionsTest {
             Pattern expected = prefix.endsWith(GENERATED_NAME)
                     ? Pattern.compile(Pattern.quote(prefix.replace(GENERATED_NAME, "")) + "\\w*LoopGenerator")
                     : Pattern.compile(Pattern.quote(prefix) + ".*");
-            assertThat(classNames.stream().anyMatch(expected.asMatchPredicate())).as("a class matches %s", prefix).isTrue();
+            assertThat(classNames.stream().anyMatch(expected.asMatchPredicate()))
+                    .as("a class matches %s", prefix)
+                    .isTrue();
         }
         assertThat(RepositoryFiles.ROOT.resolve("model/src/main/java/io/arimadb/model/kernel/LoopCompiler.java"))
                 .content()

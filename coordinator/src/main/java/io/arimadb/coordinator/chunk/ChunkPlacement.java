@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.chunk;
 
-import java.util.HashMap;
-import java.util.function.IntToDoubleFunction;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -13,6 +11,7 @@ import io.arimadb.rpc.proto.LoadedChunk;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -232,8 +232,13 @@ final class ChunkPlacement {
         }
         // Such a worker rebuilds chunks on every pass, and no second copy has the room that a new primary would need.
         for (int i = 0; i < workerIds.length; i++) {
-            List<Integer> replicaIds = chunks.get(i).replicaIds.stream().filter(workers::isPreferred).sorted().toList();
-            candidates.set(i, overfullIds.contains(workerIds[i]) && !replicaIds.isEmpty() ? replicaIds : List.of(workerIds[i]));
+            List<Integer> replicaIds = chunks.get(i).replicaIds.stream()
+                    .filter(workers::isPreferred)
+                    .sorted()
+                    .toList();
+            candidates.set(
+                    i,
+                    overfullIds.contains(workerIds[i]) && !replicaIds.isEmpty() ? replicaIds : List.of(workerIds[i]));
         }
         return RunSplitter.assignWorkers(chunks, candidates, capacities);
     }

@@ -30,12 +30,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A few missing or stray readings barely move a fit, its rank or its forecast. NaN marks a missing reading. */
+@Execution(ExecutionMode.CONCURRENT)
 class GapRobustnessTest {
     private static final int TRIAL_COUNT = 24;
     private static final int YEAR_LENGTH = 17_520;
