@@ -26,6 +26,10 @@ rows. The coordinator sends a season of rows to each chunk that has a gap in its
 **A mistake.** A read of all rows returned the series' own array, and the summary differenced it in place. Only the sequential fit of a series of one chunk went wrong.
 Reads now always copy.
 
+**Two crashes, found with small heaps.** A view stored a key for each filled row, so a chunk with 3.2 million missing readings ended a worker with a heap of 110 MB.
+A masked view now keeps only its readings' keys. And `rank` ran the dense row filter on the first rows, outside the memory budget, so 32 orders of period 2,016
+ended a coordinator with 512 MB. It now reserves memory, and uses the forecasts' filter, whose cost follows the number of missing readings.
+
 ## Forecasts
 
 R's `predict` starts its filter from the stationary distribution, even after a CSS fit. The forecasts started from zero residuals, and on 48 months with a seasonal MA

@@ -42,6 +42,7 @@ final class KalmanFilter {
     /** Stands for {@link #covariance} from a stationary start up to the first missing reading. */
     private @Nullable StartCovariance startCovariance;
 
+    private double lastVariance = 1;
     private int startRowCount;
     private int head;
     private int maxRank;
@@ -130,6 +131,7 @@ final class KalmanFilter {
         factorStartCovariance();
         List<double[]> columns = covariance.getColumns();
         if (columns.isEmpty() && !missing) {
+            lastVariance = 1;
             advanceState(value, value - prediction);
             return value - prediction;
         }
@@ -152,7 +154,13 @@ final class KalmanFilter {
             CovarianceFactor.addScaled(state, (value - prediction) / variance, gain);
         }
         covariance.compactColumns(maxRank, workLimited);
+        lastVariance = variance;
         return (value - prediction) / Math.sqrt(variance);
+    }
+
+    /** Returns the variance of the last prediction error of {@link #consumeValue}. */
+    double getLastVariance() {
+        return lastVariance;
     }
 
     /**
@@ -192,7 +200,7 @@ final class KalmanFilter {
     }
 
     private double consumeStartValue(StartCovariance start, double value, double error) {
-        double residual = error / Math.sqrt(start.getVariance());
+        lastVariance = start.getVariance();
         advanceState(value, 0);
         start.addCorrection(state, head, error);
         start.advanceRow();
@@ -200,7 +208,7 @@ final class KalmanFilter {
             Blocking.checkInterrupted();
             startCovariance = start.isNegligible() ? null : start;
         }
-        return residual;
+        return error / Math.sqrt(lastVariance);
     }
 
     private void factorStartCovariance() {

@@ -89,6 +89,11 @@ final class SegmentFilter {
         return consumePendingRows();
     }
 
+    /** As {@link KalmanFilter#getLastVariance}, after a reading that is not a lag. */
+    double getLastVariance() {
+        return getFilter().getLastVariance();
+    }
+
     /** As {@link KalmanFilter#skipRows}. */
     int skipRows(double[] values, int start, int end) {
         int row = start;

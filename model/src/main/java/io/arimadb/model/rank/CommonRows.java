@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.forecast.Innovations;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
@@ -62,10 +63,12 @@ public final class CommonRows {
         int row = model.order().getConditioningRowCount();
         int headLength = possibleStarts.last();
         if (!options.isSumOfSquares(series.getFilledRowCount())) {
-            LikelihoodHead head = new LikelihoodHead(
-                    model,
-                    new LikelihoodSpec(model.order(), options.hasStationaryStart()),
-                    readHead(series, Math.max(1, headLength)));
+            LikelihoodSpec spec = new LikelihoodSpec(model.order(), options.hasStationaryStart());
+            SeriesRows rows = readHead(series, Math.max(1, headLength));
+            LikelihoodHead head = series.callWithMemory(
+                    "a Kalman filter",
+                    Innovations.estimateBytes(model.order()),
+                    () -> new LikelihoodHead(model, spec, rows));
             return ImmutableSortedMap.copyOf(Maps.toMap(
                     possibleStarts.tailSet(row),
                     start -> (double) (model.rowCount() - start) * head.computeVarianceAfter(start)));

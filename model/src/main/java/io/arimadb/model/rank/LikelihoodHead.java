@@ -2,8 +2,8 @@ package io.arimadb.model.rank;
 
 import io.arimadb.model.FitSums;
 import io.arimadb.model.FittedModel;
+import io.arimadb.model.forecast.Innovations;
 import io.arimadb.model.likelihood.LikelihoodSpec;
-import io.arimadb.model.likelihood.filter.RowFilter;
 import io.arimadb.model.series.SeriesRows;
 
 /** The terms that the first readings of a series contribute to a model's likelihood. Not thread-safe. */
@@ -13,7 +13,7 @@ final class LikelihoodHead {
 
     private final FitSums totals;
     private final SeriesRows rows;
-    private final RowFilter filter;
+    private final Innovations innovations;
     private int missingLagCount;
     private int row;
     private int readingCount;
@@ -25,8 +25,7 @@ final class LikelihoodHead {
     LikelihoodHead(FittedModel model, LikelihoodSpec spec, SeriesRows rows) {
         totals = model.sums();
         this.rows = rows;
-        filter = new RowFilter(spec, model.coefficients(), rows);
-        filter.advanceTo(rows.getRowCount());
+        innovations = Innovations.compute(spec, model.coefficients(), rows);
         int lagRowCount = spec.getLagRowCount(true);
         missingLagCount = rows.slice(lagRowCount - spec.order().getDifferencingLag(), lagRowCount)
                 .countFilledRows();
@@ -40,7 +39,7 @@ final class LikelihoodHead {
     double computeVarianceAfter(int skippedCount) {
         for (; readingCount < skippedCount; row++) {
             readingCount += rows.isReading(row) ? 1 : 0;
-            addRow(filter.getInnovation(row), filter.getVariance(row));
+            addRow(innovations.residuals()[row], innovations.variances()[row]);
         }
         long laterCount = Math.max(1, totals.residualCount() - residualCount);
         return CommonRows.subtractHead(totals.sumOfSquares(), sumOfSquares)
@@ -48,11 +47,11 @@ final class LikelihoodHead {
                 * StrictMath.exp((totals.logDeterminant() - logDeterminant) / laterCount);
     }
 
-    private void addRow(double innovation, double variance) {
-        if (Double.isNaN(innovation)) {
+    private void addRow(double residual, double variance) {
+        if (Double.isNaN(residual)) {
             return;
         }
-        sumOfSquares += innovation * innovation / variance;
+        sumOfSquares += residual * residual;
         if (missingLagCount > 0 && variance > MIN_DIFFUSE_VARIANCE) {
             missingLagCount--;
             logDeterminant += StrictMath.log(variance / LikelihoodSpec.LAG_VARIANCE);

@@ -126,8 +126,8 @@ class ForecastStartTest {
             Order order, double[] coefficients, double[] values, FitOptions.Method method) {
         FittedModel model = createModel(order.toString(), coefficients);
         SeriesRows rows = GapRule.of(order).fillGaps(values);
-        RowFilter reference =
-                new RowFilter(new LikelihoodSpec(order, method == FitOptions.Method.ML), coefficients, rows);
+        LikelihoodSpec spec = new LikelihoodSpec(order, method == FitOptions.Method.ML);
+        RowFilter reference = new RowFilter(spec, coefficients, rows);
         reference.advanceTo(rows.getRowCount());
         double[] expected = IntStream.range(0, rows.getRowCount())
                 .filter(rows::isReading)
@@ -146,6 +146,10 @@ class ForecastStartTest {
                         expected,
                         within(1e-6
                                 * Arrays.stream(expected).map(Math::abs).max().orElseThrow()));
+        double[] variances = Innovations.compute(spec, coefficients, rows).variances();
+        for (int row = 0; row < variances.length; row++) {
+            assertThat(Math.log(variances[row])).isCloseTo(Math.log(reference.getVariance(row)), within(1e-6));
+        }
         if (method == FitOptions.Method.ML) {
             int lastRow = rows.getRowCount() - 1;
             ForecastStep step = forecastStep(model, Arrays.copyOf(values, values.length - 1));

@@ -118,6 +118,24 @@ class FitMemoryTest {
         }
     }
 
+    /** One chunk has 3.2 million missing readings among its million rows. */
+    @Test
+    void chunkOfWhichMostReadingsAreMissingIsFilled() throws SQLException {
+        try (ProcessCluster cluster = startCluster(1 << 20, "-Xmx110m", "-XX:ActiveProcessorCount=2");
+                SearchSession session = openSession(cluster)) {
+            session.execute("SET statement_timeout = '3min'");
+            session.execute("CREATE TABLE %s (ts bigint, value double precision)");
+            session.execute(
+                    "INSERT INTO %s SELECT i / 10 * 42 + i % 10, sin(i) + sin(i * i) FROM generate_series(0::bigint, 989999) AS s(i)");
+
+            Fit fit = session.runSearch("(1,0,0)").getFirst();
+
+            assertThat(fit.error()).isNull();
+            assertThat(fit.rowCount()).isEqualTo(990_000);
+            assertThat(cluster.getWorkers()).allMatch(ProcessNode::isRunning);
+        }
+    }
+
     @Test
     void workerWithManyCoresBuildsAndFillsFullChunks() throws SQLException {
         try (ProcessCluster cluster = startCluster(1 << 20, "-Xmx384m", "-XX:ActiveProcessorCount=32");

@@ -8,6 +8,7 @@ import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.RowMask;
 import io.arimadb.model.series.SeriesRows;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.GridMessages;
@@ -69,6 +70,7 @@ final class ChunkContents implements AutoCloseable {
                 statistics);
     }
 
+    /** {@code keys} are those of the readings alone, since a chunk can have four times as many filled rows. */
     static ChunkContents create(MemoryPool pool, KeyRuns keys, SeriesRows rows, ReadingStatistics statistics) {
         return new ChunkContents(
                 pool, keys, ChunkValues.getByteSize(rows), target -> ChunkValues.write(rows, target), statistics);
@@ -112,6 +114,24 @@ final class ChunkContents implements AutoCloseable {
 
     long getByteSize() {
         return memory.byteSize();
+    }
+
+    /** Returns the keys of {@code count} rows. A filled row has that of the reading that ends its gap. */
+    long[] readKeys(int firstRow, int count) {
+        if (!values.hasMask()) {
+            return callWithKeys(keys -> keys.readKeys(firstRow, count));
+        }
+        return callWithKeys(keys -> {
+            byte[] mask = values.readMask(0, firstRow + count);
+            long[] rowKeys = new long[count];
+            for (int row = 0, readingIndex = 0; row < mask.length; row++) {
+                if (row >= firstRow) {
+                    rowKeys[row - firstRow] = keys.getKey(readingIndex);
+                }
+                readingIndex += mask[row] == RowMask.READING ? 1 : 0;
+            }
+            return rowKeys;
+        });
     }
 
     /** Decodes the keys on the heap, once there is room for them. */

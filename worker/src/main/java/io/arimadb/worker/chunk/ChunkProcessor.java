@@ -237,8 +237,8 @@ final class ChunkProcessor {
                 result.setRows(ChunkMessages.toMessage(chunk.getValues()
                         .readRows(item.getRead().getFirstIndex(), item.getRead().getCount())));
             } else if (item.hasReadKeys()) {
-                result.addAllKeys(Longs.asList(chunk.callWithKeys(keys -> keys.readKeys(
-                        item.getReadKeys().getFirstIndex(), item.getReadKeys().getCount()))));
+                result.addAllKeys(Longs.asList(chunk.readKeys(
+                        item.getReadKeys().getFirstIndex(), item.getReadKeys().getCount())));
             } else if (item.hasFindBreaks()) {
                 result.addAllBreakEnds(chunk.findBreakEnds(item.getFindBreaks()));
             } else if (item.hasListDefects()) {

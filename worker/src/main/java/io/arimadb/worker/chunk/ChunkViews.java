@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 
 /** Derives the rows that a fit sees of a whole chunk. They depend on nothing but it and the {@link RowSelection}. */
 final class ChunkViews {
-    /** A filled row is a run of keys, and its draw has an index, a key, a seed and a value. */
+    /** Without a mask, a filled row is a run of keys, and its draw has an index, a key, a seed and a value. */
     private static final long BYTES_PER_FILLED_ROW = ChunkContents.HEAP_BYTES_PER_RUN + 28;
 
     private ChunkViews() {}
@@ -90,7 +90,7 @@ final class ChunkViews {
         Reading previous = options.hasPrevious() ? ChunkMessages.toReading(options.getPrevious()) : null;
         GapLayout layout = new GapLayout(keys, grid, fill, previous);
         long byteCount = (long) SeriesRows.BYTES_PER_ROW * layout.getRowCount()
-                + BYTES_PER_FILLED_ROW * (layout.getRowCount() - keys.getRowCount())
+                + (fill.kind() == GapFill.Kind.MASK ? 0 : BYTES_PER_FILLED_ROW * layout.getFilledCount())
                 + ChunkContents.HEAP_BYTES_PER_RUN * keys.firstKeys().length;
         return WorkingMemory.PROCESS.callWithBytes(byteCount, () -> {
             double[] values = new double[layout.getRowCount()];
@@ -98,7 +98,7 @@ final class ChunkViews {
             if (fill.kind() == GapFill.Kind.MASK) {
                 SeriesRows rows =
                         layout.insertMaskedRows(values, ChunkMessages.decodeDoubles(options.getPrecedingLines()));
-                return ChunkContents.create(pool, layout.createRowKeys(), rows, statistics);
+                return ChunkContents.create(pool, keys, rows, statistics);
             }
             if (options.hasDrawInputs()) {
                 DrawInputs inputs = options.getDrawInputs();

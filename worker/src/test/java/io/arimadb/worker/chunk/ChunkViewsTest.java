@@ -8,9 +8,11 @@ import io.arimadb.common.WorkingMemory;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GridSelection;
 import io.arimadb.model.gaps.Seasons;
+import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.ChunkView;
@@ -30,6 +32,18 @@ import org.junit.jupiter.api.Test;
 
 class ChunkViewsTest {
     private static final int ROW_COUNT = 10_000;
+
+    @Test
+    void filledRowOfAMaskedChunkHasTheKeyOfTheNextReading() {
+        KeyRuns keys = KeyRuns.of(new Readings(new long[] {12, 13, 16, 17}, new double[4], 4));
+        SeriesRows rows = SeriesRows.of(new double[7], new byte[] {1, 0, 0, 2, 2, 0, 0});
+
+        try (MemoryPool pool = new MemoryPool(1 << 20);
+                ChunkContents view = ChunkContents.create(pool, keys, rows, keys.describeReadings(0))) {
+            assertThat(view.readKeys(0, 7)).containsExactly(12, 12, 13, 16, 16, 16, 17);
+            assertThat(view.readKeys(4, 1)).containsExactly(16);
+        }
+    }
 
     @Test
     void canceledTaskAbandonsItsDrawsAndTheNextTaskCompletesThem() {
