@@ -11,10 +11,12 @@ import org.apache.commons.numbers.core.DD;
 
 /** Evaluates the likelihood of any order with the scalar filter, on the calling thread. */
 public final class SequentialFilter implements Likelihood {
+    private final ChunkedSeries series;
     private final FilterRows rows;
     private final LikelihoodSpec spec;
 
     public SequentialFilter(ChunkedSeries series, LikelihoodSpec spec) {
+        this.series = series;
         rows = FilterRows.of(series);
         this.spec = spec;
     }
@@ -28,6 +30,22 @@ public final class SequentialFilter implements Likelihood {
 
     @Override
     public LikelihoodSums evaluate(DD[] coefficients, Precision minPrecision) {
+        return series.callWithMemory(
+                "a row filter on the whole series",
+                estimateBytes(),
+                () -> computeAccurateSums(coefficients, minPrecision));
+    }
+
+    /** Allows for compensated arithmetic. */
+    private long estimateBytes() {
+        FilterShape shape = FilterShape.of(spec.order());
+        long matrixDoubles = (long) FilterTask.DOUBLES_PER_OBJECT * shape.getSize() * (shape.getSize() + 1);
+        return Double.BYTES
+                * (Precision.COMPENSATED.getWidth() * LaneFilter.estimateNumberCount(shape, rows.getEndRow())
+                        + FilterTask.MATRICES_PER_RANGE * matrixDoubles);
+    }
+
+    private LikelihoodSums computeAccurateSums(DD[] coefficients, Precision minPrecision) {
         Precision precision =
                 new Conditioning(spec.order(), coefficients, rows.getEndRow()).raisePrecision(minPrecision);
         LikelihoodSums sums = computeSums(coefficients, precision);
