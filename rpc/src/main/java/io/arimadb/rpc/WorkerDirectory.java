@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
 public final class WorkerDirectory {
     private final Function<NodeAddress, Channel> transport;
     private final Scheduler scheduler;
-    private final Map<Integer, WriteWindow> writeWindows = new ConcurrentHashMap<>();
+    private final Map<Integer, BlockSender> blockSenders = new ConcurrentHashMap<>();
     private volatile Map<Integer, NodeAddress> addresses = Map.of();
 
     /** Uses the network, real time and virtual threads. */
@@ -47,8 +47,8 @@ public final class WorkerDirectory {
         return addresses;
     }
 
-    public WriteWindow getWriteWindow(int workerId) {
-        return writeWindows.computeIfAbsent(workerId, _ -> new WriteWindow());
+    public BlockSender getBlockSender(int workerId) {
+        return blockSenders.computeIfAbsent(workerId, _ -> new BlockSender());
     }
 
     public Channel getChannel(int workerId) {

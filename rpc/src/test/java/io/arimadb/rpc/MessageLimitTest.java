@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.BlockData;
 import io.arimadb.rpc.proto.BlockIdMessage;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
-import io.arimadb.rpc.proto.WriteBlockResponse;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,8 +26,8 @@ class MessageLimitTest {
             }
 
             @Override
-            public void writeBlock(BlockData request, StreamObserver<WriteBlockResponse> observer) {
-                RpcCalls.respond(observer, WriteBlockResponse::getDefaultInstance);
+            public void writeBlock(BlockData request, StreamObserver<Acknowledgement> observer) {
+                RpcCalls.respond(observer, Acknowledgement::getDefaultInstance);
             }
         };
         try (RpcServer server = RpcServer.start("127.0.0.1", 0, null, List.of(service));

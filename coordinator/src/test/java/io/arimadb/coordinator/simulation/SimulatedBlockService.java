@@ -12,7 +12,6 @@ import io.arimadb.rpc.proto.BlockIdMessage;
 import io.arimadb.rpc.proto.CompactBlocksRequest;
 import io.arimadb.rpc.proto.CompactionSource;
 import io.arimadb.rpc.proto.CopyBlockRequest;
-import io.arimadb.rpc.proto.WriteBlockResponse;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Tombstones;
@@ -94,11 +93,11 @@ final class SimulatedBlockService {
         }
     }
 
-    WriteBlockResponse writeBlock(BlockData request) {
+    Acknowledgement writeBlock(BlockData request) {
         try {
             BlockId blockId = BlockMessages.fromMessage(BlockIdMessage.parseFrom(request.getData()));
             storeBlock(blockId, cluster.plantedFault != PlantedFault.WRITE_ACKNOWLEDGED_BEFORE_SYNC);
-            return WriteBlockResponse.getDefaultInstance();
+            return Acknowledgement.getDefaultInstance();
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError(e);
         }

@@ -59,7 +59,8 @@ public final class BlockWriter {
         List<Integer> replicaIds = writeReplicas(
                 target,
                 List.of(),
-                (workerId, stub) -> workers.getWriteWindow(workerId).writeBlock(stub, data, WRITE_TIMEOUT));
+                (workerId, stub) ->
+                        workers.getBlockSender(workerId).writeBlock(stub.getChannel(), data, WRITE_TIMEOUT));
         return BlockMessages.toWrittenBlock(block, replicaIds);
     }
 

@@ -20,6 +20,7 @@ import io.arimadb.rpc.proto.BlockAggregate;
 import io.arimadb.rpc.proto.BlockData;
 import io.arimadb.rpc.proto.BlockIdList;
 import io.arimadb.rpc.proto.BlockIdMessage;
+import io.arimadb.rpc.proto.BlockPart;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.CompactBlocksRequest;
 import io.arimadb.rpc.proto.CopyBlockRequest;
@@ -28,7 +29,7 @@ import io.arimadb.rpc.proto.ListBlocksRequest;
 import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.rpc.proto.VisibleBlock;
-import io.arimadb.rpc.proto.WriteBlockResponse;
+import io.arimadb.rpc.proto.WriteStatus;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.Tombstones;
@@ -36,6 +37,7 @@ import io.arimadb.storage.block.Block;
 import io.arimadb.worker.block.generator.BlockGenerator;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
+import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -52,8 +54,7 @@ import java.util.function.Supplier;
 public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     private static final String SCAN_QUEUE_KEY = "block scans";
 
-    /** A received block is on the heap twice, so the windows of three coordinators take half of the budget. */
-    private static final int WRITE_WINDOW_DIVISOR = 12;
+    private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(5);
 
     /** Each keeps a platform thread and its gRPC state, however small its block. */
     private static final int MAX_ABANDONED_CALL_COUNT = 256;
@@ -64,6 +65,7 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     private final BlockStore store;
     private final FairExecutor executor;
     private final MemoryBudget budget;
+    private final BlockReceiver receiver;
     private final BlockReplicator replicator;
     private final BlockCompactor compactor;
     private final BlockGenerator generator;
@@ -83,6 +85,10 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
         this.store = store;
         this.executor = executor;
         BlockWriter writer = new BlockWriter(workers);
+        receiver = new BlockReceiver(
+                budget,
+                LEASE_TIMEOUT,
+                (bytes, keepsDiskReserve) -> runDiskCall(bytes.length, () -> store.write(bytes, keepsDiskReserve)));
         replicator = new BlockReplicator(store, diskId, workers, budget);
         compactor = new BlockCompactor(store, replicator, writer, executor, budget);
         generator = new BlockGenerator(writer, executor, budget);
@@ -90,18 +96,21 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
     }
 
     @Override
-    public void writeBlock(BlockData request, StreamObserver<WriteBlockResponse> observer) {
+    public void writeBlock(BlockData request, StreamObserver<Acknowledgement> observer) {
         long byteCount = 2L * request.getData().size();
         // The message has arrived, and its sender may be this worker, holding a reservation. So this must not wait.
         try (var _ = budget.chargeBytes("(transfers)", "receiving a block", byteCount)) {
             RpcCalls.respond(observer, () -> {
                 runDiskCall(
                         byteCount, () -> store.write(request.getData().toByteArray(), request.getKeepsDiskReserve()));
-                return WriteBlockResponse.newBuilder()
-                        .setWindowBytes(budget.getCapacityBytes() / WRITE_WINDOW_DIVISOR)
-                        .build();
+                return Acknowledgement.getDefaultInstance();
             });
         }
+    }
+
+    @Override
+    public StreamObserver<BlockPart> streamBlock(StreamObserver<WriteStatus> observer) {
+        return receiver.startCall(observer);
     }
 
     @Override

@@ -22,6 +22,7 @@ import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
+import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.BlockData;
 import io.arimadb.rpc.proto.BlockIdList;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
@@ -29,7 +30,6 @@ import io.arimadb.rpc.proto.CompactBlocksRequest;
 import io.arimadb.rpc.proto.CompactionSource;
 import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.rpc.proto.ListBlocksRequest;
-import io.arimadb.rpc.proto.WriteBlockResponse;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
@@ -48,9 +48,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -93,7 +91,7 @@ class BlockReplicationTest {
         servers.startWorker(directory.resolve("full"), 1);
         servers.startServer(new BlockServiceGrpc.BlockServiceImplBase() {
             @Override
-            public void writeBlock(BlockData request, StreamObserver<WriteBlockResponse> observer) {}
+            public void writeBlock(BlockData request, StreamObserver<Acknowledgement> observer) {}
         });
 
         WrittenBlock written = writer.write(ROWS, 0, createTarget(ID, List.of(0, 3, 4), 0, 99, 1, 2));
@@ -105,39 +103,14 @@ class BlockReplicationTest {
     }
 
     @Test
-    void writesInFlightFillButNeverExceedTheWindowOfTheirWorker() {
-        RowBatch rows = createRows(200_000, Math::sqrt);
-        EncodedBlock block = BlockEncoder.encode(ID, rows, 0);
-        WriteBlockResponse response = WriteBlockResponse.newBuilder()
-                .setWindowBytes(block.bytes().length * 7L / 2)
-                .build();
-        AtomicInteger receivedCount = new AtomicInteger();
-        Semaphore diskPermits = new Semaphore(1);
-        servers.startServer(new BlockServiceGrpc.BlockServiceImplBase() {
-            @Override
-            public void writeBlock(BlockData request, StreamObserver<WriteBlockResponse> observer) {
-                if (request.getData().size() == block.bytes().length) {
-                    receivedCount.incrementAndGet();
-                    diskPermits.acquireUninterruptibly();
-                }
-                RpcCalls.respond(observer, () -> response);
-            }
-        });
-        writer.write(block, createTarget(ID, List.of(3)));
-        FutureTask<List<WrittenBlock>> writes = new FutureTask<>(() -> TaskGroup.mapConcurrently(
-                Collections.nCopies(10, createTarget(ID, List.of(3))),
-                target -> servers.createWriter().write(block, target)));
+    void largeBlockIsStoredWholeOrRefusedByAFullDisk() {
+        servers.startWorker(directory.resolve("full"), 1);
+        EncodedBlock block = BlockEncoder.encode(ID, createRows(200_000, Math::sqrt), 0);
 
-        Thread.startVirtualThread(writes);
+        writer.write(block, createTarget(ID, List.of(0)));
 
-        await().atMost(TIMEOUT).until(() -> receivedCount.get() >= 1 + 3);
-        // A small block bypasses the full window, and a spare takes a large one.
-        writer.write(ROWS, 0, createTarget(ID, List.of(3)));
-        assertThat(writer.write(block, createTarget(ID, List.of(0, 3), 1)).getReplicaWorkerIdsList())
-                .containsExactly(0, 1);
-        assertThat(receivedCount).hasValue(1 + 3);
-        diskPermits.release(11);
-        assertThat(Blocking.await(writes)).hasSize(10);
+        assertThat(stores.getFirst().open(ID).toByteArray()).isEqualTo(block.bytes());
+        assertFailsWith(ErrorCode.DISK_FULL, () -> writer.write(block, createTarget(ID, List.of(3))));
     }
 
     @Test

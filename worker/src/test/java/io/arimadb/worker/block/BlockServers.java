@@ -60,6 +60,13 @@ final class BlockServers implements AutoCloseable {
         return new BlockWriter(workers);
     }
 
+    /** Returns a writer that shares no queue with the others, as in another process. */
+    BlockWriter createSeparateWriter() {
+        WorkerDirectory separateWorkers = new WorkerDirectory(channels);
+        separateWorkers.update(workers.getAddresses());
+        return new BlockWriter(separateWorkers);
+    }
+
     FairExecutor getExecutor() {
         return executor;
     }
