@@ -7,6 +7,7 @@ import io.arimadb.model.iteration.Evaluation;
 import io.arimadb.model.iteration.SequentialObjective;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
@@ -23,7 +24,16 @@ final class ReferenceExpansion {
     /** Compensated gradients keep about 15 digits of a difference over this step. */
     private static final double RELATIVE_STEP = 1e-13;
 
+    /** The filter's work for each row is the square of its state size. A case with more work would take minutes. */
+    private static final long MAX_FILTER_WORK = 20_000_000;
+
     private ReferenceExpansion() {}
+
+    static boolean isAffordable(FittedModel model, SeriesRows rows, FitOptions options) {
+        long stateSize = ExpandedModel.getStateSize(model.order());
+        return options.isSumOfSquares(rows.countFilledRows())
+                || stateSize * stateSize * rows.getRowCount() <= MAX_FILTER_WORK;
+    }
 
     /** Returns the expansion of SSE, or for a likelihood that of the generalized sum of squares over its value. */
     static Quadratic compute(FittedModel model, SeriesRows rows, FitOptions options) {

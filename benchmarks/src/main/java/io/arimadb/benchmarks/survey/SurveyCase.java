@@ -169,7 +169,7 @@ record SurveyCase(
                                                 .sum())
                                 .reduce(1, (left, right) -> left * right)
                         < MIN_AR_GAIN;
-        if (model.atBoundary() || isMeanIllConditioned) {
+        if (model.atBoundary() || isMeanIllConditioned || !ReferenceExpansion.isAffordable(model, rows, options)) {
             return;
         }
         double[] expected = StandardErrors.compute(
