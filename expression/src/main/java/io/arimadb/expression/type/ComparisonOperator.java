@@ -3,13 +3,16 @@ package io.arimadb.expression.type;
 import java.util.Arrays;
 import java.util.Optional;
 
-/** The comparison operators that bound a column. */
+/** The comparison operators of SQL. */
 public enum ComparisonOperator {
     EQUAL("="),
     LESS("<"),
     LESS_OR_EQUAL("<="),
     GREATER(">"),
-    GREATER_OR_EQUAL(">=");
+    GREATER_OR_EQUAL(">="),
+    NOT_EQUAL("<>"),
+    DISTINCT("IS DISTINCT FROM"),
+    NOT_DISTINCT("IS NOT DISTINCT FROM");
 
     private final String symbol;
 
@@ -23,9 +26,18 @@ public enum ComparisonOperator {
                 .findFirst();
     }
 
+    public String getSymbol() {
+        return symbol;
+    }
+
+    /** Returns whether the values that satisfy this operator against a constant form one interval, which excludes NULL. */
+    public boolean isIntervalBound() {
+        return this != NOT_EQUAL && this != DISTINCT && this != NOT_DISTINCT;
+    }
+
     public ComparisonOperator swapOperands() {
         return switch (this) {
-            case EQUAL -> EQUAL;
+            case EQUAL, NOT_EQUAL, DISTINCT, NOT_DISTINCT -> this;
             case LESS -> GREATER;
             case LESS_OR_EQUAL -> GREATER_OR_EQUAL;
             case GREATER -> LESS;

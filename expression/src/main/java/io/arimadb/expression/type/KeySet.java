@@ -65,11 +65,12 @@ public final class KeySet {
                         case LESS, LESS_OR_EQUAL -> all;
                         case EQUAL, GREATER_OR_EQUAL -> atLeast;
                         case GREATER -> above;
+                        case NOT_EQUAL, DISTINCT, NOT_DISTINCT -> throw new IllegalArgumentException("operator " + operator + " bounds no interval");
                     });
             switch (operator) {
                 case LESS -> matches.remove(atLeast);
                 case EQUAL, LESS_OR_EQUAL -> matches.remove(above);
-                case GREATER, GREATER_OR_EQUAL -> {}
+                default -> {}
             }
         }
         return new KeySet(matches);

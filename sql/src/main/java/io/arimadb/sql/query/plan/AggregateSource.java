@@ -16,7 +16,7 @@ import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.RowType;
-import io.arimadb.sql.query.translate.SqlType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;

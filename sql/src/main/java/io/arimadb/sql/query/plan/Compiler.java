@@ -19,7 +19,7 @@ import io.arimadb.sql.query.syntax.Nodes;
 import io.arimadb.sql.query.translate.Environment;
 import io.arimadb.sql.query.translate.Literals;
 import io.arimadb.sql.query.translate.QueryTranslator;
-import io.arimadb.sql.query.translate.SqlType;
+import io.arimadb.expression.type.SqlType;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -14,7 +14,7 @@ import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.sql.query.translate.SqlType;
+import io.arimadb.expression.type.SqlType;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

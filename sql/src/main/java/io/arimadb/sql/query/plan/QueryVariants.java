@@ -9,7 +9,7 @@ import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.FromTranslator;
 import io.arimadb.sql.query.translate.GuardRewriter;
 import io.arimadb.sql.query.translate.QueryTranslator;
-import io.arimadb.sql.query.translate.SqlType;
+import io.arimadb.expression.type.SqlType;
 import java.util.Optional;
 
 /**

@@ -135,7 +135,7 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
                     condition.getNode("upper"));
         }
         Optional<ComparisonOperator> operator = ComparisonOperator.findBySymbol(condition.getComparisonOperator())
-                .filter(_ -> condition.hasClass("COMPARISON"));
+                .filter(found -> found.isIntervalBound() && condition.hasClass("COMPARISON"));
         if (operator.isPresent() && isColumn(condition.getNode("left"), columnName)) {
             return ImmutableMap.of(operator.get(), condition.getNode("right"));
         }

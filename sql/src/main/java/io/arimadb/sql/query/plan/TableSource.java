@@ -10,7 +10,7 @@ import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.Scan;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.TableColumns;
-import io.arimadb.sql.query.translate.SqlType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.translate;
 
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.PgType;

@@ -77,7 +77,11 @@ public final class BuiltInFunctions {
     }
 
     public static boolean isSetReturning(Node node) {
-        return SIGNATURES.get(node.getFunctionName()).stream()
+        return isSetReturning(node.getFunctionName());
+    }
+
+    static boolean isSetReturning(String functionName) {
+        return SIGNATURES.get(functionName).stream()
                 .anyMatch(signature -> signature.template().startsWith("unnest("));
     }
 

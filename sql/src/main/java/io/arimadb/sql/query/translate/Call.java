@@ -1,5 +1,8 @@
 package io.arimadb.sql.query.translate;
 
+import com.google.common.collect.Lists;
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.expression.type.PgType;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -7,10 +10,9 @@ import java.util.regex.Pattern;
 
 /** A resolved call: a template in the notation of functions.txt, its converted arguments, and the type of its result. */
 record Call(String template, List<Expr> arguments, int parameterCount, SqlType type) {
-    private static final Pattern ARGUMENT = Pattern.compile("\\{(\\d|\\*)}");
     private static final Pattern AGGREGATE = Pattern.compile("<<(\\w+)\\((.*?)\\)>>");
     private static final Pattern CHECKED_AGGREGATE = Pattern.compile("(<<[^<]+?>>)!");
-    private static final Pattern ELEMENT = Pattern.compile(AGGREGATE + "|" + ARGUMENT);
+    private static final Pattern ELEMENT = Pattern.compile(AGGREGATE + "|" + DuckDbPrinter.ARGUMENT);
 
     /**
      * The clauses of an aggregate or window call, each empty or DuckDB SQL.
@@ -39,7 +41,18 @@ record Call(String template, List<Expr> arguments, int parameterCount, SqlType t
     }
 
     static Expr callFunction(String name, Expr... arguments) {
-        return resolveCall(name, List.of(arguments)).toExpr(Clauses.NONE);
+        return callFunction(name, List.of(arguments));
+    }
+
+    /** Translates a call without the clauses of an aggregate. */
+    static Expr callFunction(String name, List<Expr> arguments) {
+        Call call = resolveCall(name, arguments);
+        return AGGREGATE.matcher(call.template).find() || BuiltInFunctions.isSetReturning(name)
+                ? call.toExpr(Clauses.NONE)
+                : Expr.of(
+                        new BoundExpression.FunctionCall(
+                                name, Expr.getTrees(call.arguments), call.type, call.template, call.parameterCount),
+                        call.arguments);
     }
 
     Call withArguments(List<Expr> newArguments) {
@@ -73,11 +86,7 @@ record Call(String template, List<Expr> arguments, int parameterCount, SqlType t
                             case null ->
                                 element.group(1) + "(" + clauses.distinct() + formatTemplate(element.group(2), clauses)
                                         + clauses.orderBy() + ")" + clauses.suffix();
-                            case "*" -> Expr.joinSql(arguments.subList(parameterCount - 1, arguments.size()), ", ");
-                            default ->
-                                arguments
-                                        .get(Integer.parseInt(element.group(3)))
-                                        .sql();
+                            default -> DuckDbPrinter.formatArgument(element.group(3), Lists.transform(arguments, Expr::sql), parameterCount);
                         }));
     }
 }

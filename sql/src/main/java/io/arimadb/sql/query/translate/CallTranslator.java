@@ -2,6 +2,7 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
+import io.arimadb.expression.type.SqlType;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
@@ -174,8 +175,7 @@ final class CallTranslator {
 
     private static Expr translateOther(String name, List<Expr> arguments) {
         if (name.equals("row")) {
-            return new Expr(
-                    "row(" + Expr.joinSql(arguments, ", ") + ")", SqlType.of(PgType.RECORD), null, arguments, null);
+            return Expr.createRow(arguments);
         }
         if (name.equals("list_value")) {
             throw Errors.createUnsupportedError("a multidimensional array, or an array without the word ARRAY,");
@@ -192,7 +192,7 @@ final class CallTranslator {
         }
         if ((name.equals("greatest") || name.equals("least"))
                 && arguments.stream().anyMatch(argument -> argument.type().isTimeText())) {
-            Expr extreme = Call.resolveCall(name, arguments).toExpr(Call.Clauses.NONE);
+            Expr extreme = Call.callFunction(name, arguments);
             return TimeTexts.normalizeValue(extreme, extreme.type());
         }
         if (ARRAY_SET_OPERATORS.contains(name)
@@ -204,7 +204,7 @@ final class CallTranslator {
         Optional<PgType> castType = PgType.findByName(name.equals(TokenRewriter.DATE_FUNCTION) ? "date" : name)
                 .filter(_ -> arguments.size() == 1);
         return castType.map(type -> CastTranslator.castWithModifiers(arguments.getFirst(), type, List.of()))
-                .orElseGet(() -> Call.resolveCall(name, arguments).toExpr(Call.Clauses.NONE));
+                .orElseGet(() -> Call.callFunction(name, arguments));
     }
 
     private static Expr createNow() {
@@ -238,8 +238,7 @@ final class CallTranslator {
                 && operands.stream()
                         .anyMatch(
                                 operand -> operand.isUntyped() || operand.type().isString());
-        return Call.resolveCall("||", isText ? Coercions.castAll(operands, SqlType.of(PgType.TEXT)) : operands)
-                .toExpr(Call.Clauses.NONE);
+        return Call.callFunction("||", isText ? Coercions.castAll(operands, SqlType.of(PgType.TEXT)) : operands);
     }
 
     /** The result has the type in which the equality operator takes {@code value}. */
@@ -290,7 +289,7 @@ final class CallTranslator {
         }
         Optional<Node> condition = call.findNode(call.hasClass("WINDOW") ? "filter_expr" : "filter");
         Optional<String> conditionSql =
-                condition.map(node -> ExpressionTranslator.translateCondition(node, "FILTER", scope));
+                condition.map(node -> ExpressionTranslator.translateCondition(node, "FILTER", scope).sql());
         String filter = conditionSql.map(sql -> " FILTER (WHERE " + sql + ")").orElse("");
         Optional<String> guardSql = condition
                 .filter(node -> !node.containsMatch(BuiltInFunctions::isVolatile)

@@ -1,5 +1,7 @@
 package io.arimadb.sql.query.translate;
 
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.SqlLimits;
@@ -119,14 +121,9 @@ final class CastTranslator {
             return castValue(TimeTexts.removeSortKey(value), target);
         }
         if (target.isString()) {
-            boolean isTrimmed = source.pgType() == PgType.BPCHAR;
-            return Expr.of(
-                    source.pgType() == PgType.BOOL
-                            ? value.sql() + "::VARCHAR"
-                            : isTrimmed
-                                    ? "rtrim(" + value.sql() + ", ' ')"
-                                    : formatValue(value).sql(),
-                    target);
+            return source.isArray() || source.pgType() == PgType.RECORD || SqlType.OID_ALIASES.containsValue(source)
+                    ? Expr.of(formatValue(value).sql(), target)
+                    : createCast(value, target);
         }
         String oidAlias = SqlType.OBJECT_NAMES.inverse().get(source);
         if (oidAlias != null && (target.isInteger() || target.pgType() == PgType.OID)) {
@@ -138,13 +135,12 @@ final class CastTranslator {
         if (source.isString()) {
             return parseValue(value, target);
         }
-        String template = source.isNumber() && target.isNumber()
-                ? getNumberTemplate(source, target)
-                : getOtherTemplate(source, target);
-        Expr result = Expr.createTyped(template.formatted(value.sql()), target);
-        return source.isInteger() && target.isInteger()
-                ? new Expr(result.sql(), target, value.literal(), List.of(), null)
-                : result;
+        Expr result = createCast(value, target);
+        return source.isInteger() && target.isInteger() ? result.withLiteral(value.literal()) : result;
+    }
+
+    static Expr createCast(Expr value, SqlType target) {
+        return Expr.of(new BoundExpression.Cast(value.tree(), target, /* isForComparison= */ false), List.of(value));
     }
 
     static Expr castForDisplay(Expr value) {
@@ -161,8 +157,11 @@ final class CastTranslator {
         if (type.isTimeText()) {
             return TimeTexts.removeSortKey(value);
         }
-        if (value.isUntyped() || type.isString()) {
-            return Expr.of(value.isUntyped() ? castValue(value, TEXT).sql() : value.sql(), TEXT);
+        if (value.isUntyped()) {
+            return castValue(value, TEXT);
+        }
+        if (type.pgType() == PgType.BPCHAR) {
+            return Expr.of(value.sql(), TEXT);
         }
         if (type.pgType() == PgType.RECORD) {
             throw Errors.createUnsupportedError("a record as text");
@@ -171,8 +170,8 @@ final class CastTranslator {
         if (oidAlias != null) {
             return Expr.createTyped("%scast_%s(%s)".formatted(PgCatalog.PREFIX, oidAlias, value.sql()), TEXT);
         }
-        if (type.isInteger() || type.isDecimal()) {
-            return Expr.createTyped(value.sql(), TEXT);
+        if (!type.isArray() && type.pgType() != PgType.BOOL) {
+            return createCast(value, TEXT);
         }
         Expr operand = type.isArray() ? mapElements(value, CastTranslator::formatValue) : value;
         return Expr.of(JavaFunctions.getFormatterName(operand.getPgType()) + "(" + operand.sql() + ")", TEXT);
@@ -188,44 +187,8 @@ final class CastTranslator {
     }
 
     private static Expr parseValue(Expr text, SqlType target) {
-        if (target.isDecimal()) {
-            return Expr.createTyped("java_normalize_decimal(" + text.sql() + ")", target);
-        }
-        PgType parsedType = target.isArray() ? PgType.TEXT_ARRAY : target.pgType();
-        return castValue(
-                Expr.of(JavaFunctions.getParserName(parsedType) + "(" + text.sql() + ")", SqlType.of(parsedType)),
-                target);
-    }
-
-    /** DuckDB rounds a float's ties to even and a DECIMAL's away from zero, as PostgreSQL does. */
-    private static String getNumberTemplate(SqlType source, SqlType target) {
-        if (target.isFloat() && source.pgType() == PgType.NUMERIC && !source.isDecimal()) {
-            // A numeric has no negative zero, which adding zero removes.
-            return target.pgType() == PgType.FLOAT4 ? "java_round_to_real(%s + 0::DOUBLE)" : "%s + 0::DOUBLE";
-        }
-        if (target.pgType() == PgType.FLOAT4 && !source.isInteger() && !source.isDecimal()) {
-            return "java_round_to_real(%s)";
-        }
-        String operand = source.isFloat() && target.pgType() == PgType.NUMERIC
-                ? "java_round_digits(%s, " + Casts.getNumericDigitCount(source.pgType()) + ")"
-                : "%s";
-        boolean isInexactNumeric = !source.isDecimal() && (source.pgType() == PgType.NUMERIC || !operand.equals("%s"));
-        if (isInexactNumeric && target.isDecimal()) {
-            return "java_format_rounded(" + operand + ", " + target.scale() + ", 'HALF_UP')";
-        }
-        return isInexactNumeric && target.isInteger() ? "java_round_numeric(%s, 0, 'HALF_UP')" : operand;
-    }
-
-    private static String getOtherTemplate(SqlType source, SqlType target) {
-        return switch (source.pgType().getCatalogName() + " " + target.pgType().getCatalogName()) {
-            case "int4 bool", "bool int4", "date timestamp", "timestamp date", "timestamp time" -> "%s";
-            case "date timestamptz", "timestamp timestamptz" -> "java_to_instant(%s::TIMESTAMP)";
-            case "timestamptz date", "timestamptz timestamp", "timestamptz time" -> "java_to_local(%s)";
-            case "time interval" -> "to_microseconds(epoch_us(%s))";
-            case "interval time" -> "TIME '00:00' + %s";
-            default ->
-                throw new ArimadbException(
-                        ErrorCode.DATATYPE_MISMATCH, "cannot cast type %s to %s".formatted(source, target));
-        };
+        return target.isDecimal()
+                ? createCast(text, target)
+                : castValue(createCast(text, SqlType.of(target.isArray() ? PgType.TEXT_ARRAY : target.pgType())), target);
     }
 }

@@ -2,6 +2,8 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.Casts;
@@ -112,9 +114,17 @@ final class Coercions {
         if (type.isTimeText()) {
             return TimeTexts.getComparisonKey(value, type);
         }
-        Expr converted = CastTranslator.castValue(value, type);
+        Expr converted = markForComparison(value, CastTranslator.castValue(value, type));
         return type.pgType() == PgType.BPCHAR
-                ? CastTranslator.castValue(converted, SqlType.of(PgType.TEXT))
+                ? markForComparison(converted, CastTranslator.castValue(converted, SqlType.of(PgType.TEXT)))
+                : converted;
+    }
+
+    /** Marks {@code converted} if it is one cast of {@code value}. */
+    @SuppressWarnings("ReferenceEquality") // A value that needs no conversion can itself be a written cast.
+    private static Expr markForComparison(Expr value, Expr converted) {
+        return converted.tree() instanceof BoundExpression.Cast cast && cast.operand() == value.tree()
+                ? Expr.of(new BoundExpression.Cast(value.tree(), cast.type(), /* isForComparison= */ true), List.of(value))
                 : converted;
     }
 }

@@ -1,5 +1,9 @@
 package io.arimadb.sql.query.translate;
 
+import java.util.stream.Stream;
+import io.arimadb.expression.type.ComparisonOperator;
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.type.SqlType;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.arimadb.expression.type.PgType;
@@ -23,8 +27,11 @@ final class Comparisons {
             return compareValues(left, operator, Literals.createString("-"));
         }
         SqlType type = Coercions.getComparisonType(left, operator, right);
-        return Expr.createPredicate(Coercions.castForComparison(left, type).sql() + " " + operator + " "
-                + Coercions.castForComparison(right, type).sql());
+        Expr first = Coercions.castForComparison(left, type);
+        Expr second = Coercions.castForComparison(right, type);
+        return Expr.of(
+                new BoundExpression.Comparison(first.tree(), ComparisonOperator.findBySymbol(operator).orElseThrow(), second.tree()),
+                List.of(first, second));
     }
 
     /** DuckDB treats a NULL field as a value, whereas SQL applies three-valued logic to each pair. */
@@ -52,17 +59,18 @@ final class Comparisons {
     }
 
     static Expr combineConditions(List<Expr> conditions, String connective) {
-        return Expr.createPredicate(Expr.joinSql(conditions, " " + connective + " "));
+        List<BoundExpression> operands = Expr.getTrees(conditions);
+        return Expr.of(connective.equals("AND") ? new BoundExpression.And(operands) : new BoundExpression.Or(operands), conditions);
     }
 
     /** A row is NULL if all its fields are, and NOT NULL if none is. */
-    static Expr testNull(Expr value, String test) {
+    static Expr testNull(Expr value, boolean isNegated) {
         if (value.getPgType() == PgType.RECORD && value.fields().isEmpty()) {
-            throw Errors.createUnsupportedError(test + " of a record that is not a row constructor");
+            throw Errors.createUnsupportedError(
+                    (isNegated ? "IS NOT NULL" : "IS NULL") + " of a record that is not a row constructor");
         }
-        return Expr.createPredicate(
-                Expr.joinSql(value.fields().isEmpty() ? List.of(value) : value.fields(), " " + test + " AND ") + " "
-                        + test);
+        UnaryOperator<Expr> test = operand -> Expr.of(new BoundExpression.IsNull(operand.tree(), isNegated), List.of(operand));
+        return value.fields().isEmpty() ? test.apply(value) : combineConditions(value.fields().stream().map(test).toList(), "AND");
     }
 
     /** Several constants are converted to one type with the operand. Any other list is a disjunction of equalities. */
@@ -73,15 +81,12 @@ final class Comparisons {
                 || common.isEmpty()
                 || !operand.fields().isEmpty()) {
             return combineConditions(
-                    Lists.transform(candidates, candidate -> compareValues(operand, "=", candidate)), "OR");
+                    candidates.stream().map(candidate -> compareValues(operand, "=", candidate)).toList(), "OR");
         }
-        return Expr.createPredicate("%s IN (%s)"
-                .formatted(
-                        Coercions.castForComparison(operand, common.get()).sql(),
-                        Expr.joinSql(
-                                Lists.transform(
-                                        candidates, candidate -> Coercions.castForComparison(candidate, common.get())),
-                                ", ")));
+        List<Expr> values = Stream.concat(Stream.of(operand), candidates.stream())
+                .map(value -> Coercions.castForComparison(value, common.get()))
+                .toList();
+        return Expr.of(new BoundExpression.In(values.getFirst().tree(), Expr.getTrees(values.subList(1, values.size()))), values);
     }
 
     /** Two periods overlap if they start together, or if the later one starts before the other ends. */

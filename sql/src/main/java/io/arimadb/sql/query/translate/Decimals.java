@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.translate;
 
+import io.arimadb.expression.type.SqlType;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import java.math.RoundingMode;
@@ -55,6 +56,6 @@ final class Decimals {
                 ? "%s({0}, %d)".formatted(name, scale)
                 : "java_format_rounded({0}, %d, '%s')"
                         .formatted(scale, name.equals("round") ? RoundingMode.HALF_UP : RoundingMode.DOWN);
-        return Optional.of(new Call(template, List.of(operand), SqlType.ofDecimal(Math.max(0, scale))));
+        return Optional.of(new Call(template, List.of(operand, Literals.createNumber(scale.toString())), SqlType.ofDecimal(Math.max(0, scale))));
     }
 }

@@ -2,6 +2,9 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.stream.Stream;
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.type.SqlType;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
@@ -41,6 +44,9 @@ final class ExpressionTranslator {
     }
 
     private static Expr translateNode(Node node, Scope scope) {
+        if (PredicateTranslator.isPredicate(node)) {
+            return PredicateTranslator.translatePredicate(node, operand -> translateExpression(operand, scope));
+        }
         return switch (node.getText("class")) {
             case "CONSTANT" -> Literals.translateLiteral(node.getNode("literal"));
             case "PARAMETER" -> Literals.translateParameter(node, scope.environment());
@@ -48,18 +54,6 @@ final class ExpressionTranslator {
             case "CAST" -> translateCast(node, scope);
             case "FUNCTION", "WINDOW" -> CallTranslator.translateCall(node, scope);
             case "SUBQUERY" -> SubqueryTranslator.translateSubquery(node, scope);
-            case "COMPARISON" ->
-                Comparisons.compareValues(
-                        translateExpression(node.getNode("left"), scope),
-                        node.getComparisonOperator(),
-                        translateExpression(node.getNode("right"), scope));
-            case "BETWEEN" -> translateBetween(node, scope);
-            case "CONJUNCTION" -> {
-                String connective = node.hasType("CONJUNCTION_AND") ? "AND" : "OR";
-                yield Expr.createPredicate(node.getNodes("children").stream()
-                        .map(child -> translateCondition(child, connective, scope))
-                        .collect(joining(" " + connective + " ")));
-            }
             case "CASE" -> translateCase(node, scope);
             case "OPERATOR" -> translateOperator(node, scope);
             case "STAR" -> throw Errors.createUnsupportedError("a whole row as a value");
@@ -72,10 +66,9 @@ final class ExpressionTranslator {
         return nodes.stream().map(node -> translateExpression(node, scope)).toList();
     }
 
-    /** Returns the SQL of a Boolean operand of {@code construct}. */
-    static String translateCondition(Node condition, String construct, Scope scope) {
-        return Coercions.coerceValue(translateExpression(condition, scope), PgType.BOOL, construct)
-                .sql();
+    /** Translates a Boolean operand of {@code construct}. */
+    static Expr translateCondition(Node condition, String construct, Scope scope) {
+        return Coercions.coerceValue(translateExpression(condition, scope), PgType.BOOL, construct);
     }
 
     /** Returns the SQL of a count or index for {@code construct}, which rounds any number. */
@@ -105,16 +98,6 @@ final class ExpressionTranslator {
                 : CastTranslator.translateCast(operand, cast.getNode("type_expr"));
     }
 
-    /** Each bound is compared in its own type. */
-    private static Expr translateBetween(Node between, Scope scope) {
-        Expr value = translateExpression(between.getNode("input"), scope);
-        return Comparisons.combineConditions(
-                List.of(
-                        Comparisons.compareValues(value, ">=", translateExpression(between.getNode("lower"), scope)),
-                        Comparisons.compareValues(value, "<=", translateExpression(between.getNode("upper"), scope))),
-                "AND");
-    }
-
     private static Expr translateCase(Node node, Scope scope) {
         checkNoSetReturningCall(node, "CASE");
         List<Node> conditions = Lists.transform(node.getNodes("case_checks"), check -> check.getNode("when_expr"));
@@ -139,14 +122,13 @@ final class ExpressionTranslator {
                         Lists.transform(
                                 conditions,
                                 condition -> Comparisons.compareValues(
-                                                value, "=", translateExpression(condition.getNode("right"), scope))
-                                        .sql()),
+                                                value, "=", translateExpression(condition.getNode("right"), scope))),
                         scope));
     }
 
     /** Translates each of the lazy {@code conditionView} before its result, the order in which parameters get their types. */
-    private static Expr translateBranches(Node node, List<String> conditionView, Scope scope) {
-        List<String> conditions = new ArrayList<>();
+    private static Expr translateBranches(Node node, List<Expr> conditionView, Scope scope) {
+        List<Expr> conditions = new ArrayList<>();
         List<Expr> branches = new ArrayList<>();
         for (Node check : node.getNodes("case_checks")) {
             conditions.add(conditionView.get(conditions.size()));
@@ -155,30 +137,19 @@ final class ExpressionTranslator {
         branches.add(translateExpression(node.getNode("else_expr"), scope));
         List<Expr> results = Coercions.unifyValues(branches, "CASE");
         return Expr.of(
-                Streams.zip(
-                                conditions.stream(),
-                                results.stream(),
-                                (condition, result) -> "WHEN " + condition + " THEN " + result.sql())
-                        .collect(joining(
-                                " ", "(CASE ", " ELSE " + results.getLast().sql() + " END)")),
-                results.getLast().type());
+                new BoundExpression.Case(
+                        Streams.zip(
+                                        conditions.stream(),
+                                        results.stream(),
+                                        (condition, result) -> new BoundExpression.Case.Branch(condition.tree(), result.tree()))
+                                .toList(),
+                        results.getLast().tree()),
+                Stream.concat(conditions.stream(), results.stream()).toList());
     }
 
     private static Expr translateOperator(Node node, Scope scope) {
         List<Node> children = node.getNodes("children");
         return switch (node.getText("type")) {
-            case "OPERATOR_NOT" -> Expr.createPredicate("NOT " + translateCondition(children.getFirst(), "NOT", scope));
-            case "OPERATOR_IS_NULL" -> Comparisons.testNull(translateExpression(children.getFirst(), scope), "IS NULL");
-            case "OPERATOR_IS_NOT_NULL" ->
-                Comparisons.testNull(translateExpression(children.getFirst(), scope), "IS NOT NULL");
-            case "COMPARE_IN" -> {
-                List<Node> candidates = children.subList(1, children.size());
-                boolean isConstant = candidates.stream().noneMatch(ExpressionTranslator::readsColumn);
-                yield Comparisons.evaluateOnce(
-                        children.getFirst(),
-                        translateExpression(children.getFirst(), scope),
-                        value -> Comparisons.translateInList(value, translateAll(candidates, scope), isConstant));
-            }
             case SqlParser.ARRAY_COMPARISON -> ArrayComparisons.translateAny(node, scope);
             case "OPERATOR_COALESCE" -> {
                 checkNoSetReturningCall(node, "COALESCE");

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.translate;
 
+import io.arimadb.expression.type.SqlType;
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.expression.type.PgType;
 import java.util.List;

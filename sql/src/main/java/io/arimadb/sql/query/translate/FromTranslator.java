@@ -2,6 +2,8 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.type.SqlType;
 import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
@@ -114,7 +116,7 @@ public final class FromTranslator {
                 sqlName += "#" + columns.size();
             }
             sqlNames.add(SqlQuoting.quoteIdentifier(sqlName));
-            Expr value = Expr.of(alias + "." + SqlQuoting.quoteIdentifier(sqlName), types.get(columns.size()));
+            Expr value = Expr.of(new BoundExpression.ColumnReference(alias, sqlName, types.get(columns.size())), List.of());
             Expr correlatedValue = value;
             if (value.type().hasIntervals()) {
                 String textName = alias + "_text_" + columns.size();
@@ -265,7 +267,7 @@ public final class FromTranslator {
         List<String> conditions = new ArrayList<>();
         join.findNode("condition")
                 .ifPresent(condition -> conditions.add(
-                        ExpressionTranslator.translateCondition(condition, "JOIN", scope.withNames(names))));
+                        ExpressionTranslator.translateCondition(condition, "JOIN", scope.withNames(names)).sql()));
         List<Query.Column> columns = new ArrayList<>();
         for (String keyName : keyNames) {
             Expr leftKey = getKey(left, keyName);

@@ -1,5 +1,7 @@
 package io.arimadb.sql.query.translate;
 
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.type.SqlType;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.arimadb.expression.function.JavaFunctions;
@@ -33,7 +35,7 @@ public final class Literals {
         String text = literal.getText("text");
         return switch (literal.getText("kind")) {
             case "NULL_LITERAL" -> Expr.NULL;
-            case "BOOLEAN" -> Expr.createTyped(text, SqlType.of(PgType.BOOL));
+            case "BOOLEAN" -> parseLiteral(text, SqlType.of(PgType.BOOL));
             case "STRING" -> createString(text);
             case "INTEGER", "NUMERIC" -> createNumber(text);
             default -> throw Errors.createUnsupportedError("this kind of literal");
@@ -41,14 +43,14 @@ public final class Literals {
     }
 
     static Expr createString(String text) {
-        return Expr.createUntyped(SqlQuoting.quoteString(text) + "::VARCHAR", text, type -> parseLiteral(text, type));
+        return Expr.createUntyped(new BoundExpression.Constant(text, SqlType.of(PgType.UNKNOWN)), text, type -> parseLiteral(text, type));
     }
 
     static Expr createNumber(String text) {
         SqlType type = Ints.tryParse(text) != null
                 ? SqlType.of(PgType.INT4)
                 : Longs.tryParse(text) != null ? SqlType.of(PgType.INT8) : getNumericType(text);
-        return new Expr(parseLiteral(text, type).sql(), type, text, List.of(), null);
+        return parseLiteral(text, type).withLiteral(text);
     }
 
     /** Returns the type that holds the numeric literal {@code text} exactly, if there is one. */
@@ -74,27 +76,21 @@ public final class Literals {
         if (scale != null) {
             return SqlType.of(declaredType).isInteger()
                     ? CastTranslator.castValue(createNumber(scale.toString()), SqlType.of(declaredType))
-                    : Expr.createTyped(createParameter(name, PgType.TEXT).sql(), new SqlType(declaredType, scale));
+                    : Expr.of(new BoundExpression.Parameter(name, new SqlType(declaredType, scale)), List.of());
         }
         if (declaredType != PgType.UNKNOWN) {
             return createParameter(name, declaredType);
         }
-        return Expr.createUntyped(createParameter(name, PgType.TEXT).sql(), null, type -> {
+        return Expr.createUntyped(new BoundExpression.Parameter(name, SqlType.of(PgType.UNKNOWN)), null, type -> {
             environment.inferParameterType(number, type.pgType());
             return CastTranslator.castValue(createParameter(name, environment.getParameterType(number)), type);
         });
     }
 
-    /** Values are bound as text, so the first cast spares DuckDB a second binding of the statement. */
     static Expr createParameter(String name, PgType type) {
-        Expr text = Expr.of("$" + name + "::VARCHAR", SqlType.of(PgType.TEXT));
-        if (type.getElementType() == PgType.INTERVAL) {
-            return CastTranslator.castValue(
-                    Expr.createTyped(text.sql(), SqlType.of(PgType.TEXT_ARRAY)), SqlType.of(type));
-        }
-        return type == PgType.INTERVAL
-                ? CastTranslator.castValue(text, SqlType.of(type))
-                : Expr.createTyped(text.sql(), SqlType.of(type));
+        return type.getElementType() == PgType.INTERVAL
+                ? CastTranslator.castValue(createParameter(name, PgType.TEXT_ARRAY), SqlType.of(type))
+                : Expr.of(new BoundExpression.Parameter(name, SqlType.of(type)), List.of());
     }
 
     /** Returns translated {@code sql} in a form that DuckDB can check without values. It is not for execution. */
@@ -118,20 +114,11 @@ public final class Literals {
                     "[" + Expr.joinSql(Coercions.castAll(elements, type.getElementType()), ", ") + "]", type);
         }
         Object value = type.pgType().parseText(text, ZoneOffset.UTC);
-        if (value instanceof BigDecimal number && type.scale() < 0 && !Casts.fitsInDouble(number)) {
-            // The error is deferred, since a cast to a floating-point type replaces this expression.
-            String message = DuckDbErrors.encodeError(Casts.createPrecisionError(number));
-            return Expr.of("error(%s)::%s".formatted(SqlQuoting.quoteString(message), type.getDuckDbName()), type);
-        }
-        return Expr.of(
-                switch (type.pgType()) {
-                    // A plan serves any session on any day, so these are parsed again when it runs.
-                    case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
-                        JavaFunctions.getParserName(type.pgType()) + "(" + SqlQuoting.quoteString(text) + ")";
-                    default ->
-                        SqlQuoting.quoteString(DuckDbValues.formatValue(value, type.pgType())) + "::"
-                                + type.getDuckDbName();
-                },
-                type);
+        return switch (type.pgType()) {
+            // A plan serves any session on any day, so these are parsed again when it runs.
+            case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
+                CastTranslator.createCast(parseLiteral(text, SqlType.of(PgType.TEXT)), type);
+            default -> Expr.of(new BoundExpression.Constant(value, type), List.of());
+        };
     }
 }

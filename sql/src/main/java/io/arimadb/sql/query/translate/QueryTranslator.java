@@ -2,6 +2,7 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
+import io.arimadb.expression.type.SqlType;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
@@ -44,9 +45,19 @@ public final class QueryTranslator {
                 throw Errors.createUnsupportedError("a record in result column \"%s\"".formatted(column.name()));
             }
             SqlType type = column.value().type().getDisplayType();
-            columns.add(new ResultColumn(column.name(), type.getResultType(), type.getResultKind()));
+            columns.add(new ResultColumn(column.name(), type.getResultType(), getResultKind(type)));
         }
         return List.copyOf(columns);
+    }
+
+    private static ResultColumn.Kind getResultKind(SqlType type) {
+        if (type.isTimeText()) {
+            return type.isMixedTimeText() ? ResultColumn.Kind.MIXED_TIME_TEXT : ResultColumn.Kind.TIME_TEXT;
+        }
+        if (SqlType.OBJECT_NAMES.containsValue(type)) {
+            return ResultColumn.Kind.OBJECT_NAME;
+        }
+        return type.equals(SqlType.STORED_NUMERIC) ? ResultColumn.Kind.STORED_NUMERIC : ResultColumn.Kind.PLAIN;
     }
 
     static Query translateQuery(Node node, Scope outerScope) {

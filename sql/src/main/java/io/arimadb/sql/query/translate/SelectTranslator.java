@@ -2,6 +2,7 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.expression.type.SqlType;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -221,7 +222,7 @@ final class SelectTranslator {
     private static String translateClause(Node select, String field, String keyword, Scope scope) {
         return select.findNode(field)
                 .map(condition ->
-                        " " + keyword + " " + ExpressionTranslator.translateCondition(condition, keyword, scope))
+                        " " + keyword + " " + ExpressionTranslator.translateCondition(condition, keyword, scope).sql())
                 .orElse("");
     }
 

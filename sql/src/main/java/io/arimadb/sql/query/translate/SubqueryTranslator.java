@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.translate;
 
+import io.arimadb.expression.type.SqlType;
 import com.google.common.collect.Streams;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.syntax.Node;

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.translate;
 
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.expression.function.TimeKeys;
 import io.arimadb.expression.type.PgType;
 

@@ -2,6 +2,7 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
+import io.arimadb.expression.type.SqlType;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.arimadb.expression.type.PgInterval;
