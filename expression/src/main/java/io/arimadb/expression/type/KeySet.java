@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class KeySet {
     public static final KeySet ALL = new KeySet(TreeRangeSet.create(List.of(Range.atLeast(Long.MIN_VALUE))));
 
+    public static final KeySet EMPTY = new KeySet(TreeRangeSet.create());
+
     /** Exceeds any clock change, the largest of which skipped one day. */
     private static final Duration TRANSITION_MARGIN = Duration.ofDays(2);
 
@@ -87,6 +89,12 @@ public final class KeySet {
         RangeSet<Long> intersection = TreeRangeSet.create(ALL.keys);
         sets.forEach(set -> intersection.removeAll(set.keys.complement()));
         return new KeySet(intersection);
+    }
+
+    public KeySet complement() {
+        RangeSet<Long> others = TreeRangeSet.create(ALL.keys);
+        others.removeAll(keys);
+        return new KeySet(others);
     }
 
     /** Returns disjoint ranges in ascending order. */

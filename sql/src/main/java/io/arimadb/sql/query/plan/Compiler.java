@@ -3,6 +3,7 @@ package io.arimadb.sql.query.plan;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.expression.bound.Value;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;

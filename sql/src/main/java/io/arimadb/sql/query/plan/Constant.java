@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.expression.bound.Value;
 import io.arimadb.expression.type.PgType;
 import java.util.function.Function;
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import io.arimadb.expression.bound.Value;
 import com.google.common.collect.Sets;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;

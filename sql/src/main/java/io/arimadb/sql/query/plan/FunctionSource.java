@@ -2,6 +2,7 @@ package io.arimadb.sql.query.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.expression.bound.Value;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.Casts;

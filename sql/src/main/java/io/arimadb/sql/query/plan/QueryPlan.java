@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.expression.bound.Value;
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;

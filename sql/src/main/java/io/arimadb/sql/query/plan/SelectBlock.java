@@ -1,5 +1,10 @@
 package io.arimadb.sql.query.plan;
 
+import com.google.common.collect.Iterables;
+import java.util.Set;
+import io.arimadb.expression.type.SqlType;
+import io.arimadb.expression.bound.ColumnCondition.Form;
+import io.arimadb.expression.bound.BoundExpression.ColumnReference;
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.expression.type.ComparisonOperator;
 import io.arimadb.expression.type.PgType;
@@ -39,6 +44,18 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
                         || names.equals(List.of(table.getText("alias"), columnName)));
     }
 
+    ColumnReference createReference(String columnName, SqlType type) {
+        return new ColumnReference(table.getText("alias"), columnName, type);
+    }
+
+    /** Returns the one of the table's {@code columns} that {@code expression} refers to. */
+    Optional<ColumnReference> findColumn(Node expression, List<ColumnReference> columns) {
+        String name = Iterables.getLast(expression.getTexts("column_names"), "");
+        return expression.hasClass("COLUMN_REF") && isColumn(expression, name)
+                ? columns.stream().filter(column -> column.name().equals(name)).findFirst()
+                : Optional.empty();
+    }
+
     /** Returns the matching nodes of the select list. */
     List<Node> findInSelectList(Predicate<Node> predicate) {
         return select.getNodes("select_list").stream()
@@ -51,33 +68,31 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
      * query. In a join they stay, to reject the rows that an outer join pads with NULLs.
      */
     KeyCondition extractCondition(ResultColumn column) {
-        return new KeyCondition(column.type(), extractComparisons(column, _ -> true));
+        return new KeyCondition(extractKeyTerms(column, Form.INTERVAL));
     }
 
-    /** As {@link #extractCondition}, for the constants that {@code column} must equal. */
+    /** As {@link #extractCondition}, for the constants that the text {@code column} must equal. */
     List<Constant> extractRequiredValues(ResultColumn column) {
-        return extractComparisons(column, comparison -> comparison.operator() == ComparisonOperator.EQUAL).stream()
-                .map(Comparison::operand)
-                .toList();
+        return extractKeyTerms(column, Form.STRING_EQUALITY).stream().map(ScanCondition::getRequiredValue).toList();
     }
 
-    private List<Comparison> extractComparisons(ResultColumn column, Predicate<Comparison> isSupported) {
-        return extractConjuncts(conjunct ->
-                findComparisons(conjunct, column).stream().filter(isSupported).toList());
+    private List<ScanCondition> extractKeyTerms(ResultColumn column, Form form) {
+        List<ColumnReference> columns = List.of(createReference(column.name(), SqlType.of(column.type())));
+        return extractConjuncts(term -> ScanCondition.bindTerm(term, columns, Set.of(form), /* parsesStrings= */ true, this));
     }
 
     /**
      * Returns what {@code translator} makes of the terms that AND joins in WHERE. A single-table query loses the terms
      * for which that is not empty.
      */
-    <T> List<T> extractConjuncts(Function<Node, List<T>> translator) {
-        List<T> translations = new ArrayList<>();
+    List<ScanCondition> extractConjuncts(Function<Node, Optional<ScanCondition>> translator) {
+        List<ScanCondition> translations = new ArrayList<>();
         List<Node> remaining = new ArrayList<>();
         for (Node conjunct : select.findNode("where_clause").stream()
                 .flatMap(SelectBlock::getConjuncts)
                 .toList()) {
-            List<T> found = translator.apply(conjunct);
-            translations.addAll(found);
+            Optional<ScanCondition> found = translator.apply(conjunct);
+            found.ifPresent(translations::add);
             if (found.isEmpty() || !isSingleTable()) {
                 remaining.add(conjunct);
             }
@@ -117,31 +132,4 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
                 : Stream.of(condition);
     }
 
-    /** Returns comparisons that are together equivalent to {@code condition}, or none. */
-    List<Comparison> findComparisons(Node condition, ResultColumn column) {
-        Map<ComparisonOperator, Node> operands = findOperands(condition, column.name());
-        List<Comparison> comparisons = new ArrayList<>();
-        operands.forEach((operator, operand) -> findConstant(operand, column.type())
-                .ifPresent(constant -> comparisons.add(new Comparison(operator, constant))));
-        return comparisons.size() == operands.size() ? comparisons : List.of();
-    }
-
-    private Map<ComparisonOperator, Node> findOperands(Node condition, String columnName) {
-        if (condition.hasType("COMPARE_BETWEEN") && isColumn(condition.getNode("input"), columnName)) {
-            return ImmutableMap.of(
-                    ComparisonOperator.GREATER_OR_EQUAL,
-                    condition.getNode("lower"),
-                    ComparisonOperator.LESS_OR_EQUAL,
-                    condition.getNode("upper"));
-        }
-        Optional<ComparisonOperator> operator = ComparisonOperator.findBySymbol(condition.getComparisonOperator())
-                .filter(found -> found.isIntervalBound() && condition.hasClass("COMPARISON"));
-        if (operator.isPresent() && isColumn(condition.getNode("left"), columnName)) {
-            return ImmutableMap.of(operator.get(), condition.getNode("right"));
-        }
-        if (operator.isPresent() && isColumn(condition.getNode("right"), columnName)) {
-            return ImmutableMap.of(operator.get().swapOperands(), condition.getNode("left"));
-        }
-        return ImmutableMap.of();
-    }
 }

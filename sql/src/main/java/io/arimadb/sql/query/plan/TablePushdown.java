@@ -1,5 +1,9 @@
 package io.arimadb.sql.query.plan;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import com.google.common.collect.ImmutableSet;
+import io.arimadb.expression.bound.ColumnCondition.Form;
+import io.arimadb.expression.bound.BoundExpression.ColumnReference;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
@@ -30,6 +34,12 @@ import java.util.stream.Stream;
 
 /** Moves time ranges, value filters, ordering by time, limits and simple aggregates from a SELECT into the scan of its table. */
 final class TablePushdown {
+    /** A scan holds and sends the filters once for each block. */
+    private static final int MAX_FILTER_COUNT = 32;
+
+    /** A filter makes one pass over a column for each range, and OR and IN can have any number of them. */
+    private static final ImmutableSet<Form> FILTER_FORMS = ImmutableSet.of(Form.INTERVAL, Form.FILTER);
+
     private final TableSchema schema;
     private final SelectBlock block;
     private final Node select;
@@ -47,7 +57,7 @@ final class TablePushdown {
         Column timeColumn = table.schema().getTimeColumn();
         KeyCondition condition =
                 block.extractCondition(new ResultColumn(timeColumn.name(), ColumnTypes.toPgType(timeColumn.type())));
-        List<ValueCondition> valueConditions = ValueCondition.extractAll(table.schema(), block);
+        List<ScanCondition> valueConditions = pushdown.extractFilters();
         boolean mapsRows = pushdown.mapsRowsInOrder();
         RowOrder order = mapsRows ? pushdown.extractOrder() : RowOrder.UNORDERED;
         List<Constant> limitTerms = mapsRows && block.isUnfiltered() ? pushdown.findLimitTerms() : List.of();
@@ -67,6 +77,21 @@ final class TablePushdown {
                                 .formatted(table.name(), column.name()));
             }
         }
+    }
+
+    /** Removes the terms that the workers evaluate from the WHERE clause of a single-table query. */
+    private List<ScanCondition> extractFilters() {
+        List<ColumnReference> columns = TableColumns.getVisibleColumns(schema).stream()
+                .map(column -> block.createReference(column.name(), TableSource.getSqlType(column)))
+                .toList();
+        AtomicInteger count = new AtomicInteger();
+        return block.extractConjuncts(term -> {
+            Optional<ScanCondition> filter = block.isSingleTable() && count.get() < MAX_FILTER_COUNT
+                    ? ScanCondition.bindTerm(term, columns, FILTER_FORMS, /* parsesStrings= */ false, block)
+                    : Optional.empty();
+            filter.ifPresent(_ -> count.incrementAndGet());
+            return filter;
+        });
     }
 
     /** Returns whether the SELECT returns one row for each row that passes its filter, in the order of the scan. */

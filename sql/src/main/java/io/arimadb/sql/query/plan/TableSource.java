@@ -1,5 +1,7 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.Column;
 import com.google.common.math.LongMath;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
@@ -25,7 +27,7 @@ record TableSource(
         String tableName,
         TableSchema schema,
         KeyCondition condition,
-        List<ValueCondition> valueConditions,
+        List<ScanCondition> valueConditions,
         RowOrder order,
         List<Constant> limitTerms)
         implements Source {
@@ -37,9 +39,7 @@ record TableSource(
     @Override
     public List<SqlType> getTypes() {
         return TableColumns.getVisibleColumns(schema).stream()
-                .map(column -> column.declaredNumeric()
-                        ? SqlType.STORED_NUMERIC
-                        : SqlType.of(ColumnTypes.toPgType(column.type())))
+                .map(TableSource::getSqlType)
                 .toList();
     }
 
@@ -69,7 +69,16 @@ record TableSource(
     }
 
     List<ColumnFilter> evaluateFilters(Execution execution) {
-        return valueConditions.stream().map(term -> term.evaluate(execution)).toList();
+        return valueConditions.stream()
+                .map(term -> new ColumnFilter(
+                        schema.getColumnIndex(term.condition().getColumn().name()),
+                        new KeyRangeSet(term.findRanks(execution).getRanges()),
+                        term.condition().matchesNull()))
+                .toList();
+    }
+
+    static SqlType getSqlType(Column column) {
+        return column.declaredNumeric() ? SqlType.STORED_NUMERIC : SqlType.of(ColumnTypes.toPgType(column.type()));
     }
 
     private static long evaluateLimitTerm(Constant term, Execution execution) {

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.expression.bound.Value;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.PgType;
@@ -29,7 +30,7 @@ record ViewSource<T>(View<T> view, Map<Integer, KeyCondition> conditions, Map<St
             } else {
                 KeyCondition condition = block.extractCondition(column);
                 // Any range would exclude NULL.
-                if (!condition.comparisons().isEmpty()) {
+                if (!condition.terms().isEmpty()) {
                     conditions.put(index, condition);
                 }
             }

@@ -1,4 +1,4 @@
-package io.arimadb.sql.query.plan;
+package io.arimadb.expression.bound;
 
 import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.PgType;
@@ -6,9 +6,8 @@ import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
 /** A typed SQL value; {@code object} is null for NULL. */
-record Value(PgType type, @Nullable Object object) {
-    @Nullable
-    Object castTo(PgType targetType, ZoneId timeZone) {
+public record Value(PgType type, @Nullable Object object) {
+    public @Nullable Object castTo(PgType targetType, ZoneId timeZone) {
         return object == null ? null : Casts.castValue(object, type, targetType, timeZone);
     }
 }
