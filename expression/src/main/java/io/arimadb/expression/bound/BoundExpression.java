@@ -39,8 +39,7 @@ public sealed interface BoundExpression {
      * @param template its DuckDB SQL, in the notation of functions.txt
      * @param parameterCount less than the number of arguments if the last parameter is variadic and takes several
      */
-    record FunctionCall(
-            String name, List<BoundExpression> arguments, SqlType type, String template, int parameterCount)
+    record FunctionCall(String name, List<BoundExpression> arguments, SqlType type, String template, int parameterCount)
             implements BoundExpression {}
 
     /** The result of the first branch whose condition is true, or else {@code defaultResult}. All results have one type. */

@@ -93,16 +93,20 @@ public final class ColumnCondition {
         return (Parameter) ((Bound) term).operand();
     }
 
-    private static Optional<ColumnCondition> analyzeNode(BoundExpression node, ColumnReference column, boolean isNegated) {
+    private static Optional<ColumnCondition> analyzeNode(
+            BoundExpression node, ColumnReference column, boolean isNegated) {
         return switch (node) {
             case And and -> analyzeJunction(and.operands(), column, isNegated, /* isConjunction= */ true);
             case Or or -> analyzeJunction(or.operands(), column, isNegated, /* isConjunction= */ false);
             case Not not ->
                 analyzeNode(not.operand(), column, !isNegated)
-                        .map(operand -> new ColumnCondition(column, operand.term, Comparators.max(operand.form, Form.FILTER)));
-            case IsNull test when test.operand().equals(column) ->
+                        .map(operand ->
+                                new ColumnCondition(column, operand.term, Comparators.max(operand.form, Form.FILTER)));
+            case IsNull test
+            when test.operand().equals(column) ->
                 Optional.of(new ColumnCondition(column, new NullTest(test.isNegated() == isNegated), Form.FILTER));
-            case Comparison comparison when hasRanks(column) ->
+            case Comparison comparison
+            when hasRanks(column) ->
                 findBound(comparison, column, isNegated)
                         .map(bound -> new ColumnCondition(
                                 column, bound, comparison.operator().isIntervalBound() ? Form.INTERVAL : Form.FILTER));
@@ -136,7 +140,8 @@ public final class ColumnCondition {
         List<Term> terms = in.candidates().stream()
                 .<Term>map(candidate -> new Bound(ComparisonOperator.EQUAL, candidate, isNegated))
                 .toList();
-        return Optional.of(new ColumnCondition(column, new Junction(terms, /* isConjunction= */ isNegated), Form.DISJUNCTION));
+        return Optional.of(
+                new ColumnCondition(column, new Junction(terms, /* isConjunction= */ isNegated), Form.DISJUNCTION));
     }
 
     /** Drops the casts to the common type, which {@link KeySet#findMatches} applies without the limits of DuckDB's numbers. */
@@ -156,7 +161,8 @@ public final class ColumnCondition {
 
     /** An IN list can round the column to a real, which {@link KeySet} does not. */
     private static boolean isColumn(BoundExpression operand, ColumnReference column) {
-        return removeCasts(operand).equals(column) && (operand.equals(column) || operand.type().pgType() != PgType.FLOAT4);
+        return removeCasts(operand).equals(column)
+                && (operand.equals(column) || operand.type().pgType() != PgType.FLOAT4);
     }
 
     private static BoundExpression removeCasts(BoundExpression operand) {
@@ -173,7 +179,9 @@ public final class ColumnCondition {
     private static boolean matchesNull(Term term) {
         return switch (term) {
             case Junction(List<Term> terms, boolean isConjunction) ->
-                isConjunction ? terms.stream().allMatch(ColumnCondition::matchesNull) : terms.stream().anyMatch(ColumnCondition::matchesNull);
+                isConjunction
+                        ? terms.stream().allMatch(ColumnCondition::matchesNull)
+                        : terms.stream().anyMatch(ColumnCondition::matchesNull);
             case NullTest test -> test.matchesNull();
             case Bound _ -> false;
         };
@@ -182,7 +190,9 @@ public final class ColumnCondition {
     private KeySet findRanks(Term node, Function<Parameter, Value> parameterValues, ZoneId timeZone) {
         return switch (node) {
             case Junction(List<Term> terms, boolean isConjunction) -> {
-                List<KeySet> sets = terms.stream().map(operand -> findRanks(operand, parameterValues, timeZone)).toList();
+                List<KeySet> sets = terms.stream()
+                        .map(operand -> findRanks(operand, parameterValues, timeZone))
+                        .toList();
                 yield isConjunction ? KeySet.intersectAll(sets) : KeySet.unionAll(sets);
             }
             case NullTest test -> test.matchesNull() ? KeySet.EMPTY : KeySet.ALL;
@@ -196,10 +206,13 @@ public final class ColumnCondition {
         };
     }
 
-    private static Value evaluateOperand(BoundExpression operand, Function<Parameter, Value> parameterValues, ZoneId timeZone) {
+    private static Value evaluateOperand(
+            BoundExpression operand, Function<Parameter, Value> parameterValues, ZoneId timeZone) {
         if (operand instanceof Cast cast) {
             PgType type = cast.type().pgType();
-            return new Value(type, evaluateOperand(cast.operand(), parameterValues, timeZone).castTo(type, timeZone));
+            return new Value(
+                    type,
+                    evaluateOperand(cast.operand(), parameterValues, timeZone).castTo(type, timeZone));
         }
         return parameterValues.apply((Parameter) operand);
     }

@@ -67,7 +67,8 @@ public final class KeySet {
                         case LESS, LESS_OR_EQUAL -> all;
                         case EQUAL, GREATER_OR_EQUAL -> atLeast;
                         case GREATER -> above;
-                        case NOT_EQUAL, DISTINCT, NOT_DISTINCT -> throw new IllegalArgumentException("operator " + operator + " bounds no interval");
+                        case NOT_EQUAL, DISTINCT, NOT_DISTINCT ->
+                            throw new IllegalArgumentException("operator " + operator + " bounds no interval");
                     });
             switch (operator) {
                 case LESS -> matches.remove(atLeast);

@@ -141,7 +141,10 @@ public record SqlType(PgType pgType, int scale) {
 
     public SqlType getArrayType() {
         return new SqlType(
-                pgType.findArrayType().orElseThrow(() -> new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "an array of " + this + " is not supported")), scale);
+                pgType.findArrayType()
+                        .orElseThrow(() -> new ArimadbException(
+                                ErrorCode.FEATURE_NOT_SUPPORTED, "an array of " + this + " is not supported")),
+                scale);
     }
 
     @Override

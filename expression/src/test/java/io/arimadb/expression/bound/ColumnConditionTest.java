@@ -52,14 +52,19 @@ class ColumnConditionTest {
         Random random = new Random(1);
         for (int trial = 0; trial < 2000; trial++) {
             BoundExpression predicate = createPredicate(random, 3);
-            ColumnCondition condition = ColumnCondition.analyzePredicate(predicate, COLUMN).orElseThrow();
+            ColumnCondition condition =
+                    ColumnCondition.analyzePredicate(predicate, COLUMN).orElseThrow();
             KeyRangeSet ranks = new KeyRangeSet(condition
                     .findRanks(parameter -> new Value(PgType.INT8, evaluateOperand(parameter, null)), ZoneOffset.UTC)
                     .getRanges());
             for (long value : VALUES) {
-                assertThat(ranks.contains(value)).as("%s at %d", predicate, value).isEqualTo(evaluatePredicate(predicate, value) == Truth.TRUE);
+                assertThat(ranks.contains(value))
+                        .as("%s at %d", predicate, value)
+                        .isEqualTo(evaluatePredicate(predicate, value) == Truth.TRUE);
             }
-            assertThat(condition.matchesNull()).as("%s at NULL", predicate).isEqualTo(evaluatePredicate(predicate, null) == Truth.TRUE);
+            assertThat(condition.matchesNull())
+                    .as("%s at NULL", predicate)
+                    .isEqualTo(evaluatePredicate(predicate, null) == Truth.TRUE);
         }
     }
 
@@ -82,11 +87,14 @@ class ColumnConditionTest {
 
         assertThat(List.of(
                         new Comparison(writtenCast, ComparisonOperator.EQUAL, ONE),
-                        new In(new Cast(COLUMN, real, /* isForComparison= */ true), List.of(new Parameter("1", real), new Parameter("2", real))),
+                        new In(
+                                new Cast(COLUMN, real, /* isForComparison= */ true),
+                                List.of(new Parameter("1", real), new Parameter("2", real))),
                         new Comparison(COLUMN, ComparisonOperator.DISTINCT, ONE),
                         new Comparison(COLUMN, ComparisonOperator.EQUAL, COLUMN),
                         new Comparison(ONE, ComparisonOperator.EQUAL, ONE),
-                        new Or(List.of(new IsNull(COLUMN, false), new IsNull(new ColumnReference("t", "y", BIGINT), false)))))
+                        new Or(List.of(
+                                new IsNull(COLUMN, false), new IsNull(new ColumnReference("t", "y", BIGINT), false)))))
                 .allSatisfy(predicate -> assertThat(findForm(predicate)).isEmpty());
     }
 
@@ -119,7 +127,8 @@ class ColumnConditionTest {
 
     private static Truth evaluatePredicate(BoundExpression predicate, Long value) {
         return switch (predicate) {
-            case And and -> Collections.min(Lists.transform(and.operands(), operand -> evaluatePredicate(operand, value)));
+            case And and ->
+                Collections.min(Lists.transform(and.operands(), operand -> evaluatePredicate(operand, value)));
             case Or or -> Collections.max(Lists.transform(or.operands(), operand -> evaluatePredicate(operand, value)));
             case Not not -> {
                 Truth operand = evaluatePredicate(not.operand(), value);
@@ -127,9 +136,15 @@ class ColumnConditionTest {
             }
             case IsNull test -> Truth.of((value == null) != test.isNegated());
             case In in ->
-                Collections.max(Lists.transform(in.candidates(), candidate -> compareValues(value, ComparisonOperator.EQUAL, evaluateOperand(candidate, value))));
+                Collections.max(Lists.transform(
+                        in.candidates(),
+                        candidate ->
+                                compareValues(value, ComparisonOperator.EQUAL, evaluateOperand(candidate, value))));
             case Comparison comparison ->
-                compareValues(evaluateOperand(comparison.left(), value), comparison.operator(), evaluateOperand(comparison.right(), value));
+                compareValues(
+                        evaluateOperand(comparison.left(), value),
+                        comparison.operator(),
+                        evaluateOperand(comparison.right(), value));
             default -> throw new IllegalArgumentException("unexpected predicate " + predicate);
         };
     }

@@ -36,7 +36,10 @@ final class DeleteBinder {
         return switch (condition) {
             case Condition.Or or -> new BoundExpression.Or(bindConditions(or.operands()));
             case Condition.And and -> new BoundExpression.And(bindConditions(and.operands()));
-            case Condition.In in -> bindList(in.equalities().stream().map(Condition.Comparison::bound).toList());
+            case Condition.In in ->
+                bindList(in.equalities().stream()
+                        .map(Condition.Comparison::bound)
+                        .toList());
             case Condition.Comparison comparison ->
                 new BoundExpression.Comparison(timeColumn, comparison.operator(), bindConstant(comparison.bound()));
         };
@@ -72,7 +75,9 @@ final class DeleteBinder {
         }
         return new BoundExpression.In(
                 convertOperand(timeColumn, commonType),
-                members.stream().map(member -> convertOperand(bindConstant(member), commonType)).toList());
+                members.stream()
+                        .map(member -> convertOperand(bindConstant(member), commonType))
+                        .toList());
     }
 
     /** An operand without an implicit conversion stays as it is, and its comparison reports the error. */

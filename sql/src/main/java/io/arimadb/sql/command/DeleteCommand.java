@@ -1,29 +1,21 @@
 package io.arimadb.sql.command;
 
-import io.arimadb.storage.Column;
-import io.arimadb.expression.type.SqlType;
-import io.arimadb.expression.bound.ColumnCondition;
-import io.arimadb.expression.bound.BoundExpression.ColumnReference;
-import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Privilege;
-import io.arimadb.expression.type.Casts;
+import io.arimadb.expression.bound.BoundExpression.ColumnReference;
+import io.arimadb.expression.bound.ColumnCondition;
 import io.arimadb.expression.type.ColumnTypes;
-import io.arimadb.expression.type.ComparisonOperator;
 import io.arimadb.expression.type.KeySet;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
-import io.arimadb.sql.statement.Condition;
-import io.arimadb.sql.statement.Expression;
 import io.arimadb.sql.statement.Statement;
+import io.arimadb.storage.Column;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
-import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 
 /** Plans and runs DELETE by reducing its condition to ranges of keys. */
 public record DeleteCommand(QueryEngine engine, QueryContext context) {

@@ -133,7 +133,9 @@ final class DeleteParser {
 
     private static boolean isOperator(Token token) {
         return token.kind() == Token.Kind.SYMBOL
-                && ComparisonOperator.findBySymbol(token.value()).filter(ComparisonOperator::isIntervalBound).isPresent();
+                && ComparisonOperator.findBySymbol(token.value())
+                        .filter(ComparisonOperator::isIntervalBound)
+                        .isPresent();
     }
 
     private static boolean isTerminator(Token token) {

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
-import io.arimadb.expression.bound.Value;
 import com.google.common.collect.Sets;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.bound.Value;
 import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.pgcatalog.base.BaseViews;

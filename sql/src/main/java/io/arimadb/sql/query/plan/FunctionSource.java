@@ -2,11 +2,12 @@ package io.arimadb.sql.query.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import io.arimadb.expression.bound.Value;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.bound.Value;
 import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.FunctionCall;
@@ -15,7 +16,6 @@ import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.expression.type.SqlType;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -8,6 +8,8 @@ import java.util.List;
 record KeyCondition(List<ScanCondition> terms) {
     /** Returns exactly the keys that satisfy the condition. Only a clock change can split them into several ranges. */
     List<KeyRange> evaluate(Execution execution) {
-        return KeySet.intersectAll(terms.stream().map(term -> term.findRanks(execution)).toList()).getRanges();
+        return KeySet.intersectAll(
+                        terms.stream().map(term -> term.findRanks(execution)).toList())
+                .getRanges();
     }
 }

@@ -1,7 +1,7 @@
 package io.arimadb.sql.query.plan;
 
-import io.arimadb.expression.bound.Value;
 import com.google.common.collect.ImmutableMap;
+import io.arimadb.expression.bound.Value;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;

@@ -4,12 +4,12 @@ import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.FromTranslator;
 import io.arimadb.sql.query.translate.GuardRewriter;
 import io.arimadb.sql.query.translate.QueryTranslator;
-import io.arimadb.expression.type.SqlType;
 import java.util.Optional;
 
 /**

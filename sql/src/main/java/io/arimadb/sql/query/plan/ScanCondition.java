@@ -29,7 +29,11 @@ record ScanCondition(ColumnCondition condition, List<Constant> constants) {
      * @param parsesStrings whether a constant of a string type is read as a literal of the column's type
      */
     static Optional<ScanCondition> bindTerm(
-            Node term, List<ColumnReference> columns, Set<ColumnCondition.Form> forms, boolean parsesStrings, SelectBlock block) {
+            Node term,
+            List<ColumnReference> columns,
+            Set<ColumnCondition.Form> forms,
+            boolean parsesStrings,
+            SelectBlock block) {
         // Compiling a constant can need DuckDB, so the form is first checked with untyped operands.
         List<Node> operands = new ArrayList<>();
         Optional<ColumnCondition> untyped = analyzeTerm(term, columns, block, operand -> {
@@ -42,16 +46,19 @@ record ScanCondition(ColumnCondition condition, List<Constant> constants) {
         List<Constant> constants = new ArrayList<>();
         List<Parameter> parameters = new ArrayList<>();
         for (Node operand : operands) {
-            Optional<Constant> constant = block.findConstant(operand, untyped.get().getColumn().type().pgType());
+            Optional<Constant> constant =
+                    block.findConstant(operand, untyped.get().getColumn().type().pgType());
             if (constant.isEmpty()) {
                 return Optional.empty();
             }
             PgType type = constant.get().type();
-            parameters.add(createParameter(constants.size(), parsesStrings && SqlType.of(type).isString() ? PgType.UNKNOWN : type));
+            parameters.add(createParameter(
+                    constants.size(), parsesStrings && SqlType.of(type).isString() ? PgType.UNKNOWN : type));
             constants.add(constant.get());
         }
         Iterator<Parameter> remaining = parameters.iterator();
-        return analyzeTerm(term, columns, block, _ -> remaining.next()).map(typed -> new ScanCondition(typed, List.copyOf(constants)));
+        return analyzeTerm(term, columns, block, _ -> remaining.next())
+                .map(typed -> new ScanCondition(typed, List.copyOf(constants)));
     }
 
     KeySet findRanks(Execution execution) {

@@ -1,20 +1,17 @@
 package io.arimadb.sql.query.plan;
 
 import com.google.common.collect.Iterables;
-import java.util.Set;
-import io.arimadb.expression.type.SqlType;
-import io.arimadb.expression.bound.ColumnCondition.Form;
 import io.arimadb.expression.bound.BoundExpression.ColumnReference;
-import com.google.common.collect.ImmutableMap;
-import io.arimadb.expression.type.ComparisonOperator;
+import io.arimadb.expression.bound.ColumnCondition.Form;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.BuiltInFunctions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -73,12 +70,15 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
 
     /** As {@link #extractCondition}, for the constants that the text {@code column} must equal. */
     List<Constant> extractRequiredValues(ResultColumn column) {
-        return extractKeyTerms(column, Form.STRING_EQUALITY).stream().map(ScanCondition::getRequiredValue).toList();
+        return extractKeyTerms(column, Form.STRING_EQUALITY).stream()
+                .map(ScanCondition::getRequiredValue)
+                .toList();
     }
 
     private List<ScanCondition> extractKeyTerms(ResultColumn column, Form form) {
         List<ColumnReference> columns = List.of(createReference(column.name(), SqlType.of(column.type())));
-        return extractConjuncts(term -> ScanCondition.bindTerm(term, columns, Set.of(form), /* parsesStrings= */ true, this));
+        return extractConjuncts(
+                term -> ScanCondition.bindTerm(term, columns, Set.of(form), /* parsesStrings= */ true, this));
     }
 
     /**
@@ -131,5 +131,4 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
                 ? condition.getNodes("children").stream().flatMap(SelectBlock::getConjuncts)
                 : Stream.of(condition);
     }
-
 }

@@ -1,8 +1,8 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
-import io.arimadb.expression.type.SqlType;
 import java.util.List;
 
 /** A table, view or function call in a query, with the work that was pushed down to it. */

@@ -1,15 +1,14 @@
 package io.arimadb.sql.query.plan;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import com.google.common.collect.ImmutableSet;
-import io.arimadb.expression.bound.ColumnCondition.Form;
-import io.arimadb.expression.bound.BoundExpression.ColumnReference;
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.table.ScanRequest.RowOrder;
 import io.arimadb.coordinator.table.TableDescription;
+import io.arimadb.expression.bound.BoundExpression.ColumnReference;
+import io.arimadb.expression.bound.ColumnCondition.Form;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
@@ -28,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

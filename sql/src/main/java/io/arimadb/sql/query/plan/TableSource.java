@@ -1,20 +1,20 @@
 package io.arimadb.sql.query.plan;
 
-import io.arimadb.storage.KeyRangeSet;
-import io.arimadb.storage.Column;
 import com.google.common.math.LongMath;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.ScanRequest.RowOrder;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.Scan;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.TableColumns;
-import io.arimadb.expression.type.SqlType;
+import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
 

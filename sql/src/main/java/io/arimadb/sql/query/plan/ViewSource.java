@@ -1,8 +1,8 @@
 package io.arimadb.sql.query.plan;
 
-import io.arimadb.expression.bound.Value;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.bound.Value;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;

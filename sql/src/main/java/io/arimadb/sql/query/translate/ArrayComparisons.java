@@ -1,9 +1,9 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.expression.type.SqlType;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.TokenRewriter;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.arimadb.sql.query.translate;
 
 import com.google.common.collect.Lists;
 import io.arimadb.expression.bound.BoundExpression;
-import io.arimadb.expression.type.SqlType;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -86,7 +86,9 @@ record Call(String template, List<Expr> arguments, int parameterCount, SqlType t
                             case null ->
                                 element.group(1) + "(" + clauses.distinct() + formatTemplate(element.group(2), clauses)
                                         + clauses.orderBy() + ")" + clauses.suffix();
-                            default -> DuckDbPrinter.formatArgument(element.group(3), Lists.transform(arguments, Expr::sql), parameterCount);
+                            default ->
+                                DuckDbPrinter.formatArgument(
+                                        element.group(3), Lists.transform(arguments, Expr::sql), parameterCount);
                         }));
     }
 }

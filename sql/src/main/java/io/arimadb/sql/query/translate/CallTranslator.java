@@ -2,7 +2,6 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
-import io.arimadb.expression.type.SqlType;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
@@ -14,6 +13,7 @@ import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.function.DateTimeFields;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.TokenRewriter;
@@ -288,8 +288,8 @@ final class CallTranslator {
                     .toList());
         }
         Optional<Node> condition = call.findNode(call.hasClass("WINDOW") ? "filter_expr" : "filter");
-        Optional<String> conditionSql =
-                condition.map(node -> ExpressionTranslator.translateCondition(node, "FILTER", scope).sql());
+        Optional<String> conditionSql = condition.map(node ->
+                ExpressionTranslator.translateCondition(node, "FILTER", scope).sql());
         String filter = conditionSql.map(sql -> " FILTER (WHERE " + sql + ")").orElse("");
         Optional<String> guardSql = condition
                 .filter(node -> !node.containsMatch(BuiltInFunctions::isVolatile)

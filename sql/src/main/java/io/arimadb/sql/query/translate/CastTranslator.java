@@ -1,14 +1,11 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.expression.bound.BoundExpression;
-import io.arimadb.expression.type.SqlType;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.function.JavaFunctions;
-import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.DateTimes;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.TypeNames;
@@ -189,6 +186,7 @@ final class CastTranslator {
     private static Expr parseValue(Expr text, SqlType target) {
         return target.isDecimal()
                 ? createCast(text, target)
-                : castValue(createCast(text, SqlType.of(target.isArray() ? PgType.TEXT_ARRAY : target.pgType())), target);
+                : castValue(
+                        createCast(text, SqlType.of(target.isArray() ? PgType.TEXT_ARRAY : target.pgType())), target);
     }
 }

@@ -2,12 +2,12 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
-import io.arimadb.expression.bound.BoundExpression;
-import io.arimadb.expression.type.SqlType;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -124,7 +124,9 @@ final class Coercions {
     @SuppressWarnings("ReferenceEquality") // A value that needs no conversion can itself be a written cast.
     private static Expr markForComparison(Expr value, Expr converted) {
         return converted.tree() instanceof BoundExpression.Cast cast && cast.operand() == value.tree()
-                ? Expr.of(new BoundExpression.Cast(value.tree(), cast.type(), /* isForComparison= */ true), List.of(value))
+                ? Expr.of(
+                        new BoundExpression.Cast(value.tree(), cast.type(), /* isForComparison= */ true),
+                        List.of(value))
                 : converted;
     }
 }

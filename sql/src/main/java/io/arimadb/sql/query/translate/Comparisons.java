@@ -1,17 +1,17 @@
 package io.arimadb.sql.query.translate;
 
-import java.util.stream.Stream;
-import io.arimadb.expression.type.ComparisonOperator;
-import io.arimadb.expression.bound.BoundExpression;
-import io.arimadb.expression.type.SqlType;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.type.ComparisonOperator;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.syntax.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Translates comparisons of values and of row constructors. */
 final class Comparisons {
@@ -30,7 +30,8 @@ final class Comparisons {
         Expr first = Coercions.castForComparison(left, type);
         Expr second = Coercions.castForComparison(right, type);
         return Expr.of(
-                new BoundExpression.Comparison(first.tree(), ComparisonOperator.findBySymbol(operator).orElseThrow(), second.tree()),
+                new BoundExpression.Comparison(
+                        first.tree(), ComparisonOperator.findBySymbol(operator).orElseThrow(), second.tree()),
                 List.of(first, second));
     }
 
@@ -60,7 +61,9 @@ final class Comparisons {
 
     static Expr combineConditions(List<Expr> conditions, String connective) {
         List<BoundExpression> operands = Expr.getTrees(conditions);
-        return Expr.of(connective.equals("AND") ? new BoundExpression.And(operands) : new BoundExpression.Or(operands), conditions);
+        return Expr.of(
+                connective.equals("AND") ? new BoundExpression.And(operands) : new BoundExpression.Or(operands),
+                conditions);
     }
 
     /** A row is NULL if all its fields are, and NOT NULL if none is. */
@@ -69,8 +72,11 @@ final class Comparisons {
             throw Errors.createUnsupportedError(
                     (isNegated ? "IS NOT NULL" : "IS NULL") + " of a record that is not a row constructor");
         }
-        UnaryOperator<Expr> test = operand -> Expr.of(new BoundExpression.IsNull(operand.tree(), isNegated), List.of(operand));
-        return value.fields().isEmpty() ? test.apply(value) : combineConditions(value.fields().stream().map(test).toList(), "AND");
+        UnaryOperator<Expr> test =
+                operand -> Expr.of(new BoundExpression.IsNull(operand.tree(), isNegated), List.of(operand));
+        return value.fields().isEmpty()
+                ? test.apply(value)
+                : combineConditions(value.fields().stream().map(test).toList(), "AND");
     }
 
     /** Several constants are converted to one type with the operand. Any other list is a disjunction of equalities. */
@@ -81,12 +87,17 @@ final class Comparisons {
                 || common.isEmpty()
                 || !operand.fields().isEmpty()) {
             return combineConditions(
-                    candidates.stream().map(candidate -> compareValues(operand, "=", candidate)).toList(), "OR");
+                    candidates.stream()
+                            .map(candidate -> compareValues(operand, "=", candidate))
+                            .toList(),
+                    "OR");
         }
         List<Expr> values = Stream.concat(Stream.of(operand), candidates.stream())
                 .map(value -> Coercions.castForComparison(value, common.get()))
                 .toList();
-        return Expr.of(new BoundExpression.In(values.getFirst().tree(), Expr.getTrees(values.subList(1, values.size()))), values);
+        return Expr.of(
+                new BoundExpression.In(values.getFirst().tree(), Expr.getTrees(values.subList(1, values.size()))),
+                values);
     }
 
     /** Two periods overlap if they start together, or if the later one starts before the other ends. */

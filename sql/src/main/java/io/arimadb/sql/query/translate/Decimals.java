@@ -1,8 +1,8 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.expression.type.SqlType;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
+import io.arimadb.expression.type.SqlType;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +56,9 @@ final class Decimals {
                 ? "%s({0}, %d)".formatted(name, scale)
                 : "java_format_rounded({0}, %d, '%s')"
                         .formatted(scale, name.equals("round") ? RoundingMode.HALF_UP : RoundingMode.DOWN);
-        return Optional.of(new Call(template, List.of(operand, Literals.createNumber(scale.toString())), SqlType.ofDecimal(Math.max(0, scale))));
+        return Optional.of(new Call(
+                template,
+                List.of(operand, Literals.createNumber(scale.toString())),
+                SqlType.ofDecimal(Math.max(0, scale))));
     }
 }

@@ -73,19 +73,24 @@ final class DuckDbPrinter {
             case Constant constant -> formatConstant(constant.value(), constant.type());
             case Parameter parameter -> formatParameter(parameter);
             case Cast cast ->
-                DuckDbCasts.formatCast(formatExpression(cast.operand()), cast.operand().type(), cast.type());
+                DuckDbCasts.formatCast(
+                        formatExpression(cast.operand()), cast.operand().type(), cast.type());
             case FunctionCall call -> formatCall(call);
             case Case choice ->
                 choice.branches().stream()
-                        .map(branch -> "WHEN " + formatExpression(branch.condition()) + " THEN " + formatExpression(branch.result()))
+                        .map(branch -> "WHEN " + formatExpression(branch.condition()) + " THEN "
+                                + formatExpression(branch.result()))
                         .collect(joining(" ", "(CASE ", " ELSE " + formatExpression(choice.defaultResult()) + " END)"));
             case Opaque opaque -> opaque.sql();
             case Comparison comparison ->
-                formatList(List.of(comparison.left(), comparison.right()), " " + comparison.operator().getSymbol() + " ");
+                formatList(
+                        List.of(comparison.left(), comparison.right()),
+                        " " + comparison.operator().getSymbol() + " ");
             case And and -> and.operands().isEmpty() ? "true" : formatList(and.operands(), " AND ");
             case Or or -> formatList(or.operands(), " OR ");
             case Not not -> "(NOT " + formatExpression(not.operand()) + ")";
-            case IsNull test -> "(" + formatExpression(test.operand()) + (test.isNegated() ? " IS NOT NULL)" : " IS NULL)");
+            case IsNull test ->
+                "(" + formatExpression(test.operand()) + (test.isNegated() ? " IS NOT NULL)" : " IS NULL)");
             case In in -> "(" + formatExpression(in.operand()) + " IN " + formatList(in.candidates(), ", ") + ")";
         };
     }
@@ -95,7 +100,8 @@ final class DuckDbPrinter {
     }
 
     private String formatCall(FunctionCall call) {
-        List<String> arguments = call.arguments().stream().map(this::formatExpression).toList();
+        List<String> arguments =
+                call.arguments().stream().map(this::formatExpression).toList();
         return formatTyped(
                 ARGUMENT.matcher(call.template())
                         .replaceAll(placeholder -> Matcher.quoteReplacement(
@@ -109,8 +115,8 @@ final class DuckDbPrinter {
             String message = DuckDbErrors.encodeError(Casts.createPrecisionError(number));
             return "error(%s)::%s".formatted(SqlQuoting.quoteString(message), formatType(type));
         }
-        return (value == null ? "NULL" : SqlQuoting.quoteString(DuckDbValues.formatValue(value, type.pgType())))
-                + "::" + formatType(type);
+        return (value == null ? "NULL" : SqlQuoting.quoteString(DuckDbValues.formatValue(value, type.pgType()))) + "::"
+                + formatType(type);
     }
 
     /** Values are bound as text, so the first cast spares DuckDB a second binding of the statement. */

@@ -1,8 +1,8 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.expression.type.SqlType;
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.ResultColumn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,11 +2,11 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.IdentityHashMap;
-import io.arimadb.expression.bound.BoundExpression;
-import io.arimadb.expression.type.SqlType;
 import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,9 @@ record Expr(
         List<Expr> fields,
         @Nullable Function<SqlType, Expr> resolver) {
     static final Expr NULL = createUntyped(
-            new BoundExpression.Constant(null, SqlType.of(PgType.UNKNOWN)), null, type -> of(new BoundExpression.Constant(null, type), List.of()));
+            new BoundExpression.Constant(null, SqlType.of(PgType.UNKNOWN)),
+            null,
+            type -> of(new BoundExpression.Constant(null, type), List.of()));
 
     /** Some translations repeat an operand, so nesting them grows the text exponentially. */
     private static final int MAX_SQL_LENGTH = 2 << 20;

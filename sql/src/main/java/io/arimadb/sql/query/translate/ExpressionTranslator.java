@@ -1,16 +1,13 @@
 package io.arimadb.sql.query.translate;
 
-import static java.util.stream.Collectors.joining;
-
-import java.util.stream.Stream;
-import io.arimadb.expression.bound.BoundExpression;
-import io.arimadb.expression.type.SqlType;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.SqlParser;
@@ -19,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Gives each expression PostgreSQL's type, and DuckDB SQL that computes PostgreSQL's value. */
 final class ExpressionTranslator {
@@ -122,7 +120,7 @@ final class ExpressionTranslator {
                         Lists.transform(
                                 conditions,
                                 condition -> Comparisons.compareValues(
-                                                value, "=", translateExpression(condition.getNode("right"), scope))),
+                                        value, "=", translateExpression(condition.getNode("right"), scope))),
                         scope));
     }
 
@@ -141,7 +139,8 @@ final class ExpressionTranslator {
                         Streams.zip(
                                         conditions.stream(),
                                         results.stream(),
-                                        (condition, result) -> new BoundExpression.Case.Branch(condition.tree(), result.tree()))
+                                        (condition, result) ->
+                                                new BoundExpression.Case.Branch(condition.tree(), result.tree()))
                                 .toList(),
                         results.getLast().tree()),
                 Stream.concat(conditions.stream(), results.stream()).toList());

@@ -1,8 +1,8 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.expression.type.SqlType;
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import java.util.List;
 
 /** The arithmetic operators on floats and inexact numerics. DuckDB's own return infinity or zero for a result out of range. */

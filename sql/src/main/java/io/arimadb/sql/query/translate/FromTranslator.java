@@ -2,16 +2,16 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
-import io.arimadb.expression.bound.BoundExpression;
-import io.arimadb.expression.type.SqlType;
 import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.syntax.Node;
@@ -116,7 +116,8 @@ public final class FromTranslator {
                 sqlName += "#" + columns.size();
             }
             sqlNames.add(SqlQuoting.quoteIdentifier(sqlName));
-            Expr value = Expr.of(new BoundExpression.ColumnReference(alias, sqlName, types.get(columns.size())), List.of());
+            Expr value =
+                    Expr.of(new BoundExpression.ColumnReference(alias, sqlName, types.get(columns.size())), List.of());
             Expr correlatedValue = value;
             if (value.type().hasIntervals()) {
                 String textName = alias + "_text_" + columns.size();
@@ -267,7 +268,8 @@ public final class FromTranslator {
         List<String> conditions = new ArrayList<>();
         join.findNode("condition")
                 .ifPresent(condition -> conditions.add(
-                        ExpressionTranslator.translateCondition(condition, "JOIN", scope.withNames(names)).sql()));
+                        ExpressionTranslator.translateCondition(condition, "JOIN", scope.withNames(names))
+                                .sql()));
         List<Query.Column> columns = new ArrayList<>();
         for (String keyName : keyNames) {
             Expr leftKey = getKey(left, keyName);

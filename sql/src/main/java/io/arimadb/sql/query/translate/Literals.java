@@ -1,15 +1,10 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.expression.bound.BoundExpression;
-import io.arimadb.expression.type.SqlType;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import io.arimadb.expression.function.JavaFunctions;
-import io.arimadb.expression.token.SqlQuoting;
-import io.arimadb.expression.type.Casts;
+import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.type.PgType;
-import io.arimadb.sql.query.duckdb.DuckDbErrors;
-import io.arimadb.sql.query.duckdb.DuckDbValues;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.syntax.Node;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
@@ -43,7 +38,8 @@ public final class Literals {
     }
 
     static Expr createString(String text) {
-        return Expr.createUntyped(new BoundExpression.Constant(text, SqlType.of(PgType.UNKNOWN)), text, type -> parseLiteral(text, type));
+        return Expr.createUntyped(
+                new BoundExpression.Constant(text, SqlType.of(PgType.UNKNOWN)), text, type -> parseLiteral(text, type));
     }
 
     static Expr createNumber(String text) {

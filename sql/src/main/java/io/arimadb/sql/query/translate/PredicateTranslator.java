@@ -41,7 +41,8 @@ public final class PredicateTranslator {
                 String connective = node.hasType("CONJUNCTION_AND") ? "AND" : "OR";
                 yield Comparisons.combineConditions(
                         node.getNodes("children").stream()
-                                .map(child -> Coercions.coerceValue(operandTranslator.apply(child), PgType.BOOL, connective))
+                                .map(child ->
+                                        Coercions.coerceValue(operandTranslator.apply(child), PgType.BOOL, connective))
                                 .toList(),
                         connective);
             }
@@ -54,8 +55,12 @@ public final class PredicateTranslator {
             return translatePredicate(node, operand -> translateCondition(operand, operandBinder));
         }
         BoundExpression operand = operandBinder.apply(node);
-        return operand instanceof BoundExpression.Parameter parameter && parameter.type().pgType() == PgType.UNKNOWN
-                ? Expr.createUntyped(operand, null, type -> Expr.of(new BoundExpression.Parameter(parameter.name(), type), List.of()))
+        return operand instanceof BoundExpression.Parameter parameter
+                        && parameter.type().pgType() == PgType.UNKNOWN
+                ? Expr.createUntyped(
+                        operand,
+                        null,
+                        type -> Expr.of(new BoundExpression.Parameter(parameter.name(), type), List.of()))
                 : Expr.of(operand, List.of());
     }
 
@@ -83,7 +88,10 @@ public final class PredicateTranslator {
                 yield Comparisons.evaluateOnce(
                         children.getFirst(),
                         operand,
-                        value -> Comparisons.translateInList(value, candidates.stream().map(operandTranslator).toList(), isConstant));
+                        value -> Comparisons.translateInList(
+                                value,
+                                candidates.stream().map(operandTranslator).toList(),
+                                isConstant));
             }
             default -> Comparisons.testNull(operand, node.hasType("OPERATOR_IS_NOT_NULL"));
         };

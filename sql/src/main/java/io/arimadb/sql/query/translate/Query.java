@@ -1,7 +1,7 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.expression.type.SqlType;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;

@@ -2,13 +2,13 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
-import io.arimadb.expression.type.SqlType;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.syntax.Node;
 import java.util.ArrayList;

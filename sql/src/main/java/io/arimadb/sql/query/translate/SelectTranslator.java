@@ -2,7 +2,6 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.Objects.requireNonNull;
 
-import io.arimadb.expression.type.SqlType;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -10,6 +9,7 @@ import com.google.common.collect.MoreCollectors;
 import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.RepeatedKeys;
 import java.util.ArrayList;
@@ -221,8 +221,9 @@ final class SelectTranslator {
 
     private static String translateClause(Node select, String field, String keyword, Scope scope) {
         return select.findNode(field)
-                .map(condition ->
-                        " " + keyword + " " + ExpressionTranslator.translateCondition(condition, keyword, scope).sql())
+                .map(condition -> " " + keyword + " "
+                        + ExpressionTranslator.translateCondition(condition, keyword, scope)
+                                .sql())
                 .orElse("");
     }
 

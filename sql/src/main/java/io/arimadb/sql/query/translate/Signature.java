@@ -1,9 +1,9 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.expression.type.SqlType;
 import com.google.common.collect.ImmutableSet;
 import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.expression.type.SqlType;
 import com.google.common.collect.Streams;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.syntax.Node;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.arimadb.sql.query.translate;
 
-import io.arimadb.expression.type.SqlType;
 import io.arimadb.expression.function.TimeKeys;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 
 /**
  * Converts from and to {@link SqlType#TIME_TEXT}. In DuckDB, such a value is its sort key followed by its text, so every

@@ -2,11 +2,11 @@ package io.arimadb.sql.query.translate;
 
 import static java.util.stream.Collectors.joining;
 
-import io.arimadb.expression.type.SqlType;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.arimadb.expression.type.PgInterval;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.syntax.Node;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
