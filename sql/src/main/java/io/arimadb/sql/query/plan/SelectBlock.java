@@ -1,6 +1,5 @@
 package io.arimadb.sql.query.plan;
 
-import com.google.common.collect.Iterables;
 import io.arimadb.expression.bound.BoundExpression.ColumnReference;
 import io.arimadb.expression.bound.ColumnCondition.Form;
 import io.arimadb.expression.type.PgType;
@@ -47,9 +46,11 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
 
     /** Returns the one of the table's {@code columns} that {@code expression} refers to. */
     Optional<ColumnReference> findColumn(Node expression, List<ColumnReference> columns) {
-        String name = Iterables.getLast(expression.getTexts("column_names"), "");
-        return expression.hasClass("COLUMN_REF") && isColumn(expression, name)
-                ? columns.stream().filter(column -> column.name().equals(name)).findFirst()
+        List<String> names = expression.getTexts("column_names");
+        return !names.isEmpty() && isColumn(expression, names.getLast())
+                ? columns.stream()
+                        .filter(column -> column.name().equals(names.getLast()))
+                        .findFirst()
                 : Optional.empty();
     }
 
