@@ -13,4 +13,8 @@ limited by its inputs only.
 
 **Cost.** Passes with results above 300 KB a chunk do not use all of 64 cores.
 
-A relay still merges its group's responses without a limit. It is used from 2,000 workers on, and a failed relay is bypassed.
+**Relays**, which are used from 2,000 workers on, reserve three times the estimated results of their group in `RelayMemory` before they call any member. If that does not fit they refuse, and the coordinator calls the members itself.
+A response that exceeds its estimate adds the difference on arrival, or is dropped and requested directly. `RequestRelayTest` covers the three cases.
+
+This entry used to say that a relay merges without a limit. In fact it merged nothing: `ChunkService` had no handler for `RelayChunkRequests`, so every such call failed and was bypassed.
+The test with real processes compared only results, and the simulation has a relay of its own. `RequestRelayTest` calls the real service.

@@ -78,6 +78,7 @@ public final class RpcServer implements AutoCloseable {
         try {
             NettyServerBuilder builder = NettyServerBuilder.forAddress(
                             new InetSocketAddress(bindHost, port), createCredentials(tls))
+                    .intercept(CallerAddress::attachToCall)
                     .intercept(RpcProtocol::checkRequest)
                     .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
                     .flowControlWindow(Transport.FLOW_CONTROL_WINDOW_BYTES)

@@ -82,13 +82,13 @@ final class BlockSliceReader {
 
     /** Returns rows for this worker itself, whose caller has reserved the result. */
     FetchRowsResponse fetchRows(FetchRowsRequest request, BufferLease lease) {
-        try (SendQueue.Slot slot = openSlot(request)) {
+        try (SendQueue.Slot slot = openSlot(request, this)) {
             return fetchRows(request, lease, slot);
         }
     }
 
-    SendQueue.Slot openSlot(FetchRowsRequest request) {
-        return sendQueue.openSlot(request.getQueueKey());
+    SendQueue.Slot openSlot(FetchRowsRequest request, Object receiver) {
+        return sendQueue.openSlot(request.getQueueKey(), receiver);
     }
 
     /** Waits for the response's memory in {@code slot}, which the caller closes after sending it. */

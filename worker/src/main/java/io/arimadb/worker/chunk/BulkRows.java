@@ -74,7 +74,8 @@ public final class BulkRows implements AutoCloseable {
     private BulkServer.Response computeResponse(byte[] requestBytes) throws IOException {
         FetchRowsRequest request = FetchRowsRequest.parseFrom(requestBytes);
         BufferLease lease = buffers.openLease();
-        SendQueue.Slot slot = sliceReader.openSlot(request);
+        // A bulk connection carries one call at a time, so its receiver has no other response there.
+        SendQueue.Slot slot = sliceReader.openSlot(request, new Object());
         FetchRowsResponse response;
         try {
             response = sliceReader.fetchRows(request, lease, slot);

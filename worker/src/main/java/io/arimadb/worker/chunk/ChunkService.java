@@ -5,6 +5,7 @@ import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.rpc.CallerAddress;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockWriter;
@@ -31,6 +32,8 @@ import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.rpc.proto.ReduceSumsRequest;
 import io.arimadb.rpc.proto.ReduceSumsResponse;
+import io.arimadb.rpc.proto.RelayRequest;
+import io.arimadb.rpc.proto.RelayResponse;
 import io.arimadb.rpc.proto.SortRangesRequest;
 import io.arimadb.rpc.proto.SortRangesResponse;
 import io.arimadb.storage.BlockId;
@@ -58,6 +61,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final ChunkClient peers;
     private final BlockWriter blockWriter;
     private final BlockSliceReader sliceReader;
+    private final RelayMemory relayMemory;
     private final RelayBatcher relay;
     private final BufferPool buffers;
     private final @Nullable BulkRows bulk;
@@ -96,11 +100,14 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.buffers = new BufferPool(budget, BUFFER_IDLE_TIMEOUT);
         this.bulk = bulkConfig == null ? null : new BulkRows(bulkConfig, peers, sliceReader, buffers, budget);
         RowFetcher fetcher = new RowFetcher(peers, bulk);
+        this.relayMemory = new RelayMemory(budget);
         // Several responses share the buffers, so the lease is left to the garbage collector.
-        this.relay = new RelayBatcher(request -> fetcher.fetchRows(
-                request.toBuilder().clearRelayedSources().build(),
-                request.getRelayedSourcesList(),
-                buffers.openLease()));
+        this.relay = new RelayBatcher(
+                relayMemory,
+                (request, sizeListener) -> fetcher.fetchRows(
+                        request.toBuilder().clearRelayedSources().build(),
+                        request.getRelayedSourcesList(),
+                        buffers.openLease(sizeListener)));
         RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget, buffers);
         this.overlayCache = new OverlayCache(blockOpener, exchange);
         this.loader = new ChunkLoader(store, new ChunkBuilder(store, exchange, overlayCache)::buildChunks);
@@ -142,15 +149,19 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
 
     @Override
     public void fetchRows(FetchRowsRequest request, StreamObserver<FetchRowsResponse> observer) {
+        if (request.getRelayedSourcesCount() > 0) {
+            RelayMemory.Allocation allocation = openCallAllocation();
+            RpcCalls.respondInterruptibly(
+                    observer, () -> Blocking.awaitOrCancel(relay.startFetch(request, allocation)));
+            return;
+        }
         BufferLease lease = buffers.openLease();
-        SendQueue.Slot slot = sliceReader.openSlot(request);
+        SendQueue.Slot slot = sliceReader.openSlot(request, CallerAddress.getCurrent());
         // The caller holds a reservation, and so may this worker's own fetches from it. Waiting for the budget could
         // deadlock.
         try (MemoryBudget.Reservation reservation = budget.openReservation("(transfers)", "sending rows")) {
             RpcCalls.respondInterruptibly(observer, () -> {
-                FetchRowsResponse response = request.getRelayedSourcesCount() == 0
-                        ? sliceReader.fetchRows(request, lease, slot)
-                        : Blocking.awaitOrCancel(relay.startFetch(request));
+                FetchRowsResponse response = sliceReader.fetchRows(request, lease, slot);
                 reservation.forceResize(response.getSerializedSize());
                 slot.startSending(response.getSerializedSize());
                 return response;
@@ -180,6 +191,12 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
                                             this::createProcessor, reservation, budget.getMaxShareBytes() / 2)
                                     .processWindows(loader, request)));
         }
+    }
+
+    @Override
+    public void relayChunkRequests(RelayRequest request, StreamObserver<RelayResponse> observer) {
+        RpcCalls.streamInterruptibly(
+                observer, () -> RequestRelay.relayRequests(peers, request, openCallAllocation(), observer::onNext));
     }
 
     @Override
@@ -221,6 +238,13 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             overlayCache.removeTables(Set.copyOf(request.getDroppedTableIdsList()));
             return Acknowledgement.getDefaultInstance();
         });
+    }
+
+    /** Returns an allocation that lasts until the transport has written the current call's responses, or the call has failed. */
+    private RelayMemory.Allocation openCallAllocation() {
+        RelayMemory.Allocation allocation = relayMemory.openAllocation();
+        Context.current().addListener(_ -> allocation.close(), Runnable::run);
+        return allocation;
     }
 
     /** Returns the chunks from which the value of {@code key} in {@link #statistics} was computed. */

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.TaskGroup;
 import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.FetchRowsResponse;
@@ -14,14 +16,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 
 /**
  * Lets a relay fetch once for several readers of its row. One fetch of the same sources runs at a time, and the requests that
  * arrive meanwhile share the next, so an idle relay adds no delay. See journal/cold-sort.md. Thread-safe.
  */
 final class RelayBatcher {
-    private final Function<FetchRowsRequest, FetchRowsResponse> fetcher;
+    private final RelayMemory memory;
+    private final BiFunction<FetchRowsRequest, LongConsumer, FetchRowsResponse> fetcher;
 
     /** Has an entry while a fetch of that kind runs. */
     private final Map<Kind, List<Waiter>> waitersByKind = new HashMap<>();
@@ -29,19 +33,30 @@ final class RelayBatcher {
     /** All of a request but its ranges. Readers list the sources in different orders. */
     private record Kind(FetchRowsRequest template, Set<BlockSource> sources) {}
 
-    private record Waiter(FetchRowsRequest request, CompletableFuture<FetchRowsResponse> response) {}
+    private record Waiter(
+            FetchRowsRequest request,
+            RelayMemory.Allocation allocation,
+            CompletableFuture<FetchRowsResponse> response) {}
 
-    /** {@code fetcher} returns the rows of a request's relayed sources, in memory that stays valid. */
-    RelayBatcher(Function<FetchRowsRequest, FetchRowsResponse> fetcher) {
+    /**
+     * {@code fetcher} returns the rows of a request's relayed sources, in memory that stays valid. It passes their size to
+     * its second argument before it stores them.
+     */
+    RelayBatcher(RelayMemory memory, BiFunction<FetchRowsRequest, LongConsumer, FetchRowsResponse> fetcher) {
+        this.memory = memory;
         this.fetcher = fetcher;
     }
 
-    /** A failed fetch fails all its requests with a retryable error, and their readers then call the sources directly. */
-    CompletableFuture<FetchRowsResponse> startFetch(FetchRowsRequest request) {
+    /**
+     * A failed fetch fails all its requests with a retryable error, and their readers then call the sources directly.
+     *
+     * @param allocation receives the bytes of the response
+     */
+    CompletableFuture<FetchRowsResponse> startFetch(FetchRowsRequest request, RelayMemory.Allocation allocation) {
         Kind kind = new Kind(
                 request.toBuilder().clearRanges().clearRelayedSources().build(),
                 Set.copyOf(request.getRelayedSourcesList()));
-        Waiter waiter = new Waiter(request, new CompletableFuture<>());
+        Waiter waiter = new Waiter(request, allocation, new CompletableFuture<>());
         synchronized (this) {
             List<Waiter> waiters = waitersByKind.get(kind);
             if (waiters == null) {
@@ -59,12 +74,16 @@ final class RelayBatcher {
             FetchRowsRequest.Builder combined =
                     batch.getFirst().request.toBuilder().clearRanges();
             batch.forEach(waiter -> combined.addAllRanges(waiter.request.getRangesList()));
-            try {
-                List<ByteString> rows = fetcher.apply(combined.build()).getEncodedRowsList();
+            try (RelayMemory.Allocation allocation = memory.openAllocation()) {
+                List<ByteString> rows = fetchRows(combined.build(), allocation).getEncodedRowsList();
                 for (Waiter waiter : batch) {
                     int rangeCount = waiter.request.getRangesCount();
+                    List<ByteString> ownRows = rows.subList(0, rangeCount);
+                    allocation.moveBytes(
+                            waiter.allocation,
+                            ownRows.stream().mapToLong(ByteString::size).sum());
                     waiter.response.complete(FetchRowsResponse.newBuilder()
-                            .addAllEncodedRows(rows.subList(0, rangeCount))
+                            .addAllEncodedRows(ownRows)
                             .build());
                     rows = rows.subList(rangeCount, rows.size());
                 }
@@ -74,6 +93,23 @@ final class RelayBatcher {
                         new ArimadbException(ErrorCode.UNAVAILABLE, "a relay cannot fetch rows: " + e.getMessage(), e);
                 batch.forEach(waiter -> waiter.response.completeExceptionally(failure));
             }
+        }
+    }
+
+    /** Cancels the fetch once {@code allocation} refuses rows, which the fetcher would request again from other replicas. */
+    private FetchRowsResponse fetchRows(FetchRowsRequest request, RelayMemory.Allocation allocation) {
+        CompletableFuture<FetchRowsResponse> refusal = new CompletableFuture<>();
+        try (TaskGroup<FetchRowsResponse> tasks = new TaskGroup<>()) {
+            tasks.start(() -> Blocking.await(refusal));
+            tasks.start(() -> fetcher.apply(request, byteCount -> {
+                try {
+                    allocation.addBytes(byteCount);
+                } catch (ArimadbException e) {
+                    refusal.completeExceptionally(e);
+                    throw e;
+                }
+            }));
+            return Blocking.await(tasks.takeFinished());
         }
     }
 

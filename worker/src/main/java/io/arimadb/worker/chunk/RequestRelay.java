@@ -1,9 +1,12 @@
 package io.arimadb.worker.chunk;
 
+import com.google.common.collect.Maps;
 import io.arimadb.common.TaskGroup;
+import io.arimadb.model.series.ChunkTask;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.MergeNode;
 import io.arimadb.rpc.chunk.MergeTree;
+import io.arimadb.rpc.chunk.TaskMessages;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
 import io.arimadb.rpc.proto.RelayRequest;
@@ -21,12 +24,36 @@ final class RequestRelay {
 
     private RequestRelay() {}
 
-    static void relayRequests(ChunkClient peers, RelayRequest relayed, Consumer<RelayResponse> output) {
+    /** Calls no worker unless {@code allocation} has room for the results of all. */
+    static void relayRequests(
+            ChunkClient peers,
+            RelayRequest relayed,
+            RelayMemory.Allocation allocation,
+            Consumer<RelayResponse> output) {
+        List<ChunkTask> tasks =
+                relayed.getTasksList().stream().map(TaskMessages::toTask).toList();
+        Map<Integer, Long> estimatedBytesByWorker = Map.copyOf(Maps.transformValues(
+                relayed.getRequestsMap(),
+                request -> request.getPartialSumsCount() > 0
+                        ? 0L
+                        : RequestSize.estimateResponseBytes(
+                                tasks, request.getItemsCount(), request.getMaxChunkRowCount())));
+        allocation.addBytes(RequestSize.COPY_COUNT
+                * estimatedBytesByWorker.values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum());
         try (TaskGroup<Map.Entry<Integer, ProcessChunksResponse>> calls = new TaskGroup<>()) {
-            relayed.getRequestsMap().forEach((workerId, partial) -> {
-                ProcessChunksRequest request =
-                        partial.toBuilder().addAllTasks(relayed.getTasksList()).build();
-                calls.start(() -> Map.entry(workerId, peers.call(workerId, stub -> stub.processChunks(request))));
+            estimatedBytesByWorker.forEach((workerId, estimatedBytes) -> {
+                ProcessChunksRequest request = relayed.getRequestsOrThrow(workerId).toBuilder()
+                        .addAllTasks(relayed.getTasksList())
+                        .build();
+                calls.start(() -> {
+                    ProcessChunksResponse response = peers.call(workerId, stub -> stub.processChunks(request));
+                    // The estimate omits what no task returns, such as rows. A refusal drops this response alone.
+                    allocation.addBytes(
+                            RequestSize.COPY_COUNT * Math.max(0, response.getSerializedSize() - estimatedBytes));
+                    return Map.entry(workerId, response);
+                });
             });
             // All requests belong to one pass.
             List<Integer> boundaries =

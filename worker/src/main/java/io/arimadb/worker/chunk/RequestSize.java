@@ -1,5 +1,6 @@
 package io.arimadb.worker.chunk;
 
+import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkTask;
@@ -16,7 +17,7 @@ import java.util.List;
  */
 record RequestSize(long byteCount, int concurrency) {
     /** A result exists as arrays, as a message and in the transport's buffers. */
-    private static final int COPY_COUNT = 3;
+    static final int COPY_COUNT = 3;
 
     /** What running chunks may add to a full response, which keeps it below the 64 MiB of a message. */
     private static final long MAX_OVERSHOOT_BYTES = 40 << 20;
@@ -43,9 +44,7 @@ record RequestSize(long byteCount, int concurrency) {
                 .sum();
         long sumBytes = sizes.stream().mapToLong(TaskSize::sumBytes).sum();
         long outputBytes = sizes.stream().mapToLong(TaskSize::outputBytes).sum();
-        int maxNodeCount = Math.min(chunkCount, 2 * IntMath.log2(chunkCount, RoundingMode.CEILING));
-        long responseBytes = COPY_COUNT
-                * Math.min(ChunkLimits.TARGET_MESSAGE_BYTES, maxNodeCount * sumBytes + chunkCount * outputBytes);
+        long responseBytes = COPY_COUNT * Math.min(ChunkLimits.TARGET_MESSAGE_BYTES, sumResultBytes(sizes, chunkCount));
         long chunkBytes =
                 ChunkOperations.estimateWorkingBytes(sizes) + 2 * historyBytes + COPY_COUNT * (sumBytes + outputBytes);
         long pendingBytes = returnsResults ? RESULTS_PER_CHAIN * (sumBytes + outputBytes) : 0;
@@ -56,5 +55,20 @@ record RequestSize(long byteCount, int concurrency) {
                 1,
                 Math.min(chunkCount, maxConcurrency));
         return new RequestSize(responseBytes + concurrency * chunkBytes, concurrency);
+    }
+
+    /** Returns the size of the results of {@code tasks} in the response for {@code chunkCount} chunks of {@code rowCount} rows. */
+    static long estimateResponseBytes(List<ChunkTask> tasks, int chunkCount, int rowCount) {
+        List<TaskSize> sizes = Lists.transform(tasks, task -> task.estimateSize(1, rowCount));
+        // The result of a single chunk is a node too.
+        return Math.min(
+                ChunkLimits.TARGET_MESSAGE_BYTES + MAX_OVERSHOOT_BYTES, sumResultBytes(sizes, Math.max(2, chunkCount)));
+    }
+
+    private static long sumResultBytes(List<TaskSize> sizes, int chunkCount) {
+        int maxNodeCount = Math.min(chunkCount, 2 * IntMath.log2(chunkCount, RoundingMode.CEILING));
+        return sizes.stream()
+                .mapToLong(size -> maxNodeCount * size.sumBytes() + chunkCount * size.outputBytes())
+                .sum();
     }
 }

@@ -2,6 +2,7 @@ package io.arimadb.worker.chunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Futures;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
@@ -27,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -68,15 +70,50 @@ class SendQueueTest {
     @Test
     void receiverThatDoesNotReadBlocksNoOtherResponse() {
         SendQueue queue = new SendQueue(budget, Duration.ofMillis(10));
-        SendQueue.Slot stalled = queue.openSlot("sort");
+        SendQueue.Slot stalled = queue.openSlot("sort", "paused");
         stalled.reserveBytes(1 << 30);
         stalled.startSending(1 << 30);
 
-        try (SendQueue.Slot next = queue.openSlot("sort")) {
+        try (SendQueue.Slot next = queue.openSlot("sort", "running")) {
             next.reserveBytes(1 << 30);
 
             assertThat(stalled.getByteCount()).isZero();
         }
+    }
+
+    @Test
+    void pausedReceiverGetsNoFurtherResponseUntilItReads() {
+        SendQueue queue = new SendQueue(budget, Duration.ofMillis(10));
+        SendQueue.Slot overdue = startResponse(queue, "paused");
+        Future<SendQueue.Slot> next = Futures.submit(() -> startResponse(queue, "paused"), Thread::startVirtualThread);
+
+        for (int index = 0; index < 3; index++) {
+            startResponse(queue, "running").close();
+        }
+
+        assertThat(Blocking.waitUntilDone(next, Duration.ofMillis(500))).isFalse();
+        overdue.close();
+        Blocking.await(next).close();
+    }
+
+    @Test
+    void overdueResponsesBeyondTheSecondPoolStayInTheQueue() {
+        SendQueue queue = new SendQueue(budget, Duration.ofMillis(10));
+        SendQueue.Slot moved = startResponse(queue, "first");
+        startResponse(queue, "second");
+        Future<SendQueue.Slot> next = Futures.submit(() -> startResponse(queue, "third"), Thread::startVirtualThread);
+
+        assertThat(Blocking.waitUntilDone(next, Duration.ofMillis(500))).isFalse();
+        moved.close();
+        Blocking.await(next).close();
+    }
+
+    /** The queue and the second pool each have room for one such response. */
+    private static SendQueue.Slot startResponse(SendQueue queue, String receiver) {
+        SendQueue.Slot slot = queue.openSlot("sort", receiver);
+        slot.reserveBytes(5 << 20);
+        slot.startSending(5 << 20);
+        return slot;
     }
 
     /** Returns a block of incompressible values that counts its concurrent readers. */
