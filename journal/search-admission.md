@@ -33,6 +33,9 @@ number of running searches, so a backlog lowers the throughput that would clear 
 | A worker runs all windows of a request. A worker that has evicted gets the means to build all chunks of that series | Passes took 0.8 to 2.7 s with 0 to 180 retries, beside ten other searches. The queue stayed short, although the likelihood had meanwhile become the default, with three times the passes |
 | A worker whose part exceeds its memory shares it with the other replicas | Before, one worker was saturated and four were half idle, with passes of 3 to 9 s on a saturated machine. A chunk moves to a new primary only once that has built it as a second copy, which full workers refuse |
 
+**A mistake that affects the table.** From its second row on, admission was in effect off: a search's time range had moved to another field, and the estimate read the empty old one.
+The process test passed, since its tables have one block. So those rows show the other changes alone. `FitServiceTest.searchQueuesUntilItsChunksFit` now covers it.
+
 **Wrong guess.** Admission alone was expected to be enough. But the largest table nearly fills the memory by itself, so even one search evicts.
 
 ## The rule of admission

@@ -10,10 +10,10 @@ import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.rpc.RpcCalls;
-import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressRequest;
 import io.arimadb.rpc.proto.ProgressResponse;
@@ -114,16 +114,11 @@ final class FitDriver implements AutoCloseable {
         crashHistory.retainScores(snapshots.keySet().stream().map(state::getSearch));
         snapshots.tailMap(lastQueuedSearchId, false).forEach((searchId, table) -> {
             Search search = state.getSearch(searchId);
-            queue.addSearch(new SearchQueue.Entry(
-                    searchId,
-                    UserIdentity.ofOwner(search.definition()),
-                    table.sumStoredRows(),
-                    new ChunkDemand(
-                            table,
-                            search.definition().getValueColumn(),
-                            BlockMessages.fromMessage(search.definition().getKeyRange())),
-                    search.getRunningFitIds().size(),
-                    crashHistory.isSuspect(search)));
+            try {
+                queue.addSearch(createEntry(search, table));
+            } catch (RuntimeException e) {
+                failSearch(search, e);
+            }
             lastQueuedSearchId = searchId;
         });
         SearchQueue.Load load = new SearchQueue.Load(queue.isEmpty() ? 0 : seriesSource.getChunkMemoryBytes());
@@ -142,6 +137,18 @@ final class FitDriver implements AutoCloseable {
                 failSearch(search, e);
             }
         }
+    }
+
+    private SearchQueue.Entry createEntry(Search search, TableSnapshot table) {
+        SeriesDescriptor series =
+                SearchDefinitions.toRequest(search.definition()).series();
+        return new SearchQueue.Entry(
+                search.id(),
+                UserIdentity.ofOwner(search.definition()),
+                table.sumStoredRows(),
+                new ChunkDemand(table, series.valueColumn(), series.keyRange()),
+                search.getRunningFitIds().size(),
+                crashHistory.isSuspect(search));
     }
 
     private RunningSearch startSearch(SearchQueue.Entry entry, Search search, TableSnapshot snapshot) {

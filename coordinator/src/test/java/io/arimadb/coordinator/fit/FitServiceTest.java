@@ -327,6 +327,27 @@ class FitServiceTest {
     }
 
     @Test
+    void searchQueuesUntilItsChunksFit() {
+        source.setChunkMemoryBytes(1500 * Double.BYTES);
+        fixture.createTable(ADMINISTRATOR, "growing");
+        fixture.appendRows("growing", 1, 1000);
+        source.blockTable("growing");
+        long firstId = submitSearch("growing", "(0..2,0..1,0)");
+        fixture.appendRows("growing", 1001, 2000);
+        long secondId = submitSearch("growing", "(0..2,0..1,0)");
+
+        // The queue has seen both once this later search has run.
+        waitForSearch(fits.submitSearch(createRequest(fixture.createUser("other"), "load", "value", "(1,0,0)")));
+
+        assertThat(fits.getSearchFits(secondId)).extracting(FitRow::phase).containsOnly("queued");
+        source.unblockTables();
+        assertThat(List.of(firstId, secondId))
+                .flatMap(this::waitForSearch)
+                .extracting(FitRow::status)
+                .containsOnly(FitStatus.COMPLETE);
+    }
+
+    @Test
     void shortSeriesOvertakesAFullQueueOfLongOnes() {
         List<Long> searchIds = new ArrayList<>();
         for (String table : List.of("long1", "long2", "long3")) {

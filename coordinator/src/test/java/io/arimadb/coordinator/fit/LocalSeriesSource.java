@@ -47,6 +47,7 @@ final class LocalSeriesSource implements SeriesSource {
     private final Set<String> blockedTables = ConcurrentHashMap.newKeySet();
     private final Set<UserIdentity> users = ConcurrentHashMap.newKeySet();
     private final AtomicInteger openCount = new AtomicInteger();
+    private volatile long chunkMemoryBytes = Long.MAX_VALUE;
     private volatile Semaphore seriesPermits = new Semaphore(Integer.MAX_VALUE);
 
     static LocalSeries createSeries(long rowCount) {
@@ -85,6 +86,10 @@ final class LocalSeriesSource implements SeriesSource {
         return taken;
     }
 
+    void setChunkMemoryBytes(long byteCount) {
+        chunkMemoryBytes = byteCount;
+    }
+
     void unblockTables() {
         blockedTables.clear();
     }
@@ -96,7 +101,7 @@ final class LocalSeriesSource implements SeriesSource {
 
     @Override
     public long getChunkMemoryBytes() {
-        return Long.MAX_VALUE;
+        return chunkMemoryBytes;
     }
 
     /** Keeps the preloader from opening series. */
