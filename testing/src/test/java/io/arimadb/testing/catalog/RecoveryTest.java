@@ -207,9 +207,13 @@ class RecoveryTest {
         String laterAddress = LocalCluster.HOST + ":" + laterWorker.getSpec().rpcPort();
         assertThat(runRecover(survivor, "--accept-loss", "--workers", laterAddress)
                         .checkSuccess())
+                .contains("empty the data directories of any other coordinators")
                 .doesNotContain("rows of table");
 
         assertThat(readWitnessedTime(laterWorker)).isAfter(recoveryTime);
+        // The recovery cannot know whether the others would survey the worker that is down instead.
+        eraseDisk(cluster.getCoordinators().get(0));
+        eraseDisk(cluster.getCoordinators().get(1));
         cluster.startStoppedNodes();
         await().atMost(TIMEOUT)
                 .ignoreExceptionsInstanceOf(SQLException.class)
