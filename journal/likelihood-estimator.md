@@ -71,6 +71,11 @@ The survey compares standard errors with central differences over 1e-13 in compe
 
 A later survey of 960 seasonal fits found one more, 9% off: a (1,1,1)(0,1,1)[12] whose AR and MA roots cancel at -0.995, on a series with huge level shifts. It is not fixed.
 
+Without differences on a twice-integrated series, the values dwarf the residuals, and the Hessian's noise made 8 of 128 runs in doubles crawl for all 500
+steps before compensated arithmetic finished them. Lengthening the steps by the square root of that ratio over 100 left 4, and removed most of the wrong standard
+errors there. The root of the whole ratio left 2, but put a chunked mean 1.4e-6 from the sequential one. Such means still differ by up to 5e-7. The
+rounding check of the CSS estimator did not predict that, so it is not used to raise the precision.
+
 Forward differences were also too coarse for the reference: with two roots next to 1, its answer changed by 33% with the step.
 
 ## Other choices

@@ -22,6 +22,7 @@ import org.hipparchus.util.MathArrays;
 final class DifferenceHessian {
     private static final double STEP_LENGTH = 1e-7;
     private static final double MAX_STEP_LENGTH = 0.1;
+    private static final double MAX_HARMLESS_CANCELLATION = 100;
 
     /** Along a flatter direction, rounding errors would dominate the change of the gradient, so it gets a longer, central difference. */
     private static final double MIN_FORWARD_CURVATURE = 1e-4;
@@ -45,19 +46,24 @@ final class DifferenceHessian {
 
     private final List<Difference> differences = new ArrayList<>();
 
-    /** Plans the differences at the point of {@code model}, for a function that rounds its arguments to {@code precision}. */
-    DifferenceHessian(ParameterTransform transform, LocalModel model, Precision precision) {
+    /**
+     * Plans the differences at the point of {@code model}, for a function that rounds its arguments to {@code precision}.
+     *
+     * @param cancellation the ratio of the values to the residuals
+     */
+    DifferenceHessian(ParameterTransform transform, LocalModel model, Precision precision, double cancellation) {
         this.transform = transform;
         this.model = model;
         this.precision = precision;
         double[] point = model.getPoint();
-        // Next to the unit circle, a coordinate changes the coefficients less, and the gradient has larger rounding
-        // errors.
+        // The gradient's rounding errors grow with the cancellation and next to the unit circle, and the best step with
+        // their root.
+        double noiseFactor = Math.sqrt(Math.max(1, cancellation / MAX_HARMLESS_CANCELLATION));
         double[] stepLengths = IntStream.range(0, point.length)
                 .filter(index -> !transform.isMean(index))
-                .mapToDouble(index -> Math.min(
-                        STEP_LENGTH * (precision == Precision.DOUBLE ? StrictMath.cosh(point[index]) : 1),
-                        MAX_STEP_LENGTH))
+                .mapToDouble(index -> precision == Precision.DOUBLE
+                        ? Math.min(STEP_LENGTH * noiseFactor * StrictMath.cosh(point[index]), MAX_STEP_LENGTH)
+                        : STEP_LENGTH)
                 .toArray();
         candidates.add(roundCoefficients(transform.toPreciseCoefficients(point), precision));
         for (Eigenpair pair : listEigenpairs(model.getObjective().hessian(), stepLengths)) {

@@ -106,9 +106,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         double length = step.getLength();
         relativeError = precision == Precision.COMPENSATED
                 ? COMPENSATED_ERROR
-                : NewtonOptimizer.SUMMATION_ERROR
-                        + new RoundingCheck(transform, getSums().residualCount(), getSums()::boundaryMismatch)
-                                .estimateSumError(model);
+                : NewtonOptimizer.SUMMATION_ERROR + createRoundingCheck().estimateSumError(model);
         if (hessianPoint == null || MathArrays.distanceInf(model.getPoint(), hessianPoint) > HESSIAN_RADIUS) {
             hessianPoint = null;
             slowStepCount += step.isNewton() && length <= lastStepLength / 2 ? 0 : 1;
@@ -162,12 +160,17 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         return requireNonNull(accepted).sums;
     }
 
+    private RoundingCheck createRoundingCheck() {
+        return new RoundingCheck(transform, getSums().residualCount(), getSums()::boundaryMismatch);
+    }
+
     private Quadratic computeExpansion(LocalModel model) {
         Sample center = requireNonNull(accepted);
         DD[] gradient = center.expansion.preciseGradient();
         DD[][] hessian = {};
         if (gradient.length > 0) {
-            DifferenceHessian differences = new DifferenceHessian(transform, model, precision);
+            DifferenceHessian differences = new DifferenceHessian(
+                    transform, model, precision, createRoundingCheck().computeCancellation(model));
             List<DD[]> gradients = likelihood.evaluateAll(differences.getCandidates(), precision).stream()
                     .map(LikelihoodObjective::computeGradient)
                     .toList();

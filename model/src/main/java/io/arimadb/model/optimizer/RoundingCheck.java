@@ -99,7 +99,8 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
         return ROUNDING_ERROR * cancellation * cancellation * cancellation > 1;
     }
 
-    private double computeCancellation(LocalModel model) {
+    /** Returns the ratio of the centered values to the residuals, plus 1. */
+    double computeCancellation(LocalModel model) {
         return computeCancellation(model.getPoint(), model.getSumOfSquares().value());
     }
 
