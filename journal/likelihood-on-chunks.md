@@ -70,6 +70,15 @@ the cause: 91% of a worker's samples are inside `FilterTask`.
 | The generated loops | 41% of the samples | Sums of the summary for the stretches in which no lane has a covariance |
 | Copying, differencing and marking the rows for each evaluation | 31%, half of it the copy from memory | Run the evaluations of all orders on a block while it is in the cache, as the recurrence does |
 
+The weekly order `(2,0,1)(1,0,1)[48](0,1,1)[336]` on the three years of vic_elec, with one worker on the same busy machine, in the third and fourth search. The goal with 1% missing is 1 s.
+
+| Rows | CPU seconds of the worker | Of the coordinator | Wall time |
+|---|---|---|---|
+| Complete | 0.0 to 0.1 | 0.6 | 1.1 |
+| 0.5% of days missing | 0.3 | 0.9 to 1.1 | 2.1 to 2.2 |
+| 1% missing singly, `'draw'` | 0.1 | 0.7 to 1.0 | 1.5 to 1.6 |
+| 1% missing singly | 0.8 to 1.2 | 1.1 to 1.2 | 3.4 to 3.8 |
+
 ## The notice of a slow search
 
 The estimate multiplies a cost for each row and each missing reading by ten evaluations and one for each coefficient, and divides by the workers' cores. It is appended to
