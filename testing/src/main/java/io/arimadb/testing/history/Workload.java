@@ -24,6 +24,10 @@ public final class Workload implements AutoCloseable {
     private static final int RECENT_SEARCH_COUNT = 8;
     private static final Duration OVERLAP_INTERVAL = Duration.ofMillis(500);
     private static final Duration GAP_SEARCH_INTERVAL = Duration.ofSeconds(5);
+
+    /** The checker repeats each search twice, so the interval grows, and a long run has a few dozen. */
+    private static final double GAP_SEARCH_INTERVAL_GROWTH = 1.15;
+
     private static final int GAPPED_ROW_COUNT = 4000;
 
     private final Endpoint endpoint;
@@ -106,7 +110,9 @@ public final class Workload implements AutoCloseable {
                 if (Interval.readClock() >= dueNanos) {
                     client.submitSearch(gappedTable, gappedTable.createDefaultSearch(gapRandom))
                             .ifPresent(gapSearches::add);
-                    dueNanos = Interval.readClock() + GAP_SEARCH_INTERVAL.toNanos();
+                    dueNanos = Interval.readClock()
+                            + (long) (GAP_SEARCH_INTERVAL.toNanos()
+                                    * Math.pow(GAP_SEARCH_INTERVAL_GROWTH, gapSearches.size()));
                 }
             }
         }
