@@ -31,5 +31,17 @@ A queued call is told when another block has been written, which restarts its ti
 **Tests.** `BlockReceiverTest`, `BlockSenderTest`.
 
 **Cost.** One more round trip for each large block, and a process starts at most one such block for each round trip to a worker.
+In one process on loopback, with one write at a time and a load average of 150 on 32 cores, a block of 8 MB took 63 to 71 ms as a stream and 58 to 64 ms as one message (four alternating rounds
+after a warm-up, with `fsync`). One of 81 KB took 12 to 15 ms and 10 to 14 ms. Whole loads, alternately with 0.5.2 on workers of 256 MiB and at a load average of 150 to 300, were too noisy to show a difference of 20%:
+
+| Workers | Load | This build, s | 0.5.2, s |
+|---|---|---|---|
+| 3 | `COPY` of 4 million rows | 10.1, 4.4, 4.9, 2.4 | 7.5, 4.7, 3.9, 2.1 |
+| 3 | Generating 12 million | 22.8, 8.6, 5.0, 3.7 | 20.6, 9.1, 4.2, 3.5 |
+| 4 | `COPY` of 4 million rows | 7.7, 5.0, 2.4, 1.9 | 7.9, 4.6, 2.3, 3.1 |
+| 4 | Generating 12 million | 15.1, 6.2, 4.8, 3.1 | 13.5, 4.5, 3.3, 3.5 |
+
+**Unconfirmed guess.** In each of those two runs one worker logged gRPC's `Stream closed before write could take place`, which a call gives that is canceled while its response is written. The sender then canceled its call
+once the block was durable, and was changed to wait for the call's end. The warning recurred after that, and 2,000 writes gave none with either version, so another canceled call is the likely cause.
 
 **Not bounded.** Blocks under 32 KiB, other than by their senders' sessions and the limit on abandoned writes.

@@ -118,7 +118,11 @@ public final class BlockSender {
                 isOpen = sendPart(BlockPart.newBuilder()
                         .setData(data.substring(offset, Math.min(offset + PART_BYTES, data.size()))));
             }
-            return readState();
+            call.halfClose();
+            WriteStatus.State state = readState();
+            // Waits for the trailers, so that closing this transfer does not cancel a successful call.
+            var _ = call.read(getRemainingNanos(), TimeUnit.NANOSECONDS);
+            return state;
         }
 
         /** Returns false if the worker has ended the call, whose status {@link #readState} then reports. */

@@ -55,6 +55,9 @@ class BlockSenderTest {
     private record ReceivedPart(BlockPart part, StreamObserver<WriteStatus> observer) {
         void sendState(State state) {
             observer.onNext(WriteStatus.newBuilder().setState(state).build());
+            if (state == State.DURABLE || state == State.EXPIRED) {
+                observer.onCompleted();
+            }
         }
     }
 
@@ -99,6 +102,19 @@ class BlockSenderTest {
                     .extracting("code")
                     .isIn(ErrorCode.IO_ERROR, ErrorCode.UNAVAILABLE);
         }
+    }
+
+    @Test
+    void successfulWriteWaitsForTheEndOfItsCall() throws Exception {
+        startWrite(BLOCK_BYTES, LONG_TIMEOUT);
+        receivedParts.take().sendState(State.RESERVED);
+        StreamObserver<WriteStatus> observer = receivedParts.take().observer;
+
+        observer.onNext(WriteStatus.newBuilder().setState(State.DURABLE).build());
+
+        assertThat(writes.pollFinished(Duration.ofMillis(300))).isNull();
+        observer.onCompleted();
+        assertThat(Blocking.await(writes.takeFinished())).isTrue();
     }
 
     @Test
