@@ -103,7 +103,7 @@ class LibpqWriteTest {
         runCommand(postgres, definition + """
                 ; SELECT setseed(0.5);
                 INSERT INTO %1$s SELECT timestamptz '1999-01-01Z' + i * interval '30 min 1 us', date '1990-01-01' + i, nullif(i %% 9, 0),
-                    (i %% 2001 - 1000) * 12.345, (i - 7) / 7.0 * 10.0 ^ (i %% 60 - 30), (random() - 0.5) * 10 ^ (i %% 620 - 315),
+                    (i %% 2001 - 1000) * 12.345, ((i - 7) / 7.0 * 10.0 ^ (i %% 60 - 30))::float8::numeric, (random() - 0.5) * 10 ^ (i %% 620 - 315),
                     (random() + 0.1) * 10 ^ (i %% 80 - 42), E'é\\t\\\\\\n' || i FROM generate_series(1, 30000) AS i;
                 INSERT INTO %1$s (ts, fixed, exact, d) VALUES ('2020-01-01Z', 'NaN', '-Infinity', 5e-324)
                 """.formatted(table));
