@@ -57,7 +57,7 @@ class FitMemoryTest {
         List<String> statements = List.of(
                 "SELECT * FROM arima_generate('%s', 2000000, ar => ARRAY[0.5])",
                 "DELETE FROM %s WHERE ts IN (1000, 1000000)");
-        Fit fit = runSearches(80_000, statements, List.of("(1,0,0)(1,0,0)[48](1,0,0)[336]"))
+        Fit fit = runSearches(80_000, statements, List.of("(1,0,0)(1,0,0)[48](1,0,0)[336]"), "on_gap => 'draw'")
                 .getFirst()
                 .getFirst();
         assertThat(fit.error()).isNull();
@@ -70,7 +70,7 @@ class FitMemoryTest {
                 "SELECT * FROM arima_generate('%s', 20160, ar => ARRAY[0.5], shape => 'load')",
                 "DELETE FROM %s WHERE ts >= 18384 AND ts < 20112");
 
-        List<Fit> fits = runSearches(80_000, statements, List.of("(0..7,0,0)(0..1,1,0)[2016]"))
+        List<Fit> fits = runSearches(80_000, statements, List.of("(0..7,0,0)(0..1,1,0)[2016]"), "on_gap => 'draw'")
                 .getFirst();
 
         assertThat(fits).hasSize(16).allMatch(fit -> fit.error() == null);
