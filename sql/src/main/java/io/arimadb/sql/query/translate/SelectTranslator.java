@@ -74,6 +74,7 @@ final class SelectTranslator {
                 .orElse("");
         String laterClauses = translateGroups(select, items, scope)
                 + having
+                + CatalogOrder.formatDefaultOrder(select, scope)
                 + translateOrderAndLimit(select, columns, scope, !distinct.equals("DISTINCT "));
         String input = frameBounds.extendInput(
                 (from == null ? "" : " FROM " + from.sql()) + where, fromTranslator.getRelationAliases());
