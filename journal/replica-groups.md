@@ -65,6 +65,11 @@ enforce, and the planner's free space is up to a heartbeat old. With that check 
 ## Even disks
 
 `Rebalancer` sorts ranges again, and skips tables with under two ranges for each worker. `DiskBalancer` copies whole blocks of any table. The two could undo each other for ever,
-so a block moves only to a set that has less of its own table. `SimulationTest` requires that maintenance ends.
+so a block moves only to a set that has less of its own table. `SimulationTest` requires that maintenance ends, and found a second cycle that I had
+not foreseen: `Rebalancer` gave ranges to a group with a full member, a substitute took the third replica, and repair moved the blocks back to the substitute's group.
+A move that needs a substitute no longer starts.
+
+Repair first copied one block at a time to each worker. On an overloaded machine that was 10 to 15 small blocks a second, and refilling two workers with
+5,000 blocks each exceeded the 4 minutes that `arimadb check` allows. Small under-replicated blocks are now copied eight at a time; the gain is not measured.
 
 The switch `arimadb.replicaGroupings`, which gave each worker four groups, is gone: it multiplied the replica sets by 3.7, and [showed no clear gain](placement.md#sorted-ranges-one-grouping-or-four).

@@ -86,6 +86,12 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPol
                 .build();
     }
 
+    /** Returns whether {@link #chooseTarget} needs no substitute now. */
+    boolean usesReplicaSet(TableRange range, int workerId) {
+        return policy.getGroups()
+                .isReplicaSet(chooseTarget(new BlockId(0, 0), range, workerId).getReplicaWorkerIdsList());
+    }
+
     /** Returns the fraction of the table's rows that each of the workers should sort. */
     Map<Integer, Double> computeShares() {
         ReplicaGroups groups = policy.getGroups();

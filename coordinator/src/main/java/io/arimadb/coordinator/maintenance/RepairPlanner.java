@@ -128,7 +128,9 @@ final class RepairPlanner {
             return Optional.empty();
         }
         List<Integer> availableIds = view.listAvailableReplicas(blockId);
-        Optional<Integer> preferredId = Stream.of(replicaSet, replicas, view.listUnrecordedCopies(blockId))
+        // If several members lack the blocks, each gets a part first, which gives all blocks a second copy sooner.
+        Optional<Integer> preferredId = Stream.of(
+                        rotateForBlock(replicaSet, blockId), replicas, view.listUnrecordedCopies(blockId))
                 .flatMap(List::stream)
                 .filter(workerId -> targets.isWritable(workerId) && !availableIds.contains(workerId))
                 .findFirst();
@@ -137,11 +139,8 @@ final class RepairPlanner {
             return Optional.of(createCopy(blockId, sourceIds, preferredId.get(), true));
         }
         boolean isUrgent = availableIds.size() < 2 || Collections.disjoint(replicaSet, failedWorkerIds);
-        List<Integer> holderIds = new ArrayList<>(listRetainedReplicas(blockId, replicas));
         // Each holder has other substitutes, so the remaining zones share the copies.
-        Collections.rotate(
-                holderIds,
-                Hashing.consistentHash(blockId.hashCode(), replicationFactor * Math.max(1, holderIds.size())));
+        List<Integer> holderIds = rotateForBlock(listRetainedReplicas(blockId, replicas), blockId);
         long byteCount = sizes.get().estimateBytes(blockId);
         return substituteFinder.apply(holderIds.isEmpty() ? sourceIds.subList(0, 1) : holderIds).stream()
                 .filter(workerId -> !replicas.contains(workerId)
@@ -169,6 +168,12 @@ final class RepairPlanner {
         }
         reserveCopies(blockId, replicas, replicaSet);
         return Optional.of(createCopy(blockId, listSources(blockId), targetIds.getFirst(), false));
+    }
+
+    private static List<Integer> rotateForBlock(List<Integer> workerIds, BlockId blockId) {
+        List<Integer> rotated = new ArrayList<>(workerIds);
+        Collections.rotate(rotated, Hashing.consistentHash(blockId.hashCode(), Math.max(1, rotated.size())));
+        return rotated;
     }
 
     private void reserveCopies(BlockId blockId, List<Integer> replicas, List<Integer> replicaSet) {

@@ -15,10 +15,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +32,11 @@ final class ReplicaRepairer {
     private static final Duration COPY_TIMEOUT = Duration.ofSeconds(20);
     /** A target starts no further copy after this time, so that the plan is renewed often. */
     private static final Duration BATCH_DURATION = Duration.ofSeconds(2);
-    /** Each target receives one block at a time, so this limits the concurrent copies of the cluster. */
+    /** Each target receives one large block or a few small ones at a time, so this limits the concurrent copies of the cluster. */
     private static final int MAX_TARGET_COUNT = 32;
+
+    private static final int MAX_CONCURRENT_COPY_COUNT = 8;
+    private static final long MAX_CONCURRENT_BYTES = 4 << 20;
 
     private static final int MAX_CHANGES_PER_RECORD = 10_000;
 
@@ -85,22 +92,15 @@ final class ReplicaRepairer {
         List<ReplicaChange> changes = new ArrayList<>();
         int targetId = copies.getFirst().targetWorkerId();
         Stopwatch stopwatch = Stopwatch.createStarted(context.ticker());
-        String lastFailure = null;
-        for (BlockCopy copy : copies) {
-            if (!copy.isUrgent() && !throttle.tryAcquire(targetId, copy.byteCount())) {
+        AtomicReference<@Nullable String> lastFailure = new AtomicReference<>();
+        for (List<BlockCopy> concurrentCopies : groupConcurrentCopies(copies)) {
+            BlockCopy first = concurrentCopies.getFirst();
+            if (!first.isUrgent() && !throttle.tryAcquire(targetId, first.byteCount())) {
                 break;
             }
-            try {
-                context.createStub(targetId, COPY_TIMEOUT)
-                        .copyBlock(CopyBlockRequest.newBuilder()
-                                .setId(BlockMessages.toMessage(copy.blockId()))
-                                .addAllSourceWorkerIds(copy.sourceWorkerIds())
-                                .setKeepsDiskReserve(!copy.isUrgent())
-                                .build());
-                changes.add(new ReplicaChange(copy.blockId(), List.of(targetId), List.of()));
-            } catch (RuntimeException e) {
-                lastFailure = RpcCalls.toException(e).getMessage();
-            }
+            context.getScheduler()
+                    .mapConcurrently(concurrentCopies, copy -> tryCopyBlock(copy, lastFailure::set))
+                    .forEach(change -> change.ifPresent(changes::add));
             if (stopwatch.elapsed().compareTo(BATCH_DURATION) > 0
                     || Thread.currentThread().isInterrupted()) {
                 break;
@@ -110,13 +110,46 @@ final class ReplicaRepairer {
             LOGGER.info("Copied {} of {} blocks to worker {}", changes.size(), copies.size(), targetId);
             targetHealth.recordSuccess(targetId);
             failedTargetIds.remove(targetId);
-        } else if (lastFailure != null) {
-            LOGGER.warn("Cannot copy blocks to worker {}: {}", targetId, lastFailure);
+        } else if (lastFailure.get() != null) {
+            LOGGER.warn("Cannot copy blocks to worker {}: {}", targetId, lastFailure.get());
             targetHealth.recordFailure(targetId);
             failedTargetIds.add(targetId);
         }
         Metrics.counter("arimadb.blocks.copied").increment(changes.size());
         return changes;
+    }
+
+    /** The time of a small block is mostly its calls and its fsync, so urgent ones overlap. Any other copy runs alone. */
+    private static List<List<BlockCopy>> groupConcurrentCopies(List<BlockCopy> copies) {
+        List<List<BlockCopy>> groups = new ArrayList<>();
+        long groupBytes = 0;
+        for (BlockCopy copy : copies) {
+            groupBytes += copy.byteCount();
+            if (groups.isEmpty()
+                    || !copy.isUrgent()
+                    || groups.getLast().size() == MAX_CONCURRENT_COPY_COUNT
+                    || groupBytes > MAX_CONCURRENT_BYTES) {
+                groups.add(new ArrayList<>());
+                groupBytes = copy.byteCount();
+            }
+            groups.getLast().add(copy);
+        }
+        return groups;
+    }
+
+    private Optional<ReplicaChange> tryCopyBlock(BlockCopy copy, Consumer<String> failureListener) {
+        try {
+            context.createStub(copy.targetWorkerId(), COPY_TIMEOUT)
+                    .copyBlock(CopyBlockRequest.newBuilder()
+                            .setId(BlockMessages.toMessage(copy.blockId()))
+                            .addAllSourceWorkerIds(copy.sourceWorkerIds())
+                            .setKeepsDiskReserve(!copy.isUrgent())
+                            .build());
+            return Optional.of(new ReplicaChange(copy.blockId(), List.of(copy.targetWorkerId()), List.of()));
+        } catch (RuntimeException e) {
+            failureListener.accept(String.valueOf(RpcCalls.toException(e).getMessage()));
+            return Optional.empty();
+        }
     }
 
     private void commitChanges(List<ReplicaChange> changes) {

@@ -1,6 +1,8 @@
 package io.arimadb.coordinator.maintenance;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -280,7 +282,13 @@ record TableClusterer(MaintenanceContext context, PlanCache plans, SortedRanges 
         List<TableRange> ranges = new Rebalancer(targets.state(), targets.workers(), targets.computeShares())
                 .markMovedRanges(planner.getRanges());
         List<TableRange> moved = ranges.stream().filter(TableRange::isMoved).toList();
-        return moved.isEmpty() ? Map.of() : targets.assignRanges(ranges, moved);
+        // Repair would move a range that needs a substitute back to another replica set, and this move would start
+        // again.
+        return moved.isEmpty()
+                ? Map.of()
+                : ImmutableMap.copyOf(Maps.filterEntries(
+                        targets.assignRanges(ranges, moved),
+                        entry -> targets.usesReplicaSet(entry.getValue().getFirst(), entry.getKey())));
     }
 
     private RangePlacement createPlacement(TableSnapshot table, List<WorkerStatus> workers) {
