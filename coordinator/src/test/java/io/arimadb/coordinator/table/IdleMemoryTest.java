@@ -16,7 +16,7 @@ import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RankRange;
 import io.arimadb.storage.RowBatch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,10 +76,10 @@ class IdleMemoryTest {
     @ParameterizedTest
     @CsvSource({"UNORDERED, 1", "ASCENDING, 1", "DESCENDING, 1", "UNORDERED, 2", "ASCENDING, 2", "DESCENDING, 2"})
     void idleScanReleasesItsPagesAndContinuesAtTheSameRow(ScanRequest.RowOrder order, int stride) {
-        KeyRangeSet selectedKeys = new KeyRangeSet(LongStream.range(0, 200 / stride)
-                .mapToObj(index -> new KeyRange(100 * index * stride, 100 * index * stride + 99))
-                .toList());
-        List<ColumnFilter> filters = stride == 1 ? List.of() : List.of(new ColumnFilter(0, selectedKeys, false));
+        List<RankRange> selectedRanks = LongStream.range(0, 200 / stride)
+                .mapToObj(index -> new RankRange(100 * index * stride, 100 * index * stride + 99))
+                .toList();
+        List<ColumnFilter> filters = stride == 1 ? List.of() : List.of(new ColumnFilter(0, selectedRanks, false));
         Random random = new Random(1);
         RowBatch[] blocks = IntStream.range(0, 10)
                 .mapToObj(index -> createRows(random.longs(12_000, index * 1000L, 20_000), index))
@@ -90,7 +90,7 @@ class IdleMemoryTest {
                 ReadView view = transaction.openView()) {
             List<TestTables.Row> expectedRows = readRows(view, table, KeyRange.ALL, order, ScanRequest.NO_LIMIT);
             assertThat(expectedRows).hasSize(120_000);
-            expectedRows.removeIf(row -> !selectedKeys.contains(row.key()));
+            expectedRows.removeIf(row -> selectedRanks.stream().noneMatch(range -> range.contains(row.key())));
             try (RowCursor scan = view.scanRows(
                     new ScanRequest(table, List.of(0, 1), KeyRange.ALL, filters, order, ScanRequest.NO_LIMIT))) {
                 waitUntil(() -> getWorkBytes() == BLOCK_STATE_BYTES);

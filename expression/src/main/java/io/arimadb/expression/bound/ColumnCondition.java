@@ -13,8 +13,8 @@ import io.arimadb.expression.bound.BoundExpression.Not;
 import io.arimadb.expression.bound.BoundExpression.Or;
 import io.arimadb.expression.bound.BoundExpression.Parameter;
 import io.arimadb.expression.type.ComparisonOperator;
-import io.arimadb.expression.type.KeySet;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.RankSet;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +82,7 @@ public final class ColumnCondition {
     }
 
     /** Returns the ranks of the other values for which the predicate is true. A parameter's string is a literal of the column's type. */
-    public KeySet findRanks(Function<Parameter, Value> parameterValues, ZoneId timeZone) {
+    public RankSet findRanks(Function<Parameter, Value> parameterValues, ZoneId timeZone) {
         checkState(form != Form.STRING_EQUALITY, "the values of %s have no ranks", column);
         return findRanks(term, parameterValues, timeZone);
     }
@@ -144,7 +144,7 @@ public final class ColumnCondition {
                 new ColumnCondition(column, new Junction(terms, /* isConjunction= */ isNegated), Form.DISJUNCTION));
     }
 
-    /** Drops the casts to the common type, which {@link KeySet#findMatches} applies without the limits of DuckDB's numbers. */
+    /** Drops the casts to the common type, which {@link RankSet#findMatches} applies without the limits of DuckDB's numbers. */
     private static Optional<Bound> findBound(Comparison comparison, ColumnReference column, boolean isNegated) {
         boolean isSwapped = isColumn(comparison.right(), column);
         ComparisonOperator operator = isSwapped ? comparison.operator().swapOperands() : comparison.operator();
@@ -159,7 +159,7 @@ public final class ColumnCondition {
         };
     }
 
-    /** An IN list can round the column to a real, which {@link KeySet} does not. */
+    /** An IN list can round the column to a real, which {@link RankSet} does not. */
     private static boolean isColumn(BoundExpression operand, ColumnReference column) {
         return removeCasts(operand).equals(column)
                 && (operand.equals(column) || operand.type().pgType() != PgType.FLOAT4);
@@ -187,18 +187,18 @@ public final class ColumnCondition {
         };
     }
 
-    private KeySet findRanks(Term node, Function<Parameter, Value> parameterValues, ZoneId timeZone) {
+    private RankSet findRanks(Term node, Function<Parameter, Value> parameterValues, ZoneId timeZone) {
         return switch (node) {
             case Junction(List<Term> terms, boolean isConjunction) -> {
-                List<KeySet> sets = terms.stream()
+                List<RankSet> sets = terms.stream()
                         .map(operand -> findRanks(operand, parameterValues, timeZone))
                         .toList();
-                yield isConjunction ? KeySet.intersectAll(sets) : KeySet.unionAll(sets);
+                yield isConjunction ? RankSet.intersectAll(sets) : RankSet.unionAll(sets);
             }
-            case NullTest test -> test.matchesNull() ? KeySet.EMPTY : KeySet.ALL;
+            case NullTest test -> test.matchesNull() ? RankSet.EMPTY : RankSet.ALL;
             case Bound bound -> {
                 Value value = evaluateOperand(bound.operand(), parameterValues, timeZone);
-                KeySet matches = KeySet.findMatches(
+                RankSet matches = RankSet.findMatches(
                         column.type().getResultType(), bound.operator(), value.object(), value.type(), timeZone);
                 // Neither a comparison with NULL nor its negation is ever true.
                 yield bound.isNegated() && value.object() != null ? matches.complement() : matches;

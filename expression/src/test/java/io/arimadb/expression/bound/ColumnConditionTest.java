@@ -17,7 +17,7 @@ import io.arimadb.expression.bound.ColumnCondition.Form;
 import io.arimadb.expression.type.ComparisonOperator;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
-import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RankRange;
 import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
@@ -54,11 +54,11 @@ class ColumnConditionTest {
             BoundExpression predicate = createPredicate(random, 3);
             ColumnCondition condition =
                     ColumnCondition.analyzePredicate(predicate, COLUMN).orElseThrow();
-            KeyRangeSet ranks = new KeyRangeSet(condition
+            List<RankRange> ranks = condition
                     .findRanks(parameter -> new Value(PgType.INT8, evaluateOperand(parameter, null)), ZoneOffset.UTC)
-                    .getRanges());
+                    .getRanges();
             for (long value : VALUES) {
-                assertThat(ranks.contains(value))
+                assertThat(ranks.stream().anyMatch(range -> range.contains(value)))
                         .as("%s at %d", predicate, value)
                         .isEqualTo(evaluatePredicate(predicate, value) == Truth.TRUE);
             }

@@ -15,6 +15,7 @@ import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RankRange;
 import io.arimadb.storage.Tombstone;
 import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
@@ -51,7 +52,7 @@ public final class BlockMessages {
     public static ColumnFilterMessage toMessage(ColumnFilter filter) {
         return ColumnFilterMessage.newBuilder()
                 .setColumnIndex(filter.columnIndex())
-                .addAllRanks(Lists.transform(filter.ranks().ranges(), BlockMessages::toMessage))
+                .addAllRanks(Lists.transform(filter.ranks(), BlockMessages::toRankMessage))
                 .setMatchesNull(filter.matchesNull())
                 .build();
     }
@@ -60,7 +61,7 @@ public final class BlockMessages {
         return messages.stream()
                 .map(message -> new ColumnFilter(
                         message.getColumnIndex(),
-                        new KeyRangeSet(Lists.transform(message.getRanksList(), BlockMessages::fromMessage)),
+                        Lists.transform(message.getRanksList(), BlockMessages::toRankRange),
                         message.getMatchesNull()))
                 .toList();
     }
@@ -141,5 +142,17 @@ public final class BlockMessages {
                 .setKeyRange(toMessage(block.keyRange()))
                 .addAllReplicaWorkerIds(replicaWorkerIds)
                 .build();
+    }
+
+    /** On the wire, a range of ranks has the message type of a range of keys. */
+    private static KeyRangeMessage toRankMessage(RankRange range) {
+        return KeyRangeMessage.newBuilder()
+                .setFirstKey(range.firstRank())
+                .setLastKey(range.lastRank())
+                .build();
+    }
+
+    private static RankRange toRankRange(KeyRangeMessage message) {
+        return new RankRange(message.getFirstKey(), message.getLastKey());
     }
 }

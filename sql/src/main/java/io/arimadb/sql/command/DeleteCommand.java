@@ -6,8 +6,8 @@ import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.expression.bound.BoundExpression.ColumnReference;
 import io.arimadb.expression.bound.ColumnCondition;
 import io.arimadb.expression.type.ColumnTypes;
-import io.arimadb.expression.type.KeySet;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.RankSet;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
@@ -60,9 +60,9 @@ public record DeleteCommand(QueryEngine engine, QueryContext context) {
     private long deleteRows(Statement.Delete delete, ExpressionEvaluator.Values values) {
         ColumnReference timeColumn = resolveTimeColumn(delete);
         DeleteBinder binder = new DeleteBinder(timeColumn, values);
-        KeySet keys = ColumnCondition.analyzePredicate(binder.bindCondition(delete.condition()), timeColumn)
+        RankSet times = ColumnCondition.analyzePredicate(binder.bindCondition(delete.condition()), timeColumn)
                 .orElseThrow()
                 .findRanks(binder::evaluateParameter, context.getTimeZone());
-        return context.getTransaction().deleteRanges(delete.tableName(), new KeyRangeSet(keys.getRanges()));
+        return context.getTransaction().deleteRanges(delete.tableName(), new KeyRangeSet(times.getKeyRanges()));
     }
 }

@@ -18,6 +18,7 @@ import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.RankRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.nio.file.Path;
@@ -206,13 +207,17 @@ class PushdownTest {
                     .map(filter -> " where %d in %s%s"
                             .formatted(
                                     filter.columnIndex(),
-                                    Lists.transform(filter.ranks().ranges(), RecordingSession::formatRange),
+                                    Lists.transform(filter.ranks(), RecordingSession::formatRanks),
                                     filter.matchesNull() ? " or null" : ""))
                     .collect(Collectors.joining());
         }
 
         private static String formatRange(KeyRange range) {
             return formatBound(range.firstKey()) + ".." + formatBound(range.lastKey());
+        }
+
+        private static String formatRanks(RankRange range) {
+            return formatBound(range.firstRank()) + ".." + formatBound(range.lastRank());
         }
 
         private static String formatBound(long bound) {

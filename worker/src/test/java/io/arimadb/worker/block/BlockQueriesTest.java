@@ -17,7 +17,7 @@ import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RankRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.codec.RowBatchCodec;
@@ -88,7 +88,7 @@ class BlockQueriesTest {
     @Test
     void filteredScanLimitsTheMatchesAndReturnsTheOffsetAfterTheLast() {
         var filter =
-                new ColumnFilter(0, KeyRangeSet.of(new KeyRange(ColumnFilter.getRank(149_999), Long.MAX_VALUE)), true);
+                new ColumnFilter(0, List.of(new RankRange(ColumnFilter.getRank(149_999), Long.MAX_VALUE)), true);
         var request = ScanBlockRequest.newBuilder()
                 .setBlock(BLOCK)
                 .setTombstones(TOMBSTONES)

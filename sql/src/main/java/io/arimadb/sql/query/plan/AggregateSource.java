@@ -115,7 +115,7 @@ record AggregateSource(TableSource input, List<Aggregate> aggregates) implements
     public ScanSource open(Execution execution) {
         ReadView tables = execution.getScope().getTables();
         List<Integer> columnIndexes = getColumnIndexes();
-        List<KeyRange> ranges = input.condition().evaluate(execution);
+        List<KeyRange> ranges = input.evaluateKeyRanges(execution);
         List<ColumnFilter> filters = input.evaluateFilters(execution);
         Supplier<Aggregates> result = Suppliers.memoize(() -> ranges.stream()
                 .map(range -> tables.aggregateRows(input.tableName(), range, filters, columnIndexes))

@@ -4,8 +4,8 @@ import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.bound.BoundExpression.ColumnReference;
 import io.arimadb.expression.bound.BoundExpression.Parameter;
 import io.arimadb.expression.bound.ColumnCondition;
-import io.arimadb.expression.type.KeySet;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.RankSet;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.PredicateTranslator;
@@ -61,7 +61,7 @@ record ScanCondition(ColumnCondition condition, List<Constant> constants) {
                 .map(typed -> new ScanCondition(typed, List.copyOf(constants)));
     }
 
-    KeySet findRanks(Execution execution) {
+    RankSet findRanks(Execution execution) {
         return condition.findRanks(parameter -> getConstant(parameter).evaluate(execution), execution.getTimeZone());
     }
 

@@ -14,7 +14,6 @@ import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
 
@@ -46,7 +45,7 @@ record TableSource(
     @Override
     public ScanSource open(Execution execution) {
         ReadView tables = execution.getScope().getTables();
-        List<KeyRange> ranges = condition.evaluate(execution);
+        List<KeyRange> ranges = evaluateKeyRanges(execution);
         List<ColumnFilter> filters = evaluateFilters(execution);
         long limit = limitTerms.stream()
                 .mapToLong(term -> evaluateLimitTerm(term, execution))
@@ -68,11 +67,16 @@ record TableSource(
                                         new ScanRequest(tableName, columnIndexes, range, filters, order, limit))));
     }
 
+    /** Returns the keys of the rows that satisfy {@code condition}, as disjoint ranges in ascending order. */
+    List<KeyRange> evaluateKeyRanges(Execution execution) {
+        return condition.evaluate(execution).getKeyRanges();
+    }
+
     List<ColumnFilter> evaluateFilters(Execution execution) {
         return valueConditions.stream()
                 .map(term -> new ColumnFilter(
                         schema.getColumnIndex(term.condition().getColumn().name()),
-                        new KeyRangeSet(term.findRanks(execution).getRanges()),
+                        term.findRanks(execution).getRanges(),
                         term.condition().matchesNull()))
                 .toList();
     }

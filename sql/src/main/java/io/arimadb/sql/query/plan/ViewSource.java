@@ -7,7 +7,7 @@ import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.View;
-import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.RankRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,9 +45,9 @@ record ViewSource<T>(View<T> view, Map<Integer, KeyCondition> conditions, Map<St
 
     @Override
     public ScanSource open(Execution execution) {
-        Map<Integer, KeyRange> ranges = new HashMap<>();
+        Map<Integer, RankRange> ranges = new HashMap<>();
         conditions.forEach(
-                (index, condition) -> condition.evaluate(execution).forEach(range -> ranges.put(index, range)));
+                (index, condition) -> condition.evaluate(execution).getRanges().forEach(range -> ranges.put(index, range)));
         Map<String, String> texts = new HashMap<>();
         for (var entry : textKeys.entrySet()) {
             for (Constant constant : entry.getValue()) {

@@ -4,7 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
-import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.RankRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,11 +37,11 @@ public record View<T>(
      *
      * @param textKeys the required values of text key columns, by name
      */
-    public ScanSource toScanSource(StatementScope scope, Map<Integer, KeyRange> ranges, Map<String, String> textKeys) {
+    public ScanSource toScanSource(StatementScope scope, Map<Integer, RankRange> ranges, Map<String, String> textKeys) {
         Map<String, Object> keys = new HashMap<>(textKeys);
         ranges.forEach((index, range) -> {
-            if (range.firstKey() == range.lastKey()) {
-                keys.put(rowType.getColumns().get(index).name(), range.firstKey());
+            if (range.firstRank() == range.lastRank()) {
+                keys.put(rowType.getColumns().get(index).name(), range.firstRank());
             }
         });
         Predicate<T> isInRanges = row -> ranges.entrySet().stream()
