@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
-/** A non-empty interval of keys. Both bounds are inclusive. */
+/** A non-empty interval of storage keys. Both bounds are inclusive. {@link KeyCodec} converts it to times. */
 public record KeyRange(long firstKey, long lastKey) {
     public static final KeyRange ALL = new KeyRange(Long.MIN_VALUE, Long.MAX_VALUE);
 

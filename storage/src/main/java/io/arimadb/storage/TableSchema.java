@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The columns of a table, and the index of the time column, whose values are the keys. */
+/** The columns of a table, and the index of the time column, whose values determine the keys. */
 public record TableSchema(List<Column> columns, int timeColumnIndex) {
     public static final int MAX_COLUMN_COUNT = 1600;
 
@@ -46,6 +46,10 @@ public record TableSchema(List<Column> columns, int timeColumnIndex) {
 
     public Column getTimeColumn() {
         return columns.get(timeColumnIndex);
+    }
+
+    public KeyCodec getKeyCodec() {
+        return KeyCodec.IDENTITY;
     }
 
     public List<ColumnType> getColumnTypes() {

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ObjectArrays;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
-import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,11 +20,11 @@ class SearchCommandOptionsTest {
 
     @ParameterizedTest
     @CsvSource({"1970-01-02, 1", "1970-01-02 00:00, 1", "1970-01-02 12:00, 2"})
-    void excludesDateThatStartsBeforeTimeFrom(String timeFrom, long expectedFirstKey) {
+    void excludesDateThatStartsBeforeTimeFrom(String timeFrom, long expectedFirstTime) {
         SearchCommandOptions options = parseOptions("--time-from", timeFrom, "--time-to", "1970-01-10 12:00");
 
-        assertThat(options.toSequentialRequest(null, SCHEMA).series().keyRange())
-                .isEqualTo(new KeyRange(expectedFirstKey, 9));
+        assertThat(options.toSequentialRequest(null, SCHEMA).series().timeRange())
+                .isEqualTo(new TimeRange(expectedFirstTime, 9));
     }
 
     @Test

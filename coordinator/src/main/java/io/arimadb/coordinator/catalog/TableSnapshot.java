@@ -6,6 +6,7 @@ import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstones;
 import java.util.Collection;
 import java.util.List;
@@ -100,6 +101,12 @@ public record TableSnapshot(
         return olderVersion > version
                 ? KeyRangeSet.ALL
                 : changeLog.getRangesChangedSince(olderVersion, entry -> !entry.hasNoRows());
+    }
+
+    /** Returns whether {@link #getRowRangesChangedSince} contains a key whose time lies in {@code times}. */
+    public boolean hasChangedRowsSince(long olderVersion, TimeRange times) {
+        KeyRangeSet changedKeys = getRowRangesChangedSince(olderVersion);
+        return schema().getKeyCodec().encodeRange(times).ranges().stream().anyMatch(changedKeys::overlaps);
     }
 
     /** Returns ranges that cover every row that differs from {@code other}, a snapshot of the same table. */

@@ -71,7 +71,7 @@ final class Analysis {
             // Opening a series waits for memory, so no other may be open meanwhile.
             long fittedRowCount = request.hasBacktest() ? countFittedRows(table) : 0;
             return TableSeries.callWithSeries(
-                    () -> openSeries(table, request.hasBacktest() ? Long.MAX_VALUE : getLastKey()),
+                    () -> openSeries(table, request.hasBacktest() ? Long.MAX_VALUE : getLastTime()),
                     series -> analyzeSeries(table, series, fittedRowCount, blockReserver));
         } catch (ArimadbException e) {
             if (request.hasFit() && ROW_OPTION.matcher(e.getMessage()).find()) {
@@ -159,18 +159,18 @@ final class Analysis {
                 getFit().getForecastModel(),
                 series,
                 fittedRowCount,
-                OptionalLong.of(getLastKey()),
+                OptionalLong.of(getLastTime()),
                 VarianceMode.valueOf(options.getVarianceMode()));
     }
 
     /** Returns the end of the selected rows. A backtest tests those after it. */
-    private long getLastKey() {
-        return selection.series().keyRange().lastKey();
+    private long getLastTime() {
+        return selection.series().timeRange().lastTime();
     }
 
     /** Counts the fitted range again, since later writes may have changed it. */
     private long countFittedRows(TableSnapshot table) {
-        try (TableSeries fittedRows = openSeries(table, getLastKey())) {
+        try (TableSeries fittedRows = openSeries(table, getLastTime())) {
             return fittedRows.getRowCount();
         }
     }
@@ -212,8 +212,8 @@ final class Analysis {
     }
 
     /** Opens the readings alone, without filled rows. */
-    private TableSeries openSeries(TableSnapshot table, long lastKey) {
-        SeriesDescriptor key = selection.series().withLastKey(lastKey).withOnGap(getOnGap());
+    private TableSeries openSeries(TableSnapshot table, long lastTime) {
+        SeriesDescriptor key = selection.series().withLastTime(lastTime).withOnGap(getOnGap());
         TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
         return seriesSource.open(new SeriesRequest(
                 table, key, modelGrid, !request.hasMaxDefectCount(), getOwner(), waitTimeout, _ -> {}));

@@ -30,7 +30,6 @@ import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
-import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
 import io.grpc.BindableService;
 import io.grpc.Channel;
@@ -269,8 +268,9 @@ public final class CatalogFitService implements FitService {
     public boolean hasChangedRows(long fitId) {
         FitRow fit = getCompleteFit(fitId);
         return getSourceTable(fit)
-                .getRowRangesChangedSince(fit.snapshotVersion())
-                .overlaps(new KeyRange(fit.request().series().keyRange().firstKey(), getRangeEnd(fit)));
+                .hasChangedRowsSince(
+                        fit.snapshotVersion(),
+                        fit.request().series().timeRange().withLastTime(getRangeEnd(fit)));
     }
 
     private CatalogState readSearches(FitFilter filter) {
@@ -311,16 +311,16 @@ public final class CatalogFitService implements FitService {
 
     /** Returns the fit's {@code time_to}, or without one the time of its last reading. */
     private static long getRangeEnd(FitRow fit) {
-        long timeTo = fit.request().series().keyRange().lastKey();
+        long timeTo = fit.request().series().timeRange().lastTime();
         return timeTo == Long.MAX_VALUE ? requireNonNull(fit.result()).rows().lastKey() : timeTo;
     }
 
-    /** Selects the rows from the start of the fit's range to {@code lastKey}. */
-    private AnalysisRequest.Builder buildAnalysis(UserIdentity user, FitRow fit, long lastKey) {
+    /** Selects the rows from the start of the fit's range to {@code lastTime}. */
+    private AnalysisRequest.Builder buildAnalysis(UserIdentity user, FitRow fit, long lastTime) {
         TableSnapshot table = getSourceTable(fit);
         SearchDefinition.Builder series =
                 SearchDefinitions.createDefinition(
-                                getModelRequest(fit).withArgument(SearchOptions.TIME_TO, lastKey), table)
+                                getModelRequest(fit).withArgument(SearchOptions.TIME_TO, lastTime), table)
                         .toBuilder()
                         .setOwner(user.name())
                         .setOwnerId(user.id())

@@ -6,6 +6,7 @@ import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TimeRange;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -18,20 +19,20 @@ import java.util.function.Predicate;
 final class ChunkDemand {
     private final TableSnapshot snapshot;
     private final String valueColumn;
-    private final KeyRange keyRange;
+    private final KeyRangeSet selectedKeys;
     private final long rowCount;
 
     /** The queue asks after every change of the catalog, and a comparison reads the change log and the manifest. */
-    private Comparison lastComparison = new Comparison(-1, KeyRange.ALL, 0);
+    private Comparison lastComparison = new Comparison(-1, KeyRangeSet.ALL, 0);
 
-    private record Comparison(long version, KeyRange keyRange, long absentRowCount) {}
+    private record Comparison(long version, KeyRangeSet selectedKeys, long absentRowCount) {}
 
     private record ColumnId(long tableId, String name) {}
 
-    ChunkDemand(TableSnapshot snapshot, String valueColumn, KeyRange keyRange) {
+    ChunkDemand(TableSnapshot snapshot, String valueColumn, TimeRange timeRange) {
         this.snapshot = snapshot;
         this.valueColumn = valueColumn;
-        this.keyRange = keyRange;
+        selectedKeys = snapshot.schema().getKeyCodec().encodeRange(timeRange);
         rowCount = countRows(_ -> true);
     }
 
@@ -69,12 +70,12 @@ final class ChunkDemand {
 
     private long countRowsAbsentFrom(ChunkDemand older) {
         long version = older.snapshot.version();
-        if (lastComparison.version != version || !lastComparison.keyRange.equals(older.keyRange)) {
+        if (lastComparison.version != version || !lastComparison.selectedKeys.equals(older.selectedKeys)) {
             KeyRangeSet changedKeys = snapshot.getRowRangesChangedSince(version);
             lastComparison = new Comparison(
                     version,
-                    older.keyRange,
-                    countRows(keys -> changedKeys.overlaps(keys) || !older.keyRange.overlaps(keys)));
+                    older.selectedKeys,
+                    countRows(keys -> changedKeys.overlaps(keys) || !older.selectedKeys.overlaps(keys)));
         }
         return lastComparison.absentRowCount;
     }
@@ -82,7 +83,7 @@ final class ChunkDemand {
     /** Counts the rows of the blocks that the search reads, and whose keys match {@code filter}. */
     private long countRows(Predicate<KeyRange> filter) {
         return snapshot.getBlocks().stream()
-                .filter(block -> block.keyRange().overlaps(keyRange) && filter.test(block.keyRange()))
+                .filter(block -> selectedKeys.overlaps(block.keyRange()) && filter.test(block.keyRange()))
                 .mapToLong(BlockEntry::rowCount)
                 .sum();
     }

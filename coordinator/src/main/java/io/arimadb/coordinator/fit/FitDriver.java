@@ -146,7 +146,7 @@ final class FitDriver implements AutoCloseable {
                 search.id(),
                 UserIdentity.ofOwner(search.definition()),
                 table.sumStoredRows(),
-                new ChunkDemand(table, series.valueColumn(), series.keyRange()),
+                new ChunkDemand(table, series.valueColumn(), series.timeRange()),
                 search.getRunningFitIds().size(),
                 crashHistory.isSuspect(search));
     }

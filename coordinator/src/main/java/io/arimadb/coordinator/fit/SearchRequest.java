@@ -7,7 +7,7 @@ import io.arimadb.coordinator.option.SearchOption;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.grid.GridOptions;
-import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.TimeRange;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ public record SearchRequest(
         return new SeriesDescriptor(
                         tableName,
                         valueColumn,
-                        new KeyRange(
+                        new TimeRange(
                                 options.findValue(SearchOptions.TIME_FROM).orElse(Long.MIN_VALUE),
                                 options.findValue(SearchOptions.TIME_TO).orElse(Long.MAX_VALUE)),
                         options.getValue(SearchOptions.ON_DUPLICATE),

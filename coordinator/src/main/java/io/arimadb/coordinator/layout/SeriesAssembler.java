@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.layout;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
@@ -74,7 +77,9 @@ final class SeriesAssembler {
         this.context = context;
         this.memory = memory;
         options = request.rowOptions();
-        selectedKeys = new KeyRange(options.firstKey(), options.lastKey());
+        // RowSelection and DefectQuery carry one range of keys.
+        selectedKeys = requireNonNull(
+                Iterables.getOnlyElement(request.getSelectedKeys().ranges()));
         columns = SeriesSchemas.describeColumns(context.getSnapshot().schema(), request.valueColumnIndex());
         chunks = selectRows(storedChunks);
         ReadingStatistics statistics = chunks.stream()

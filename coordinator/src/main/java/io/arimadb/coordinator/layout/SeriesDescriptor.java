@@ -9,7 +9,7 @@ import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.grid.GridOptions;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
-import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.TimeRange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,45 +22,46 @@ import org.jspecify.annotations.Nullable;
 public record SeriesDescriptor(
         String tableName,
         String valueColumn,
-        KeyRange keyRange,
+        TimeRange timeRange,
         OnDuplicate onDuplicate,
         @Nullable OnGap onGap,
         GapFill fill,
         GridOptions grid) {
 
     public SeriesDescriptor(
-            String tableName, String valueColumn, KeyRange keyRange, OnDuplicate onDuplicate, @Nullable OnGap onGap) {
-        this(tableName, valueColumn, keyRange, onDuplicate, onGap, GapFill.NONE, GridOptions.NONE);
+            String tableName, String valueColumn, TimeRange timeRange, OnDuplicate onDuplicate, @Nullable OnGap onGap) {
+        this(tableName, valueColumn, timeRange, onDuplicate, onGap, GapFill.NONE, GridOptions.NONE);
     }
 
     /** Names a whole column with the default options. */
     public static SeriesDescriptor of(String tableName, String valueColumn) {
-        return new SeriesDescriptor(tableName, valueColumn, KeyRange.ALL, OnDuplicate.ERROR, null);
+        return new SeriesDescriptor(tableName, valueColumn, TimeRange.ALL, OnDuplicate.ERROR, null);
     }
 
     /** Returns the series that {@code order} is fitted on. */
     public SeriesDescriptor resolveFor(Order order) {
         OnGap policy = requireNonNullElse(onGap, OnGap.DEFAULT);
         return new SeriesDescriptor(
-                tableName, valueColumn, keyRange, onDuplicate, policy, GapFill.of(policy, order), grid);
+                tableName, valueColumn, timeRange, onDuplicate, policy, GapFill.of(policy, order), grid);
     }
 
     /** A policy that fills gaps also needs {@link #resolveFor}. */
     public SeriesDescriptor withOnGap(OnGap policy) {
-        return new SeriesDescriptor(tableName, valueColumn, keyRange, onDuplicate, policy, GapFill.NONE, grid);
+        return new SeriesDescriptor(tableName, valueColumn, timeRange, onDuplicate, policy, GapFill.NONE, grid);
     }
 
     public SeriesDescriptor withGrid(GridOptions value) {
-        return new SeriesDescriptor(tableName, valueColumn, keyRange, onDuplicate, onGap, fill, value);
+        return new SeriesDescriptor(tableName, valueColumn, timeRange, onDuplicate, onGap, fill, value);
     }
 
-    public SeriesDescriptor withLastKey(long lastKey) {
+    public SeriesDescriptor withLastTime(long lastTime) {
         return new SeriesDescriptor(
-                tableName, valueColumn, new KeyRange(keyRange.firstKey(), lastKey), onDuplicate, onGap, fill, grid);
+                tableName, valueColumn, timeRange.withLastTime(lastTime), onDuplicate, onGap, fill, grid);
     }
 
     /** The gap policy must be resolved. */
     public RowOptions toRowOptions() {
-        return new RowOptions(keyRange.firstKey(), keyRange.lastKey(), onDuplicate, requireNonNull(onGap), fill, grid);
+        return new RowOptions(
+                timeRange.firstTime(), timeRange.lastTime(), onDuplicate, requireNonNull(onGap), fill, grid);
     }
 }

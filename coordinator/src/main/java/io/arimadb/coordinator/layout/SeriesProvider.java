@@ -21,7 +21,8 @@ import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassRunner;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.chunk.ChunkLimits;
-import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TableSchema;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -171,21 +172,19 @@ public final class SeriesProvider implements SeriesSource {
     }
 
     private List<CountedInterval> planIntervals(SeriesContext context, SeriesRequest request) {
-
-        KeyRange selectedKeys = new KeyRange(
-                request.rowOptions().firstKey(), request.rowOptions().lastKey());
+        KeyRangeSet selectedKeys = request.getSelectedKeys();
         List<CountedInterval> intervals = planTable(
                         context, cluster.catalog().getLocalState().getChunkRows())
                 .stream()
-                .filter(interval -> interval.rowCount() > 0 && interval.range().overlaps(selectedKeys))
+                .filter(interval -> interval.rowCount() > 0 && selectedKeys.overlaps(interval.range()))
                 .toList();
         for (CountedInterval interval : intervals) {
             if (interval.rowCount() > ChunkLimits.MAX_ROW_COUNT) {
-                String time = request.snapshot()
-                        .schema()
-                        .getTimeColumn()
+                TableSchema schema = request.snapshot().schema();
+                String time = schema.getTimeColumn()
                         .type()
-                        .formatKey(interval.range().firstKey());
+                        .formatKey(
+                                schema.getKeyCodec().decodeTime(interval.range().firstKey()));
                 throw new ArimadbException(
                         ErrorCode.LIMIT_EXCEEDED,
                         "duplicate time %s has %s rows; the limit for one time is %s"

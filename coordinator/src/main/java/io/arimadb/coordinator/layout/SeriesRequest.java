@@ -5,6 +5,7 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.storage.KeyRangeSet;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ public record SeriesRequest(
 
     public int valueColumnIndex() {
         return snapshot.schema().getColumnIndex(key.valueColumn());
+    }
+
+    /** Returns the storage keys of the selected times. */
+    KeyRangeSet getSelectedKeys() {
+        return snapshot.schema().getKeyCodec().encodeRange(key.timeRange());
     }
 
     public RowOptions rowOptions() {

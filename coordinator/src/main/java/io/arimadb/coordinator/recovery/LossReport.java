@@ -8,6 +8,7 @@ import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -85,8 +86,9 @@ public final class LossReport {
         ColumnType timeType = table.schema().getTimeColumn().type();
         for (KeyRange range :
                 new KeyRangeSet(missingBlocks.stream().map(BlockEntry::keyRange).toList()).ranges()) {
-            lines.add(
-                    "  %s to %s".formatted(timeType.formatKey(range.firstKey()), timeType.formatKey(range.lastKey())));
+            TimeRange times = table.schema().getKeyCodec().decodeRange(range);
+            lines.add("  %s to %s"
+                    .formatted(timeType.formatKey(times.firstTime()), timeType.formatKey(times.lastTime())));
         }
         return lines;
     }

@@ -17,6 +17,7 @@ import io.arimadb.storage.Column;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstone;
 import java.util.Collection;
 import java.util.Comparator;
@@ -139,14 +140,15 @@ final class TableReader {
             }
             checkNotReleased(List.of(block));
             Column time = table.schema().getTimeColumn();
+            TimeRange times = table.schema().getKeyCodec().decodeRange(block.keyRange());
             throw new ArimadbException(
                     e.getCode(),
                     "cannot read rows of table \"%s\" with %s between '%s' and '%s': %s"
                             .formatted(
                                     table.name(),
                                     time.name(),
-                                    time.type().formatKey(block.keyRange().firstKey()),
-                                    time.type().formatKey(block.keyRange().lastKey()),
+                                    time.type().formatKey(times.firstTime()),
+                                    time.type().formatKey(times.lastTime()),
                                     e.getMessage()),
                     e);
         }

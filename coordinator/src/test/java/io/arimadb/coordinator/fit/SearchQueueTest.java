@@ -12,6 +12,7 @@ import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstones;
 import java.util.ArrayList;
 import java.util.List;
@@ -161,7 +162,7 @@ class SearchQueueTest {
                 Tombstones.EMPTY,
                 changeLog,
                 TreePSet.empty());
-        return new ChunkDemand(snapshot, "value", KeyRange.ALL);
+        return new ChunkDemand(snapshot, "value", TimeRange.ALL);
     }
 
     private List<Long> startSearches() {

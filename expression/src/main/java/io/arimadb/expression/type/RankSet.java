@@ -8,8 +8,8 @@ import com.google.common.math.LongMath;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.storage.ColumnFilter;
-import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RankRange;
+import io.arimadb.storage.TimeRange;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -106,10 +106,10 @@ public final class RankSet {
                 .toList();
     }
 
-    /** As {@link #getRanges}, for a condition on the time column. */
-    public List<KeyRange> getKeyRanges() {
+    /** As {@link #getRanges}, for a condition on the time column, whose ranks are its stored values. */
+    public List<TimeRange> getTimeRanges() {
         return getRanges().stream()
-                .map(range -> new KeyRange(range.firstRank(), range.lastRank()))
+                .map(range -> new TimeRange(range.firstRank(), range.lastRank()))
                 .toList();
     }
 

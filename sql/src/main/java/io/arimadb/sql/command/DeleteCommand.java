@@ -13,17 +13,17 @@ import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.statement.Statement;
 import io.arimadb.storage.Column;
-import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
 
 /** Plans and runs DELETE by reducing its condition to ranges of keys. */
 public record DeleteCommand(QueryEngine engine, QueryContext context) {
     public Plan planDelete(Statement.Delete delete, List<PgType> declaredTypes) {
-        PgType keyType = resolveTimeColumn(delete).type().pgType();
+        PgType timeType =
+                resolveTimeColumn(delete, getWritableSchema(delete)).type().pgType();
         List<ExpressionEvaluator.Operand> bounds = delete.condition()
                 .streamComparisons()
-                .map(comparison -> new ExpressionEvaluator.Operand(comparison.bound(), keyType))
+                .map(comparison -> new ExpressionEvaluator.Operand(comparison.bound(), timeType))
                 .toList();
         Plan plan = new ExpressionEvaluator(engine, context, bounds, declaredTypes)
                 .createPlan(delete, values -> formatTag(deleteRows(delete, values)));
@@ -41,8 +41,11 @@ public record DeleteCommand(QueryEngine engine, QueryContext context) {
         return "DELETE " + rowCount;
     }
 
-    private ColumnReference resolveTimeColumn(Statement.Delete delete) {
-        TableSchema schema = context.getTransaction().getWritableSchema(delete.tableName(), Privilege.DELETE);
+    private TableSchema getWritableSchema(Statement.Delete delete) {
+        return context.getTransaction().getWritableSchema(delete.tableName(), Privilege.DELETE);
+    }
+
+    private static ColumnReference resolveTimeColumn(Statement.Delete delete, TableSchema schema) {
         delete.condition().streamComparisons().forEach(comparison -> {
             if (schema.getColumnIndex(comparison.columnName()) != schema.timeColumnIndex()) {
                 throw new ArimadbException(
@@ -58,11 +61,13 @@ public record DeleteCommand(QueryEngine engine, QueryContext context) {
     }
 
     private long deleteRows(Statement.Delete delete, ExpressionEvaluator.Values values) {
-        ColumnReference timeColumn = resolveTimeColumn(delete);
+        TableSchema schema = getWritableSchema(delete);
+        ColumnReference timeColumn = resolveTimeColumn(delete, schema);
         DeleteBinder binder = new DeleteBinder(timeColumn, values);
         RankSet times = ColumnCondition.analyzePredicate(binder.bindCondition(delete.condition()), timeColumn)
                 .orElseThrow()
                 .findRanks(binder::evaluateParameter, context.getTimeZone());
-        return context.getTransaction().deleteRanges(delete.tableName(), new KeyRangeSet(times.getKeyRanges()));
+        return context.getTransaction()
+                .deleteRanges(delete.tableName(), schema.getKeyCodec().encodeRanges(times.getTimeRanges()));
     }
 }

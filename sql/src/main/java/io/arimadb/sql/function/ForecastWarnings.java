@@ -8,6 +8,7 @@ import io.arimadb.coordinator.fit.Forecast;
 import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.TimeRange;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,18 +29,17 @@ final class ForecastWarnings {
                     "table \"%s\" has been replaced since fit_id %d, and the forecast continues the former table's rows; fit again"
                             .formatted(table.name(), fit.fitId()));
         }
-        KeyRange fittedRange = fit.request().series().keyRange();
-        if (!fromNewestRows
-                && table.getRowRangesChangedSince(fit.snapshotVersion()).overlaps(fittedRange)) {
+        TimeRange fittedRange = fit.request().series().timeRange();
+        if (!fromNewestRows && table.hasChangedRowsSince(fit.snapshotVersion(), fittedRange)) {
             return Optional.of(
                     "table \"%s\" has changed since fit_id %d, and the forecast continues the rows as they were; set from_newest_rows => true, or fit again"
                             .formatted(table.name(), fit.fitId()));
         }
-        long firstKey = forecast.getKey(forecast.steps().getFirst());
-        long lastKey = fromNewestRows ? Long.MAX_VALUE : fittedRange.lastKey();
+        long firstTime = forecast.getKey(forecast.steps().getFirst());
+        long lastTime = fromNewestRows ? Long.MAX_VALUE : fittedRange.lastTime();
         long nullCount;
         try {
-            nullCount = firstKey > lastKey ? 0 : countNulls(tables, table, fit, new KeyRange(firstKey, lastKey));
+            nullCount = firstTime > lastTime ? 0 : countNulls(tables, table, fit, new TimeRange(firstTime, lastTime));
         } catch (ArimadbException e) {
             if (e.getCode() != ErrorCode.UNAVAILABLE) {
                 throw e;
@@ -49,7 +49,7 @@ final class ForecastWarnings {
                     "column \"%s\" may end in missing readings (NULL), since the forecast starts after its last value, at time %s; %s"
                             .formatted(
                                     fit.request().series().valueColumn(),
-                                    forecast.timeColumnType().formatKey(firstKey),
+                                    forecast.timeColumnType().formatKey(firstTime),
                                     e.getMessage()));
         }
         return nullCount == 0
@@ -60,11 +60,17 @@ final class ForecastWarnings {
                                         fit.request().series().valueColumn(),
                                         nullCount,
                                         nullCount == 1 ? "reading" : "readings",
-                                        forecast.timeColumnType().formatKey(firstKey)));
+                                        forecast.timeColumnType().formatKey(firstTime)));
+    }
+
+    private static long countNulls(ReadView tables, TableSnapshot table, FitRow fit, TimeRange times) {
+        return table.schema().getKeyCodec().encodeRange(times).ranges().stream()
+                .mapToLong(keys -> countNullsInKeyRange(tables, table, fit, keys))
+                .sum();
     }
 
     /** Asks the workers only if a block reaches into {@code range}. */
-    private static long countNulls(ReadView tables, TableSnapshot table, FitRow fit, KeyRange range) {
+    private static long countNullsInKeyRange(ReadView tables, TableSnapshot table, FitRow fit, KeyRange range) {
         if (table.getBlocks().stream().noneMatch(block -> block.keyRange().overlaps(range))) {
             return 0;
         }

@@ -87,8 +87,7 @@ class BlockQueriesTest {
 
     @Test
     void filteredScanLimitsTheMatchesAndReturnsTheOffsetAfterTheLast() {
-        var filter =
-                new ColumnFilter(0, List.of(new RankRange(ColumnFilter.getRank(149_999), Long.MAX_VALUE)), true);
+        var filter = new ColumnFilter(0, List.of(new RankRange(ColumnFilter.getRank(149_999), Long.MAX_VALUE)), true);
         var request = ScanBlockRequest.newBuilder()
                 .setBlock(BLOCK)
                 .setTombstones(TOMBSTONES)

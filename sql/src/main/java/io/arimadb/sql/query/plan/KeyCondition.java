@@ -8,6 +8,6 @@ record KeyCondition(List<ScanCondition> terms) {
     /** Returns exactly the ranks that satisfy the condition. Only a clock change can split them into several ranges. */
     RankSet evaluate(Execution execution) {
         return RankSet.intersectAll(
-                        terms.stream().map(term -> term.findRanks(execution)).toList());
+                terms.stream().map(term -> term.findRanks(execution)).toList());
     }
 }

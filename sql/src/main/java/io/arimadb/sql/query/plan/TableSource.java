@@ -69,7 +69,9 @@ record TableSource(
 
     /** Returns the keys of the rows that satisfy {@code condition}, as disjoint ranges in ascending order. */
     List<KeyRange> evaluateKeyRanges(Execution execution) {
-        return condition.evaluate(execution).getKeyRanges();
+        return schema.getKeyCodec()
+                .encodeRanges(condition.evaluate(execution).getTimeRanges())
+                .ranges();
     }
 
     List<ColumnFilter> evaluateFilters(Execution execution) {

@@ -46,8 +46,8 @@ record ViewSource<T>(View<T> view, Map<Integer, KeyCondition> conditions, Map<St
     @Override
     public ScanSource open(Execution execution) {
         Map<Integer, RankRange> ranges = new HashMap<>();
-        conditions.forEach(
-                (index, condition) -> condition.evaluate(execution).getRanges().forEach(range -> ranges.put(index, range)));
+        conditions.forEach((index, condition) ->
+                condition.evaluate(execution).getRanges().forEach(range -> ranges.put(index, range)));
         Map<String, String> texts = new HashMap<>();
         for (var entry : textKeys.entrySet()) {
             for (Constant constant : entry.getValue()) {

@@ -1,0 +1,19 @@
+package io.arimadb.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * A non-empty interval of the stored values of a time column. Both bounds are inclusive. {@link KeyCodec} converts it to
+ * storage keys.
+ */
+public record TimeRange(long firstTime, long lastTime) {
+    public static final TimeRange ALL = new TimeRange(Long.MIN_VALUE, Long.MAX_VALUE);
+
+    public TimeRange {
+        checkArgument(firstTime <= lastTime, "firstTime %s exceeds lastTime %s", firstTime, lastTime);
+    }
+
+    public TimeRange withLastTime(long value) {
+        return new TimeRange(firstTime, value);
+    }
+}
