@@ -1,5 +1,6 @@
 package io.arimadb.model.likelihood.filter;
 
+import io.arimadb.model.DoubleDoubles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,33 +12,46 @@ import org.apache.commons.numbers.core.DD;
  */
 final class YuleWalker {
     /** The polynomial of each degree, from the highest. */
-    private final List<DD[]> polynomials = new ArrayList<>();
+    private final List<Polynomial> polynomials = new ArrayList<>();
+
+    /** Takes 16 bytes a coefficient, where an array of {@link DD} takes 40. */
+    private record Polynomial(double[] highParts, double[] lowParts) {
+        Polynomial(DD[] coefficients) {
+            this(DoubleDoubles.getHighParts(coefficients), DoubleDoubles.getLowParts(coefficients));
+        }
+
+        DD[] toCoefficients() {
+            DD[] coefficients = new DD[highParts.length];
+            Arrays.setAll(coefficients, lag -> DD.ofSum(highParts[lag], lowParts[lag]));
+            return coefficients;
+        }
+    }
 
     YuleWalker(DD[] weights, int degree) {
         DD[] polynomial = new DD[degree + 1];
         Arrays.setAll(polynomial, lag -> lag == 0 ? DD.ONE : weights[lag - 1].negate());
-        polynomials.add(polynomial);
+        polynomials.add(new Polynomial(polynomial));
         while (polynomial.length > 1) {
             polynomial = reduceDegree(polynomial, polynomial);
-            polynomials.add(polynomial);
+            polynomials.add(new Polynomial(polynomial));
         }
     }
 
     /** Returns whether all roots of the polynomial are outside the unit circle. */
     boolean isStationary() {
-        return polynomials.stream().allMatch(polynomial -> polynomial[0].hi() > 0);
+        return polynomials.stream().allMatch(polynomial -> polynomial.highParts[0] > 0);
     }
 
     /** {@code rightSide} must be longer than the degree, and the solution has its length. */
     DD[] solve(DD[] rightSide) {
         int degree = polynomials.size() - 1;
         DD[] solution = rightSide.clone();
-        for (DD[] polynomial : polynomials.subList(0, degree)) {
-            DD[] reduced = reduceDegree(solution, polynomial);
+        for (Polynomial polynomial : polynomials.subList(0, degree)) {
+            DD[] reduced = reduceDegree(solution, polynomial.toCoefficients());
             System.arraycopy(reduced, 0, solution, 0, reduced.length);
         }
         for (int k = 0; k < solution.length; k++) {
-            DD[] polynomial = polynomials.get(Math.max(0, degree - k));
+            DD[] polynomial = polynomials.get(Math.max(0, degree - k)).toCoefficients();
             for (int lag = 1; lag < polynomial.length; lag++) {
                 solution[k] = solution[k].subtract(polynomial[lag].multiply(solution[k - lag]));
             }
