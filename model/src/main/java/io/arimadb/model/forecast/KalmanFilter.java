@@ -111,7 +111,9 @@ final class KalmanFilter {
         long factorSize = Math.min(length, StartCovariance.MAX_FACTOR_SIZE);
         long arLag = order.getArLag();
         return Double.BYTES * Math.min(2 * length * length + 16 * length, MAX_FACTOR_ELEMENT_COUNT + 2 * length)
-                + Math.max(Double.BYTES * factorSize * factorSize, Double.BYTES * arLag * arLag + BYTES_PER_DD * 16 * length);
+                + Math.max(
+                        Double.BYTES * factorSize * factorSize,
+                        Double.BYTES * arLag * arLag + BYTES_PER_DD * 16 * length);
     }
 
     /** Limits the covariance's rank, so that {@code rowCount} more rows take at most about {@code operationCount} operations. */
