@@ -108,7 +108,11 @@ class RepeatedHourPropertyTest {
             Random random = new Random(seed);
             Scenario scenario = generateScenario(random);
             List<Reading> readings = generateReadings(scenario, random);
-            if (scenario.endMinute == 60 && scenario.defect != Defect.NONE && resemblesCompleteSeries(readings)) {
+            boolean separatesSeries = scenario.hasSeriesColumns && scenario.seriesCount > 1;
+            if (!separatesSeries
+                    && scenario.endMinute == 60
+                    && scenario.defect != Defect.NONE
+                    && resemblesCompleteSeries(readings)) {
                 continue;
             }
             boolean areSeriesKnown = scenario.hasSeriesColumns || scenario.seriesCount == 1;
