@@ -98,7 +98,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [DuckDB in child processes](query-processes.md)
 - [Savepoints and REPEATABLE READ](savepoints.md)
 - [COPY throughput](copy.md)
-- [Loading files](file-loading.md)
+- [Loading files](file-loading.md). **Superseded in part** by [rules](loader-rules.md)
 - [Rules instead of guesses in the loader](loader-rules.md)
 
 ## Tests

@@ -38,6 +38,12 @@ The process test passed, since its tables have one block. So those rows show the
 
 **Wrong guess.** Admission alone was expected to be enough. But the largest table nearly fills the memory by itself, so even one search evicts.
 
+## With all changes
+
+A cycle beside the full test suite, on about 5 cores, kept its queue at about two minutes, and compared 2,112 models. In its ninth kind, clustering, a worker exited by itself after four
+others had been killed, which failed the run. The cause is unknown, because the cluster's logs are deleted at its end unless `-Darimadb.logDirectory` is set.
+A pass over the largest table still took 2.5 s there, now without retries: the workers rebuild its 600 chunks on every pass.
+
 ## The rule of admission
 
 In each size class, searches start in the queue's order while their chunks fit, and always one. Snapshots of one column count their common blocks once; counting each
