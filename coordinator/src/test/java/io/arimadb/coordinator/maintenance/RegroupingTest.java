@@ -8,10 +8,7 @@ import com.google.common.collect.Multiset;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.GroupAssignment;
 import io.arimadb.coordinator.catalog.ReplicaChange;
-import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.coordinator.table.Transaction;
-import io.arimadb.rpc.block.BlockMessages;
-import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.storage.BlockId;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -176,11 +173,7 @@ class RegroupingTest extends MaintenanceTestBase {
         cluster.catalog.read().getAllReplicas().forEach((blockId, replicas) -> {
             List<Integer> workerIds =
                     random.ints(1, 7).distinct().limit(3).boxed().toList();
-            workerIds.forEach(workerId -> context.createStub(workerId, InProcessCluster.TIMEOUT)
-                    .copyBlock(CopyBlockRequest.newBuilder()
-                            .setId(BlockMessages.toMessage(blockId))
-                            .addAllSourceWorkerIds(replicas)
-                            .build()));
+            workerIds.forEach(workerId -> cluster.copyBlock(blockId, replicas, workerId));
             changes.add(new ReplicaChange(blockId, workerIds, replicas));
         });
         context.runTransaction(

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.catalog.UserIdentity;
@@ -19,6 +20,7 @@ import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockIdList;
+import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.rpc.proto.ListBlocksRequest;
 import io.arimadb.storage.BlockId;
 import io.arimadb.worker.Worker;
@@ -100,7 +102,7 @@ public final class InProcessCluster implements AutoCloseable {
         startWorker(workerId, 0);
     }
 
-    /** Starts a stopped worker, and waits until it is live and knows the addresses of its peers. */
+    /** Starts a stopped worker, and waits until it is live and knows the addresses of the workers that joined before it. */
     public void startWorker(int workerId, long diskBudgetBytes) {
         PausableLink link = links.get(workerId - 1);
         Worker worker = Worker.start(new WorkerConfig(
@@ -140,6 +142,18 @@ public final class InProcessCluster implements AutoCloseable {
         BlockIdList list = client.retryWhileUnavailable(
                 () -> RpcCalls.call(() -> client.getStub(workerId).listBlocks(ListBlocksRequest.getDefaultInstance())));
         return Lists.transform(list.getIdsList(), BlockMessages::fromMessage);
+    }
+
+    /** Retries while the target lacks the address of a source, which it learns with its next heartbeat. */
+    public void copyBlock(BlockId blockId, List<Integer> sourceWorkerIds, int targetWorkerId) {
+        CopyBlockRequest request = CopyBlockRequest.newBuilder()
+                .setId(BlockMessages.toMessage(blockId))
+                .addAllSourceWorkerIds(sourceWorkerIds)
+                .build();
+        await().pollDelay(Duration.ZERO)
+                .atMost(TIMEOUT)
+                .ignoreExceptionsMatching(e -> RpcCalls.toException(e).getCode() == ErrorCode.UNAVAILABLE)
+                .until(() -> client.getStub(targetWorkerId).copyBlock(request) != null);
     }
 
     public static void waitUntil(Callable<Boolean> condition) {

@@ -9,6 +9,7 @@ import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.history.ScriptedClient;
 import io.arimadb.testing.history.WorkloadTable;
 import io.grpc.MethodDescriptor;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -46,14 +47,15 @@ record ClusteringFaults(FaultTarget target, ScriptedClient client, RandomGenerat
     }
 
     /** Interrupts the same two steps for tables that are clustered already, and whose ranges move to a new worker. */
-    void interruptRebalancing(int rowCount) throws SQLException {
+    void interruptRebalancing(int rowCount) throws IOException, SQLException {
         List<Fault> faults = Choices.shuffleElements(random, List.of(Fault.values()));
         interruptMoveAt(ChunkServiceGrpc.getSortRangesMethod(), faults.get(0), rowCount);
         interruptMoveAt(BlockServiceGrpc.getCopyBlockMethod(), faults.get(1), rowCount);
     }
 
     /** The new worker replaces a decommissioned one, so that the cluster does not grow with each round. */
-    private void interruptMoveAt(MethodDescriptor<?, ?> method, Fault fault, int rowCount) throws SQLException {
+    private void interruptMoveAt(MethodDescriptor<?, ?> method, Fault fault, int rowCount)
+            throws IOException, SQLException {
         target.removeWorker(chooseElement(random, target.cluster().getWorkers()));
         WorkloadTable table = client.createTable(rowCount);
         client.waitForClustering(table);

@@ -28,6 +28,10 @@ final class DiskFaults {
         replaceDirectory(node.getDataDirectory(), getBackupDirectory(node));
     }
 
+    static void deleteBackup(ProcessNode node) throws IOException {
+        deleteDirectory(getBackupDirectory(node));
+    }
+
     static void copyDisk(ProcessNode source, ProcessNode target) throws IOException {
         replaceDirectory(target.getDataDirectory(), source.getDataDirectory());
     }
@@ -76,10 +80,14 @@ final class DiskFaults {
         return node.getDataDirectory().resolveSibling(node + ".backup");
     }
 
-    private static void replaceDirectory(Path target, Path source) throws IOException {
-        if (Files.exists(target)) {
-            MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
+    private static void deleteDirectory(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
+    }
+
+    private static void replaceDirectory(Path target, Path source) throws IOException {
+        deleteDirectory(target);
         for (Path path : listPaths(source)) {
             Files.copy(path, target.resolve(source.relativize(path)));
         }

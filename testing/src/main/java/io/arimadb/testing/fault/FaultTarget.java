@@ -77,12 +77,20 @@ record FaultTarget(ProcessCluster cluster, Network network, DiskHooks disks, Lau
     }
 
     /** Decommissions {@code worker} and empties its disk, so that it joins as a new worker when it starts again. */
-    void removeWorker(ProcessNode worker) throws SQLException {
+    void removeWorker(ProcessNode worker) throws IOException, SQLException {
         int workerId = readWorkerId(worker);
         LOG.info("DECOMMISSION {}", worker);
         executeQuery("SELECT * FROM arimadb_decommission_worker(" + workerId + ")", QUERY_TIMEOUT);
         waitForNoRows("SELECT worker_id FROM arimadb_workers WHERE worker_id = " + workerId);
-        destroyNodes(List.of(worker));
+        resetRemovedWorkers(List.of(worker));
+    }
+
+    /** Kills decommissioned {@code workers}, and empties their disks and the saved copies, on which a worker refuses to run. */
+    static void resetRemovedWorkers(List<ProcessNode> workers) throws IOException {
+        destroyNodes(workers);
+        for (ProcessNode worker : workers) {
+            DiskFaults.deleteBackup(worker);
+        }
     }
 
     /** Returns the first coordinator if no leader is known. */

@@ -74,7 +74,7 @@ record WorkerLossFaults(FaultTarget target, ScriptedClient client, RandomGenerat
                 .filter(worker -> !remainingIds.contains(FaultTarget.readWorkerId(worker)))
                 .toList();
         Verify.verify(!removedWorkers.isEmpty(), "none of %s workers could be decommissioned", workers.size());
-        destroyNodes(removedWorkers);
+        FaultTarget.resetRemovedWorkers(removedWorkers);
         client.commitChanges(table, 1);
         client.scanAndSearch(table);
     }
