@@ -4,10 +4,8 @@ import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ResultTable;
 import io.arimadb.cli.fit.SeriesReader.SortedColumn;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.coordinator.fit.FitResult;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.FitStatus;
-import io.arimadb.coordinator.fit.FittedRows;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.SeriesSchemas;
@@ -20,6 +18,8 @@ import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.rank.CommonRows;
 import io.arimadb.model.rank.RankScores;
 import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.search.FitResult;
+import io.arimadb.model.search.FittedRows;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.view.FitColumns;
 import io.arimadb.storage.ColumnType;
@@ -28,11 +28,12 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The single-machine fit with which distributed fits are compared. */
@@ -68,12 +69,11 @@ final class SequentialSearch {
         SortedColumn column = SeriesReader.readSortedColumn(client, schema, request);
         List<Outcome> outcomes =
                 orders.stream().map(order -> search.fitOrder(column, order)).toList();
-        List<FitResult> results =
-                outcomes.stream().map(Outcome::result).filter(Objects::nonNull).toList();
-        List<FitResult> ranking =
-                results.stream().sorted(FitResult.createRankComparator(results)).toList();
-        return new ResultTable(outcomes.stream()
-                .map(outcome -> toColumns(search.createRow(outcome, ranking)))
+        List<@Nullable FitResult> results = new ArrayList<>();
+        outcomes.forEach(outcome -> results.add(outcome.result));
+        int[] ranks = FitResult.computeRanks(results);
+        return new ResultTable(IntStream.range(0, ranks.length)
+                .mapToObj(index -> toColumns(search.createRow(outcomes.get(index), ranks[index])))
                 .toList());
     }
 
@@ -103,7 +103,7 @@ final class SequentialSearch {
         }
     }
 
-    private FitRow createRow(Outcome outcome, List<FitResult> ranking) {
+    private FitRow createRow(Outcome outcome, int rank) {
         ArimadbException failure = outcome.failure;
         FitResult result = outcome.result;
         return new FitRow(
@@ -121,7 +121,7 @@ final class SequentialSearch {
                 failure == null ? null : failure.getCode(),
                 failure == null ? null : failure.getMessage(),
                 result == null ? null : () -> result,
-                result == null ? null : () -> ranking.indexOf(result) + 1,
+                result == null ? null : () -> rank,
                 submittedAt,
                 outcome.finishedAt);
     }

@@ -1,7 +1,6 @@
 package io.arimadb.coordinator.fit;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Accuracy;
@@ -11,7 +10,7 @@ import io.arimadb.model.forecast.RecentVariance;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.AnalysisResult;
-import io.arimadb.rpc.proto.RecentVarianceMessage;
+import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.ColumnType;
 import java.util.List;
 
@@ -25,7 +24,7 @@ final class AnalysisResults {
                 .getForecastBuilder()
                 .setTimeTypeCode(forecast.timeColumnType().getCode())
                 .setLastKey(forecast.lastKey())
-                .setRecentVariance(toMessage(recentVariance))
+                .setRecentVariance(StoredFits.toMessage(recentVariance))
                 .setGrid(GridMessages.toMessage(forecast.grid()));
         if (forecast.schedule() != null) {
             message.setSchedule(GridMessages.toMessage(forecast.schedule()));
@@ -128,21 +127,6 @@ final class AnalysisResults {
                         lag.getDegreesOfFreedom(),
                         lag.getPValue()))
                 .toList();
-    }
-
-    static RecentVarianceMessage toMessage(RecentVariance variance) {
-        return RecentVarianceMessage.newBuilder()
-                .addAllRatios(variance.ratios().asList())
-                .addAllQuantiles(variance.quantiles().asList())
-                .setResidualCount(variance.residualCount())
-                .build();
-    }
-
-    static RecentVariance toRecentVariance(RecentVarianceMessage message) {
-        return new RecentVariance(
-                ImmutableDoubleArray.copyOf(message.getRatiosList()),
-                ImmutableDoubleArray.copyOf(message.getQuantilesList()),
-                message.getResidualCount());
     }
 
     private static AnalysisResult.Accuracy.Builder toMessage(Accuracy accuracy) {

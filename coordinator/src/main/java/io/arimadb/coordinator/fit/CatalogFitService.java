@@ -22,12 +22,14 @@ import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.RecentVariance;
 import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.model.grid.Schedule;
+import io.arimadb.model.search.FitResult;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.AnalysisResult;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.rpc.scheduler.Scheduler;
+import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
@@ -188,7 +190,7 @@ public final class CatalogFitService implements FitService {
                             warningListener)
                     .getForecast();
             forecast = AnalysisResults.toForecast(message);
-            variance = AnalysisResults.toRecentVariance(message.getRecentVariance());
+            variance = StoredFits.toRecentVariance(message.getRecentVariance());
         } else {
             forecast = new Forecast(
                     fit.timeColumnType(),

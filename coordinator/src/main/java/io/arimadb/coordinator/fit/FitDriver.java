@@ -157,7 +157,7 @@ final class FitDriver implements AutoCloseable {
         RunningSearch running = new RunningSearch(entry, search, new ArrayList<>(), new ArrayList<>());
         Consumer<FitOutcome> outcomeListener = createOutcomeListener(search);
         RunningFit.groupBySeries(search, search.getRunningFitIds()).forEach((seriesKey, fits) -> {
-            FitGroup group = new FitGroup(fits, request.fitOptions(), outcomeListener);
+            FitGroup group = new FitGroup(fits, request.createFitter(), outcomeListener);
             Function<Consumer<SeriesPhase>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
                     SearchDefinitions.toSeriesRequest(request, snapshot, seriesKey, waitTimeout, phaseListener));
             running.groups().add(group);

@@ -6,9 +6,9 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.TableSeries;
-import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitPhase;
 import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.search.OrderFitter;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
 import java.time.Duration;
@@ -32,7 +32,7 @@ final class FitGroup {
     private static final Duration MIN_OUTAGE = Duration.ofSeconds(2);
 
     private final List<RunningFit> fits;
-    private final Estimator estimator;
+    private final OrderFitter fitter;
     private final Consumer<FitOutcome> outcomeListener;
     private final Queue<RunningFit> unstartedFits;
     private final AtomicInteger unfinishedCount;
@@ -40,9 +40,9 @@ final class FitGroup {
     private volatile long outageStartNanos;
     private volatile String durationNotice = "";
 
-    FitGroup(List<RunningFit> fits, FitOptions options, Consumer<FitOutcome> outcomeListener) {
+    FitGroup(List<RunningFit> fits, OrderFitter fitter, Consumer<FitOutcome> outcomeListener) {
         this.fits = fits;
-        estimator = new Estimator(options);
+        this.fitter = fitter;
         this.outcomeListener = outcomeListener;
         unstartedFits = new ConcurrentLinkedQueue<>(fits);
         unfinishedCount = new AtomicInteger(fits.size());
@@ -64,7 +64,7 @@ final class FitGroup {
                 return series;
             });
         } catch (RuntimeException | Error e) {
-            finishUnstartedFits(fit -> Optional.of(fit.createFailure(e)));
+            finishUnstartedFits(fit -> Optional.of(fit.getRecorder().createFailure(e)));
         }
     }
 
@@ -87,7 +87,7 @@ final class FitGroup {
     void addProgress(ProgressResponse.Builder response, boolean includePasses) {
         SeriesPhase phase = seriesPhase;
         for (RunningFit fit : fits) {
-            ProgressResponse.Fit.Builder progress = fit.getProgress(includePasses);
+            ProgressResponse.Fit.Builder progress = fit.getRecorder().getProgress(includePasses);
             progress.setPhase(
                     phase == SeriesPhase.Step.FITTING ? progress.getPhase() + durationNotice : phase.getDescription());
             response.putFits(fit.getFitId(), progress.build());
@@ -123,7 +123,7 @@ final class FitGroup {
             try (handle) {
                 finishUnstartedFits(fit -> {
                     currentFit.set(fit);
-                    FitOutcome outcome = fit.fitModel(handle, estimator);
+                    FitOutcome outcome = fit.fitModel(handle, fitter);
                     boolean needsMemory = outcome.getErrorCode().equals(ErrorCode.OUT_OF_MEMORY.name())
                             && handle.findReopener().isPresent();
                     return needsMemory ? Optional.empty() : Optional.of(outcome);
@@ -138,7 +138,7 @@ final class FitGroup {
         while (!Thread.currentThread().isInterrupted() && (fit = unstartedFits.poll()) != null) {
             Optional<FitOutcome> outcome = action.apply(fit);
             if (outcome.isEmpty()) {
-                fit.onPhase(FitPhase.QUEUED);
+                fit.getRecorder().onPhase(FitPhase.QUEUED);
                 unstartedFits.add(fit);
                 return;
             }

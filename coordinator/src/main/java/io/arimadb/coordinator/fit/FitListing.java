@@ -7,6 +7,7 @@ import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressRequest;
 import io.arimadb.rpc.proto.ProgressResponse;
 import io.arimadb.rpc.proto.StoredPass;
+import io.arimadb.rpc.search.StoredFits;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ public final class FitListing {
         List<StoredPass> passes = outcome == null
                 ? getProgress(fitId).getPassesList()
                 : StoredFits.parseOutcome(outcome).getPassesList();
-        return passes.stream().map(pass -> StoredFits.toIterationRow(fitId, search.id(), pass));
+        return passes.stream().map(pass -> IterationRow.of(fitId, search.id(), pass));
     }
 
     private Stream<Long> selectFitIds(Search search) {

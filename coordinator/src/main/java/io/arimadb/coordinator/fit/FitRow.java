@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Order;
 import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.search.FitResult;
 import io.arimadb.storage.ColumnType;
 import java.time.Instant;
 import java.util.function.IntSupplier;

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fit;
 
+import io.arimadb.rpc.proto.StoredPass;
 import java.time.Duration;
 
 /**
@@ -19,4 +20,18 @@ public record IterationRow(
         int retryCount,
         double sumOfSquares,
         double boundaryMismatch,
-        Duration duration) {}
+        Duration duration) {
+    static IterationRow of(long fitId, long searchId, StoredPass pass) {
+        return new IterationRow(
+                fitId,
+                searchId,
+                pass.getPass(),
+                pass.getIteration(),
+                pass.getChunkCount(),
+                pass.getRowCount(),
+                pass.getRetryCount(),
+                pass.getSumOfSquares(),
+                pass.getBoundaryMismatch(),
+                Duration.ofNanos(pass.getDurationNanos()));
+    }
+}

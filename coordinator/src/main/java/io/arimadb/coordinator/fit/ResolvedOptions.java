@@ -8,6 +8,7 @@ import io.arimadb.model.draw.GapSampler;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredFit;
+import io.arimadb.rpc.search.StoredFits;
 import java.util.List;
 
 /**

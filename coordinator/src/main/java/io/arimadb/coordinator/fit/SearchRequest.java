@@ -6,7 +6,9 @@ import io.arimadb.coordinator.option.OptionValues;
 import io.arimadb.coordinator.option.SearchOption;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.OrderList;
 import io.arimadb.model.grid.GridOptions;
+import io.arimadb.model.search.OrderFitter;
 import io.arimadb.storage.TimeRange;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,10 @@ public record SearchRequest(
                 .withMethod(options.getValue(SearchOptions.METHOD))
                 .withIncludeMean(options.findValue(SearchOptions.INCLUDE_MEAN).orElse(null))
                 .withInitialValues(options.getValue(SearchOptions.INITIAL_VALUES)));
+    }
+
+    OrderFitter createFitter() {
+        return new OrderFitter(OrderList.parse(orders), fitOptions());
     }
 
     /** Returns the id that makes the submission idempotent for its owner. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Lists;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
@@ -13,11 +12,14 @@ import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.model.Order;
 import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.search.FitResult;
 import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.ColumnType;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -110,20 +112,11 @@ final class SearchRows {
     }
 
     private int[] computeRanks() {
-        List<Long> fitIds = search.outcomesByFitId().values().stream()
+        List<@Nullable FitResult> results = new ArrayList<>(Collections.nCopies(search.getFitCount(), null));
+        search.outcomesByFitId().values().stream()
                 .filter(outcome -> outcome.getErrorCode().isEmpty())
-                .map(FitOutcome::getFitId)
-                .toList();
-        Comparator<FitResult> rankOrder = FitResult.createRankComparator(Lists.transform(fitIds, this::getResult));
-        // The sort is stable, so a tie goes to the earlier fit.
-        List<Long> rankedIds = fitIds.stream()
-                .sorted(Comparator.comparing(this::getResult, rankOrder))
-                .toList();
-        int[] ranks = new int[search.getFitCount()];
-        for (int index = 0; index < rankedIds.size(); index++) {
-            ranks[getIndex(rankedIds.get(index))] = index + 1;
-        }
-        return ranks;
+                .forEach(outcome -> results.set(getIndex(outcome.getFitId()), getResult(outcome.getFitId())));
+        return FitResult.computeRanks(results);
     }
 
     private int getIndex(long fitId) {

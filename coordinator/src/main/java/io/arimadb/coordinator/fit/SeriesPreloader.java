@@ -15,6 +15,7 @@ import io.arimadb.model.Order;
 import io.arimadb.model.summary.Differencing;
 import io.arimadb.model.summary.SeriesSummary;
 import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.KeyRangeSet;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
@@ -173,7 +174,7 @@ final class SeriesPreloader implements AutoCloseable {
         RunningFit.groupBySeries(search, fitIds).forEach((key, fits) -> {
             Function<Consumer<SeriesPhase>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
                     SearchDefinitions.toSeriesRequest(request, table, key, waitTimeout, phaseListener));
-            new FitGroup(fits, request.fitOptions(), _ -> {}).runFits(seriesOpener);
+            new FitGroup(fits, request.createFitter(), _ -> {}).runFits(seriesOpener);
             if (!plainIds.isEmpty()) {
                 summarizeForPlainOrders(() -> seriesOpener.apply(_ -> {}));
             }

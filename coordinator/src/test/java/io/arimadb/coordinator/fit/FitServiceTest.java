@@ -40,6 +40,7 @@ import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredFit;
+import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.ColumnType;
 import java.nio.file.Path;
 import java.time.Duration;

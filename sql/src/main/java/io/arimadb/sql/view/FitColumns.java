@@ -1,13 +1,13 @@
 package io.arimadb.sql.view;
 
 import com.google.common.primitives.Doubles;
-import io.arimadb.coordinator.fit.FitResult;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.option.SearchOption;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order.Factor;
+import io.arimadb.model.search.FitResult;
 import io.arimadb.sql.query.relation.RowType;
 import java.util.function.BiFunction;
 import java.util.function.Function;

@@ -1,8 +1,9 @@
-package io.arimadb.coordinator.fit;
+package io.arimadb.rpc.search;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.ImmutableDoubleArray;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -11,20 +12,22 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.draw.GapSampler;
 import io.arimadb.model.forecast.FilteredState;
+import io.arimadb.model.forecast.RecentVariance;
 import io.arimadb.model.rank.RankScores;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.search.FitResult;
+import io.arimadb.model.search.FittedRows;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.RecentVarianceMessage;
 import io.arimadb.rpc.proto.StoredFit;
-import io.arimadb.rpc.proto.StoredPass;
-import java.time.Duration;
 
 /** Converts between fit results and their stored messages. */
-final class StoredFits {
+public final class StoredFits {
     private StoredFits() {}
 
-    static StoredFit toMessage(FitResult result) {
+    public static StoredFit toMessage(FitResult result) {
         FittedModel model = result.model();
         FittedRows rows = result.rows();
         StoredFit.Builder fit = StoredFit.newBuilder()
@@ -65,12 +68,12 @@ final class StoredFits {
                     .addAllGapVariances(Doubles.asList(result.endState().gapVariances()));
         }
         if (result.recentVariance() != null) {
-            fit.setRecentVariance(AnalysisResults.toMessage(result.recentVariance()));
+            fit.setRecentVariance(toMessage(result.recentVariance()));
         }
         return fit.build();
     }
 
-    static FitResult toResult(Order order, StoredFit fit) {
+    public static FitResult toResult(Order order, StoredFit fit) {
         FittedModel model = new FittedModel(
                 order,
                 Doubles.toArray(fit.getCoefficientsList()),
@@ -91,7 +94,7 @@ final class StoredFits {
                 new RankScores(fit.getRankScoresMap()),
                 toRows(fit),
                 endState,
-                fit.hasRecentVariance() ? AnalysisResults.toRecentVariance(fit.getRecentVariance()) : null,
+                fit.hasRecentVariance() ? toRecentVariance(fit.getRecentVariance()) : null,
                 fit.getChunkCount(),
                 fit.getBytesRedistributed());
     }
@@ -119,21 +122,22 @@ final class StoredFits {
                 fit.getWarning());
     }
 
-    static IterationRow toIterationRow(long fitId, long searchId, StoredPass pass) {
-        return new IterationRow(
-                fitId,
-                searchId,
-                pass.getPass(),
-                pass.getIteration(),
-                pass.getChunkCount(),
-                pass.getRowCount(),
-                pass.getRetryCount(),
-                pass.getSumOfSquares(),
-                pass.getBoundaryMismatch(),
-                Duration.ofNanos(pass.getDurationNanos()));
+    public static RecentVarianceMessage toMessage(RecentVariance variance) {
+        return RecentVarianceMessage.newBuilder()
+                .addAllRatios(variance.ratios().asList())
+                .addAllQuantiles(variance.quantiles().asList())
+                .setResidualCount(variance.residualCount())
+                .build();
     }
 
-    static StoredFit parseOutcome(FitOutcome outcome) {
+    public static RecentVariance toRecentVariance(RecentVarianceMessage message) {
+        return new RecentVariance(
+                ImmutableDoubleArray.copyOf(message.getRatiosList()),
+                ImmutableDoubleArray.copyOf(message.getQuantilesList()),
+                message.getResidualCount());
+    }
+
+    public static StoredFit parseOutcome(FitOutcome outcome) {
         try {
             return StoredFit.parseFrom(outcome.getResult());
         } catch (InvalidProtocolBufferException e) {

@@ -1,4 +1,4 @@
-package io.arimadb.coordinator.fit;
+package io.arimadb.model.search;
 
 import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.grid.Schedule;

@@ -1,4 +1,4 @@
-package io.arimadb.coordinator.fit;
+package io.arimadb.model.search;
 
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.forecast.FilteredState;
@@ -7,10 +7,10 @@ import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.RecentVariance;
 import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.model.rank.RankScores;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +28,27 @@ public record FitResult(
         int chunkCount,
         long bytesRedistributed) {
 
-    /** Returns the order of {@code results}, the complete fits of one search, by rank. */
-    public static Comparator<FitResult> createRankComparator(Collection<FitResult> results) {
-        return RankScores.createComparator(results, FitResult::model, FitResult::rankScores);
+    /** Returns the rank of each of a search's {@code results}, from 1, or 0 for a null. A tie goes to the earlier result. */
+    public static int[] computeRanks(List<@Nullable FitResult> results) {
+        Map<Integer, FitResult> resultsByIndex = new TreeMap<>();
+        for (int index = 0; index < results.size(); index++) {
+            if (results.get(index) instanceof FitResult result) {
+                resultsByIndex.put(index, result);
+            }
+        }
+        List<Map.Entry<Integer, FitResult>> ranking = resultsByIndex.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(
+                        RankScores.createComparator(resultsByIndex.values(), FitResult::model, FitResult::rankScores)))
+                .toList();
+        int[] ranks = new int[results.size()];
+        for (int index = 0; index < ranking.size(); index++) {
+            ranks[ranking.get(index).getKey()] = index + 1;
+        }
+        return ranks;
     }
 
     /** Returns the model with a residual variance that interpolated rows do not dilute, as prediction intervals need. */
-    FittedModel getForecastModel() {
+    public FittedModel getForecastModel() {
         return toForecastModel(model, rows.readingCount());
     }
 
@@ -43,13 +57,13 @@ public record FitResult(
     }
 
     /** Returns {@code requestedMode}, or by default the mode of the release that stored this fit. */
-    VarianceMode resolveVarianceMode(@Nullable VarianceMode requestedMode) {
+    public VarianceMode resolveVarianceMode(@Nullable VarianceMode requestedMode) {
         return Objects.requireNonNullElse(
                 requestedMode, recentVariance == null ? VarianceMode.POOLED : VarianceMode.RECENT);
     }
 
     /** Returns steps whose intervals use the pooled variance. */
-    List<ForecastStep> forecast(int stepCount, double level) {
+    public List<ForecastStep> forecast(int stepCount, double level) {
         return endState == null
                 ? Forecaster.forecast(getForecastModel(), stepCount, level)
                 : Forecaster.forecast(getForecastModel(), endState, stepCount, level);

@@ -1,0 +1,59 @@
+package io.arimadb.model.search;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.plan.ScheduleCache;
+import io.arimadb.model.plan.SeriesPlan;
+import io.arimadb.model.plan.TimedSeries;
+import io.arimadb.model.rank.CommonRows;
+import io.arimadb.model.rank.RankScores;
+import io.arimadb.model.series.ChunkedSeries;
+import java.util.List;
+
+/** Turns an order of a search into its complete result. An instance serves one search on one series. Thread-safe. */
+public final class OrderFitter {
+    private final Estimator estimator;
+    private final CommonRows commonRows;
+    private final FitOptions.Method method;
+
+    /** @param orders all orders of the search, including those that have a result already or read another series */
+    public OrderFitter(List<Order> orders, FitOptions options) {
+        estimator = new Estimator(options);
+        commonRows = new CommonRows(orders, options);
+        method = options.method();
+    }
+
+    /**
+     * Returns a result that counts no redistributed bytes.
+     *
+     * @param rows the rows that the plan of {@code readings} gives the estimator
+     */
+    public FitResult fitOrder(ChunkedSeries rows, TimedSeries readings, Order order, FitListener listener) {
+        try {
+            SeriesPlan plan = readings.getPlan();
+            FittedModel model = plan.adjustRowCount(estimator.fitOrder(rows, order, listener));
+            Forecaster.EndState endState = Forecaster.computeEndState(
+                    FitResult.toForecastModel(model, plan.statistics().readingCount()), readings, method);
+            return new FitResult(
+                    model,
+                    RankScores.compute(model, commonRows.computeSumsOfSquares(model, rows, plan.getDrawnRowCount())),
+                    FittedRows.of(plan, ScheduleCache.inferSchedule(readings)),
+                    endState.filteredState(),
+                    endState.recentVariance(),
+                    rows.getChunkCount(),
+                    0);
+        } catch (ArimadbException e) {
+            if (e.getCode() == ErrorCode.LIMIT_EXCEEDED && rows.getFilledRowCount() > 0) {
+                throw new ArimadbException(
+                        e.getCode(), e.getMessage() + "; on_gap => 'draw' may need less, but is biased", e);
+            }
+            throw e;
+        }
+    }
+}
