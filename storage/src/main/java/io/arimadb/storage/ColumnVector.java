@@ -2,6 +2,7 @@ package io.arimadb.storage;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongUnaryOperator;
 
 /**
  * A growable column of nullable values. A fixed-width value is held as a long: integers and times as they are, booleans
@@ -118,6 +119,17 @@ public final class ColumnVector {
             } else {
                 result.appendLong(longs[index]);
             }
+        }
+        return result;
+    }
+
+    /** Returns a vector of {@code resultType} with {@code function} of each value. This vector has no NULL. */
+    public ColumnVector mapLongs(ColumnType resultType, LongUnaryOperator function) {
+        ColumnVector result = new ColumnVector(resultType);
+        result.longs = new long[size];
+        result.size = size;
+        for (int index = 0; index < size; index++) {
+            result.longs[index] = function.applyAsLong(longs[index]);
         }
         return result;
     }

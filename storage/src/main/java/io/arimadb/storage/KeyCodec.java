@@ -1,34 +1,152 @@
 package io.arimadb.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Lists;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Converts between the storage keys of a table and the values of its time column. {@link TableSchema#getKeyCodec} returns
- * a table's codec. A row's key equals its time, but callers must not assume that, nor that one range of times is one range
- * of keys.
+ * Converts between the storage keys of a table and its series and times. {@link TableSchema#getKeyCodec} returns a table's
+ * codec. A block holds the keys in place of the time column's values. With one series a key equals its time. With many, it is
+ * <em>packed</em>:
+ *
+ * <pre>
+ * partition (signed, the high bits of time / timeStep) | the series' ordinal | offset (the low bits of time / timeStep)
+ * </pre>
+ *
+ * So the rows of one series are in time order, and are contiguous within each partition.
+ *
+ * @param timeStep the stored times are multiples of it
+ * @param ordinalBitCount 0 for one series
  */
-public final class KeyCodec {
-    static final KeyCodec IDENTITY = new KeyCodec();
+public record KeyCodec(long timeStep, int offsetBitCount, int ordinalBitCount) {
+    public static final KeyCodec IDENTITY = new KeyCodec(1, 0, 0);
 
-    private KeyCodec() {}
+    /** A partition of 1,024 days has about as many rows of a series as one of 24 days has half hours. */
+    private static final int DATE_OFFSET_BIT_COUNT = 10;
 
-    /** Returns exactly the keys whose time lies in {@code times}. */
+    static KeyCodec createPacked(ColumnType timeType, TimeResolution resolution) {
+        return new KeyCodec(
+                timeType == ColumnType.TIMESTAMP || timeType == ColumnType.TIMESTAMPTZ ? resolution.microsPerUnit : 1,
+                timeType == ColumnType.DATE ? DATE_OFFSET_BIT_COUNT : resolution.offsetBitCount,
+                resolution.ordinalBitCount);
+    }
+
+    public boolean isPacked() {
+        return ordinalBitCount > 0;
+    }
+
+    public int getMaxSeriesCount() {
+        return 1 << ordinalBitCount;
+    }
+
+    /** Returns the times that a key can hold, if they are multiples of {@code timeStep}. */
+    public TimeRange getTimeLimits() {
+        return new TimeRange(decodeTime(Long.MIN_VALUE), decodeTime(Long.MAX_VALUE));
+    }
+
+    /** {@code time} must be within {@link #getTimeLimits} and a multiple of {@code timeStep}. */
+    public long encodeKey(int ordinal, long time) {
+        return packKey(ordinal, time / timeStep);
+    }
+
+    public long decodeTime(long key) {
+        return (getPartition(key) << offsetBitCount | key & getOffsetMask()) * timeStep;
+    }
+
+    /** Returns the index of the key's series in the table's {@link SeriesDictionary}; 0 with one series. */
+    public int decodeOrdinal(long key) {
+        return (int) (key >> offsetBitCount) & (getMaxSeriesCount() - 1);
+    }
+
+    public long getPartition(long key) {
+        return key >> (ordinalBitCount + offsetBitCount);
+    }
+
+    /** Returns the keys that the series from {@code firstOrdinal} to {@code lastOrdinal} have in one partition. */
+    public KeyRange getPartitionKeys(long partition, int firstOrdinal, int lastOrdinal) {
+        long firstUnit = partition << offsetBitCount;
+        return new KeyRange(packKey(firstOrdinal, firstUnit), packKey(lastOrdinal, firstUnit | getOffsetMask()));
+    }
+
+    /** Returns exactly the keys whose time lies in {@code times}, in a table of one series. */
     public KeyRangeSet encodeRange(TimeRange times) {
         return encodeRanges(List.of(times));
     }
 
-    /** Returns exactly the keys whose time lies in one of {@code ranges}, which may overlap and be in any order. */
+    /** As {@link #encodeRange}, for {@code ranges} that may overlap and be in any order. */
     public KeyRangeSet encodeRanges(List<TimeRange> ranges) {
-        return new KeyRangeSet(Lists.transform(ranges, times -> new KeyRange(times.firstTime(), times.lastTime())));
+        checkState(!isPacked(), "a range of times is no range of packed keys");
+        return coverTimes(ranges);
     }
 
-    public long decodeTime(long key) {
-        return key;
+    /** Returns keys that include all those with a time in {@code ranges}. If packed, they include other times too. */
+    public KeyRangeSet coverTimes(List<TimeRange> ranges) {
+        return new KeyRangeSet(convertToUnits(ranges).stream()
+                .map(units ->
+                        new KeyRange(packKey(0, units.firstKey()), packKey(getMaxSeriesCount() - 1, units.lastKey())))
+                .toList());
     }
 
-    /** Returns the smallest range that contains the time of every key in {@code keys}. */
+    /**
+     * Returns exactly the keys in {@code extent} of the series from {@code firstOrdinal} to {@code lastOrdinal} whose time
+     * lies in {@code times}. That is one range for each partition, and one for each series in a partly selected partition.
+     */
+    public List<KeyRange> encodeSeries(int firstOrdinal, int lastOrdinal, TimeRange times, KeyRange extent) {
+        checkArgument(isPacked(), "the table has one series");
+        List<KeyRange> ranges = new ArrayList<>();
+        for (KeyRange units : convertToUnits(List.of(times))) {
+            long lastPartition = Math.min(units.lastKey() >> offsetBitCount, getPartition(extent.lastKey()));
+            for (long partition = Math.max(units.firstKey() >> offsetBitCount, getPartition(extent.firstKey()));
+                    partition <= lastPartition;
+                    partition++) {
+                long firstUnit = Math.max(units.firstKey(), partition << offsetBitCount);
+                long lastUnit = Math.min(units.lastKey(), partition << offsetBitCount | getOffsetMask());
+                int stride = lastUnit - firstUnit == getOffsetMask() ? lastOrdinal - firstOrdinal + 1 : 1;
+                for (int ordinal = firstOrdinal; ordinal <= lastOrdinal; ordinal += stride) {
+                    new KeyRange(packKey(ordinal, firstUnit), packKey(ordinal + stride - 1, lastUnit))
+                            .intersect(extent)
+                            .ifPresent(ranges::add);
+                }
+            }
+        }
+        return ranges;
+    }
+
+    /** Returns a range that contains the time of every key in {@code keys}. It is the smallest one within one series. */
     public TimeRange decodeRange(KeyRange keys) {
-        return new TimeRange(keys.firstKey(), keys.lastKey());
+        return keys.firstKey() >> offsetBitCount == keys.lastKey() >> offsetBitCount
+                ? new TimeRange(decodeTime(keys.firstKey()), decodeTime(keys.lastKey()))
+                : new TimeRange(
+                        decodeTime(keys.firstKey() & ~getOffsetMask()), decodeTime(keys.lastKey() | getOffsetMask()));
+    }
+
+    /** Returns the times of {@code keys}, which are those of a block. */
+    public ColumnVector decodeTimes(ColumnVector keys) {
+        return isPacked() ? keys.mapLongs(keys.getType(), this::decodeTime) : keys;
+    }
+
+    /** Returns the ranges of time / timeStep that keys can have in {@code ranges}. */
+    private List<KeyRange> convertToUnits(List<TimeRange> ranges) {
+        return Lists.transform(ranges, this::convertToUnits).stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<KeyRange> convertToUnits(TimeRange times) {
+        long firstUnit = Math.max(Math.ceilDiv(times.firstTime(), timeStep), Long.MIN_VALUE >> ordinalBitCount);
+        long lastUnit = Math.min(Math.floorDiv(times.lastTime(), timeStep), Long.MAX_VALUE >> ordinalBitCount);
+        return firstUnit <= lastUnit ? Optional.of(new KeyRange(firstUnit, lastUnit)) : Optional.empty();
+    }
+
+    private long packKey(int ordinal, long unit) {
+        return (unit >> offsetBitCount << ordinalBitCount | ordinal) << offsetBitCount | unit & getOffsetMask();
+    }
+
+    private long getOffsetMask() {
+        return (1L << offsetBitCount) - 1;
     }
 }

@@ -11,8 +11,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The columns of a table, and the index of the time column, whose values determine the keys. */
-public record TableSchema(List<Column> columns, int timeColumnIndex) {
+/**
+ * The columns of a table, and those that determine its keys.
+ *
+ * @param primaryKey null if several rows may have the same time
+ */
+public record TableSchema(
+        List<Column> columns, int timeColumnIndex, @Nullable PrimaryKey primaryKey) {
     public static final int MAX_COLUMN_COUNT = 1600;
 
     public TableSchema {
@@ -33,6 +38,17 @@ public record TableSchema(List<Column> columns, int timeColumnIndex) {
             throw createDefinitionError("time column \"%s\" has type %s; expected a timestamp, date or integer type"
                     .formatted(timeColumn.name(), timeColumn.type().getSqlName()));
         }
+        if (primaryKey != null && primaryKey.seriesColumnIndex() != PrimaryKey.NO_SERIES_COLUMN) {
+            Column seriesColumn = columns.get(primaryKey.seriesColumnIndex());
+            if (!seriesColumn.type().isInteger() && seriesColumn.type() != ColumnType.TEXT) {
+                throw createDefinitionError("series column \"%s\" has type %s; expected an integer type or text"
+                        .formatted(seriesColumn.name(), seriesColumn.type().getSqlName()));
+            }
+        }
+    }
+
+    public TableSchema(List<Column> columns, int timeColumnIndex) {
+        this(columns, timeColumnIndex, null);
     }
 
     /**
@@ -48,8 +64,33 @@ public record TableSchema(List<Column> columns, int timeColumnIndex) {
         return columns.get(timeColumnIndex);
     }
 
+    public boolean hasPrimaryKey() {
+        return primaryKey != null;
+    }
+
+    public boolean hasSeriesColumn() {
+        return getSeriesColumnIndex() != PrimaryKey.NO_SERIES_COLUMN;
+    }
+
+    /** Returns {@link PrimaryKey#NO_SERIES_COLUMN} for a table of one series. */
+    public int getSeriesColumnIndex() {
+        return primaryKey == null ? PrimaryKey.NO_SERIES_COLUMN : primaryKey.seriesColumnIndex();
+    }
+
+    /** Requires {@link #hasSeriesColumn}. */
+    public Column getSeriesColumn() {
+        return columns.get(getSeriesColumnIndex());
+    }
+
+    /** Returns the index of the series column if there is one, and then that of the time column. */
+    public List<Integer> getKeyColumnIndexes() {
+        return hasSeriesColumn() ? List.of(getSeriesColumnIndex(), timeColumnIndex) : List.of(timeColumnIndex);
+    }
+
     public KeyCodec getKeyCodec() {
-        return KeyCodec.IDENTITY;
+        return primaryKey != null && hasSeriesColumn()
+                ? KeyCodec.createPacked(getTimeColumn().type(), primaryKey.resolution())
+                : KeyCodec.IDENTITY;
     }
 
     public List<ColumnType> getColumnTypes() {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyCodecTest {
@@ -39,5 +41,45 @@ class KeyCodecTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> new TimeRange(5, 9).withLastTime(4))
                 .withMessage("firstTime 5 exceeds lastTime 4");
+    }
+
+    @ParameterizedTest
+    @EnumSource(TimeResolution.class)
+    void packedKeyKeepsSeriesAndTime(TimeResolution resolution) {
+        KeyCodec packed = KeyCodec.createPacked(ColumnType.TIMESTAMPTZ, resolution);
+        TimeRange limits = packed.getTimeLimits();
+        for (long time :
+                new long[] {limits.firstTime(), -packed.timeStep(), 0, 1_700_000_000_000_000L, limits.lastTime()}) {
+            for (int ordinal : new int[] {0, 77, packed.getMaxSeriesCount() - 1}) {
+                long key = packed.encodeKey(ordinal, time);
+
+                assertThat(packed.decodeTime(key)).isEqualTo(time);
+                assertThat(packed.decodeOrdinal(key)).isEqualTo(ordinal);
+            }
+        }
+    }
+
+    @Test
+    void packedRangesSelectTheSameRowsAsTheirTimesAndOrdinals() {
+        KeyCodec packed = new KeyCodec(10, 3, 2);
+        Random random = new Random(1);
+        for (int trial = 0; trial < 500; trial++) {
+            long firstTime = random.nextInt(-300, 300);
+            TimeRange times = new TimeRange(firstTime, firstTime + random.nextInt(300));
+            int firstOrdinal = random.nextInt(4);
+            int lastOrdinal = random.nextInt(firstOrdinal, 4);
+            var exactKeys = new KeyRangeSet(packed.encodeSeries(firstOrdinal, lastOrdinal, times, KeyRange.ALL));
+            for (long time = -400; time < 700; time += 10) {
+                for (int ordinal = 0; ordinal < 4; ordinal++) {
+                    long key = packed.encodeKey(ordinal, time);
+                    boolean hasTime = times.firstTime() <= time && time <= times.lastTime();
+
+                    assertThat(exactKeys.contains(key))
+                            .isEqualTo(hasTime && firstOrdinal <= ordinal && ordinal <= lastOrdinal);
+                    assertThat(!hasTime || packed.coverTimes(List.of(times)).contains(key))
+                            .isTrue();
+                }
+            }
+        }
     }
 }

@@ -1,8 +1,10 @@
 package io.arimadb.coordinator.catalog;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.SeriesIds;
 import io.arimadb.rpc.proto.StoredGrant;
 import io.arimadb.rpc.proto.StoredSchema;
 import io.arimadb.rpc.proto.StoredWorker;
@@ -10,7 +12,10 @@ import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.PrimaryKey;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeResolution;
 import java.util.Collection;
 import java.util.List;
 import org.pcollections.PSortedSet;
@@ -28,7 +33,26 @@ public final class CatalogMessages {
                         .setTypeCode(column.type().getCode())
                         .setNotNull(column.notNull())
                         .setDeclaredNumeric(column.declaredNumeric()));
+        PrimaryKey key = schema.primaryKey();
+        if (key != null) {
+            message.getPrimaryKeyBuilder()
+                    .setSeriesColumnIndex(key.seriesColumnIndex())
+                    .setTimeResolution(key.resolution().name());
+        }
         return message.build();
+    }
+
+    /** Returns the ids of the ordinals from {@code startOrdinal} to before {@code endOrdinal}. */
+    public static SeriesIds toMessage(SeriesDictionary series, int startOrdinal, int endOrdinal) {
+        SeriesIds.Builder message = SeriesIds.newBuilder();
+        for (int ordinal = startOrdinal; ordinal < endOrdinal; ordinal++) {
+            message.addIds(ByteString.copyFrom(series.getEncodedId(ordinal)));
+        }
+        return message.build();
+    }
+
+    public static List<byte[]> toEncodedIds(SeriesIds message) {
+        return Lists.transform(message.getIdsList(), ByteString::toByteArray);
     }
 
     static StoredWorker toMessage(WorkerEntry worker) {
@@ -75,7 +99,13 @@ public final class CatalogMessages {
                         column.getNotNull(),
                         column.getDeclaredNumeric()))
                 .toList();
-        return new TableSchema(columns, message.getTimeColumnIndex());
+        StoredSchema.PrimaryKey key = message.getPrimaryKey();
+        return new TableSchema(
+                columns,
+                message.getTimeColumnIndex(),
+                message.hasPrimaryKey()
+                        ? new PrimaryKey(key.getSeriesColumnIndex(), TimeResolution.valueOf(key.getTimeResolution()))
+                        : null);
     }
 
     static WorkerEntry toWorker(StoredWorker message) {

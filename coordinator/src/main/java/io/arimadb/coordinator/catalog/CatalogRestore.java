@@ -160,7 +160,8 @@ public final class CatalogRestore {
                 filled.blocksById(),
                 Tombstones.EMPTY,
                 new ChangeLog(baseVersion, TreePVector.from(TableCodec.decodeChanges(definition))),
-                CatalogMessages.toGrants(definition.getGrantsList())));
+                CatalogMessages.toGrants(definition.getGrantsList()),
+                filled.series()));
     }
 
     private static StagedRestore parseRestore(OpenTransaction transaction) {

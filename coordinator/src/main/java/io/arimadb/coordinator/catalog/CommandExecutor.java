@@ -56,6 +56,7 @@ final class CommandExecutor {
             case BEGIN_TRANSACTION -> beginTransaction(command.getBeginTransaction());
             case COMMIT_TRANSACTION ->
                 new TableEditor(previous, next).commitTransaction(command.getCommitTransaction());
+            case ADD_SERIES -> new TableEditor(previous, next).addSeries(command.getAddSeries());
             case ABORT_TRANSACTION ->
                 next.transactions = next.transactions.closeTransaction(command.getAbortTransaction());
             case STAGE_RESTORE -> next.transactions = next.transactions.stageRestore(command.getStageRestore());

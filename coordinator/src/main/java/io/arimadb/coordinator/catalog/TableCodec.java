@@ -38,6 +38,11 @@ public final class TableCodec {
                 .forEach(blockId -> message.addRemovedBlockIds(BlockMessages.toMessage(blockId)));
         encodeTombstones(
                 predecessor == null ? Tombstones.EMPTY : predecessor.tombstones(), table.tombstones(), message);
+        int knownSeriesCount = predecessor == null ? 0 : predecessor.series().size();
+        if (table.series().size() > knownSeriesCount) {
+            message.setAddedSeries(CatalogMessages.toMessage(
+                    table.series(), knownSeriesCount, table.series().size()));
+        }
         return message;
     }
 
@@ -85,7 +90,8 @@ public final class TableCodec {
                 blocks,
                 inherited.plus(tombstones),
                 changeLog,
-                CatalogMessages.toGrants(message.getGrantsList()));
+                CatalogMessages.toGrants(message.getGrantsList()),
+                base.series().plus(CatalogMessages.toEncodedIds(message.getAddedSeries())));
         predecessorsByTableId.put(table.id(), table);
         return table;
     }

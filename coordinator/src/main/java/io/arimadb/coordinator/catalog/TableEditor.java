@@ -17,6 +17,7 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.Tombstone;
 import java.util.HashMap;
 import java.util.List;
@@ -115,6 +116,19 @@ final class TableEditor {
                 true);
     }
 
+    void addSeries(TableStatement statement) {
+        TableSnapshot table = next.getTable(statement.getTableName(), statement.getTableId());
+        SeriesDictionary series = table.series().plus(CatalogMessages.toEncodedIds(statement.getAddSeries()));
+        int maxSeriesCount = table.schema().getKeyCodec().getMaxSeriesCount();
+        if (series.size() > maxSeriesCount) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "table \"%s\" would have had %d series since its creation; the limit at its time_resolution is %d"
+                            .formatted(table.name(), series.size(), maxSeriesCount));
+        }
+        next.putTable(table.withSeries(series));
+    }
+
     private void createTable(User owner, TableStatement statement) {
         String name = statement.getTableName();
         if (next.tables.containsKey(name)) {
@@ -152,6 +166,7 @@ final class TableEditor {
                 next.putTable(table.withGrants(table.grants().plusAll(resolveGrants(table, statement.getGrant()))));
             case REVOKE ->
                 next.putTable(table.withGrants(table.grants().minusAll(resolveGrants(table, statement.getRevoke()))));
+            case ADD_SERIES -> addSeries(statement);
             case CREATE, KIND_NOT_SET ->
                 throw new IllegalArgumentException("unexpected statement " + statement.getKindCase());
         }

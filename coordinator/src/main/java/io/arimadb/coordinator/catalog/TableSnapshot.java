@@ -5,6 +5,7 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstones;
@@ -23,6 +24,7 @@ import org.pcollections.TreePSet;
  * @param version the number of committed transactions that changed the table, including the one that created it
  *
  * @param grants the privileges of users other than the owner; changing them leaves {@code version} as it is
+ * @param series has the series of every row, and can have others; adding to it leaves {@code version} as it is
  */
 public record TableSnapshot(
         long id,
@@ -33,12 +35,22 @@ public record TableSnapshot(
         PSortedMap<BlockId, BlockEntry> blocksById,
         Tombstones tombstones,
         ChangeLog changeLog,
-        PSortedSet<Grant> grants) {
+        PSortedSet<Grant> grants,
+        SeriesDictionary series) {
     public static final long UNCOMMITTED_ID = 0;
 
     static TableSnapshot createEmpty(long id, String name, String owner, TableSchema schema) {
         return new TableSnapshot(
-                id, name, owner, schema, 1, TreePMap.empty(), Tombstones.EMPTY, ChangeLog.EMPTY, TreePSet.empty());
+                id,
+                name,
+                owner,
+                schema,
+                1,
+                TreePMap.empty(),
+                Tombstones.EMPTY,
+                ChangeLog.EMPTY,
+                TreePSet.empty(),
+                SeriesDictionary.EMPTY);
     }
 
     /** Returns the manifest, ordered by block id. */
@@ -106,7 +118,8 @@ public record TableSnapshot(
     /** Returns whether {@link #getRowRangesChangedSince} contains a key whose time lies in {@code times}. */
     public boolean hasChangedRowsSince(long olderVersion, TimeRange times) {
         KeyRangeSet changedKeys = getRowRangesChangedSince(olderVersion);
-        return schema().getKeyCodec().encodeRange(times).ranges().stream().anyMatch(changedKeys::overlaps);
+        return schema().getKeyCodec().coverTimes(List.of(times)).ranges().stream()
+                .anyMatch(changedKeys::overlaps);
     }
 
     /** Returns ranges that cover every row that differs from {@code other}, a snapshot of the same table. */
@@ -115,7 +128,7 @@ public record TableSnapshot(
     }
 
     public TableSnapshot withManifest(PSortedMap<BlockId, BlockEntry> newBlocks, Tombstones newTombstones) {
-        return new TableSnapshot(id, name, owner, schema, version, newBlocks, newTombstones, changeLog, grants);
+        return new TableSnapshot(id, name, owner, schema, version, newBlocks, newTombstones, changeLog, grants, series);
     }
 
     TableSnapshot withChange(long newVersion, List<KeyRange> ranges, KeyRangeSet rowKeys) {
@@ -128,15 +141,23 @@ public record TableSnapshot(
                 blocksById,
                 tombstones,
                 changeLog.addRanges(newVersion, ranges, rowKeys),
-                grants);
+                grants,
+                series);
     }
 
     TableSnapshot withId(long newId) {
-        return new TableSnapshot(newId, name, owner, schema, version, blocksById, tombstones, changeLog, grants);
+        return new TableSnapshot(
+                newId, name, owner, schema, version, blocksById, tombstones, changeLog, grants, series);
     }
 
     TableSnapshot withGrants(PSortedSet<Grant> newGrants) {
-        return new TableSnapshot(id, name, owner, schema, version, blocksById, tombstones, changeLog, newGrants);
+        return new TableSnapshot(
+                id, name, owner, schema, version, blocksById, tombstones, changeLog, newGrants, series);
+    }
+
+    public TableSnapshot withSeries(SeriesDictionary newSeries) {
+        return new TableSnapshot(
+                id, name, owner, schema, version, blocksById, tombstones, changeLog, grants, newSeries);
     }
 
     @Override

@@ -49,6 +49,7 @@ final class BlockScan {
                 .setBlock(block.toVisibleBlock())
                 .setTombstones(reader.selectTombstones(List.of(block)))
                 .addAllColumnIndexes(scan.columnIndexes())
+                .setKeyCodec(BlockMessages.toMessage(reader.getTable().schema().getKeyCodec()))
                 .setRange(BlockMessages.toMessage(reader.getRange()))
                 .addAllFilters(Lists.transform(scan.filters(), BlockMessages::toMessage))
                 .setDescending(scan.order() == ScanRequest.RowOrder.DESCENDING);

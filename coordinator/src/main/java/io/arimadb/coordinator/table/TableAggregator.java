@@ -24,6 +24,7 @@ final class TableAggregator {
             TableReader reader, List<BlockEntry> readBlocks, List<ColumnFilter> filters, List<Integer> columnIndexes) {
         AggregateBlocksRequest template = AggregateBlocksRequest.newBuilder()
                 .addAllColumnIndexes(columnIndexes)
+                .setKeyCodec(BlockMessages.toMessage(reader.getTable().schema().getKeyCodec()))
                 .addAllFilters(Lists.transform(filters, BlockMessages::toMessage))
                 .setRange(BlockMessages.toMessage(reader.getRange()))
                 .build();

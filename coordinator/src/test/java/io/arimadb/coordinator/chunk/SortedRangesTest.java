@@ -20,6 +20,7 @@ import io.arimadb.rpc.scheduler.SystemClock;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.Tombstones;
 import java.time.Duration;
@@ -160,7 +161,8 @@ class SortedRangesTest {
                 TreePMap.empty(),
                 Tombstones.EMPTY,
                 new ChangeLog(0, TreePVector.empty()),
-                TreePSet.empty());
+                TreePSet.empty(),
+                SeriesDictionary.EMPTY);
     }
 
     /** Advances by the delay of each timer when the timer starts. */

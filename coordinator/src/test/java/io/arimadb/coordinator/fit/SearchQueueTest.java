@@ -11,6 +11,7 @@ import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstones;
@@ -161,7 +162,8 @@ class SearchQueueTest {
                 TreePMap.from(blocks),
                 Tombstones.EMPTY,
                 changeLog,
-                TreePSet.empty());
+                TreePSet.empty(),
+                SeriesDictionary.EMPTY);
         return new ChunkDemand(snapshot, "value", TimeRange.ALL);
     }
 

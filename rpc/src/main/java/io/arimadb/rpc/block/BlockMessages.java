@@ -5,6 +5,7 @@ import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.rpc.proto.BlockIdMessage;
 import io.arimadb.rpc.proto.ColumnFilterMessage;
 import io.arimadb.rpc.proto.CommitOrderMessage;
+import io.arimadb.rpc.proto.KeyCodecMessage;
 import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.TombstonesMessage;
@@ -13,6 +14,7 @@ import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RankRange;
@@ -47,6 +49,20 @@ public final class BlockMessages {
 
     public static KeyRange fromMessage(KeyRangeMessage message) {
         return new KeyRange(message.getFirstKey(), message.getLastKey());
+    }
+
+    public static KeyCodecMessage toMessage(KeyCodec codec) {
+        return KeyCodecMessage.newBuilder()
+                .setTimeStep(codec.timeStep())
+                .setOffsetBitCount(codec.offsetBitCount())
+                .setOrdinalBitCount(codec.ordinalBitCount())
+                .build();
+    }
+
+    public static KeyCodec fromMessage(KeyCodecMessage message) {
+        return message.getOrdinalBitCount() == 0
+                ? KeyCodec.IDENTITY
+                : new KeyCodec(message.getTimeStep(), message.getOffsetBitCount(), message.getOrdinalBitCount());
     }
 
     public static ColumnFilterMessage toMessage(ColumnFilter filter) {

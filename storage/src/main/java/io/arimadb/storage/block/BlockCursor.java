@@ -3,6 +3,7 @@ package io.arimadb.storage.block;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
@@ -15,6 +16,11 @@ import java.util.function.Function;
 
 /** Iterates in small batches over the rows of a block whose keys are in a range and not deleted. Not thread-safe. */
 public final class BlockCursor {
+    /** The index of a virtual bigint column, which has the rows' storage keys. */
+    public static final int KEY_COLUMN = -1;
+    /** The index of a virtual bigint column, which has the ordinals of the rows' series. */
+    public static final int ORDINAL_COLUMN = -2;
+
     private static final int FIXED_WIDTH_BATCH_ROW_COUNT = 16 * PageCodec.PAGE_ROW_COUNT;
 
     /** A batch of many columns has fewer rows, down to one page. */
@@ -22,6 +28,7 @@ public final class BlockCursor {
 
     private final BlockReader reader = new BlockReader();
     private final Block block;
+    private final KeyCodec codec;
     private final List<Integer> columnIndexes;
     private final List<RowRange> visibleRows;
     private final boolean isDescending;
@@ -31,10 +38,20 @@ public final class BlockCursor {
     /** Scratch memory of {@link #readMatches}. */
     private int[] rowIndexes = {};
 
-    /** The descending order is the exact reverse of the ascending one, also among equal keys. */
+    /**
+     * The descending order is the exact reverse of the ascending one, also among equal keys.
+     *
+     * @param codec the table's, for the times in the time column, or {@link KeyCodec#IDENTITY} for rows as they are stored
+     */
     public BlockCursor(
-            Block block, List<Integer> columnIndexes, KeyRange range, KeyRangeSet deletedKeys, boolean isDescending) {
+            Block block,
+            KeyCodec codec,
+            List<Integer> columnIndexes,
+            KeyRange range,
+            KeyRangeSet deletedKeys,
+            boolean isDescending) {
         this.block = block;
+        this.codec = codec;
         this.columnIndexes = List.copyOf(columnIndexes);
         this.isDescending = isDescending;
         visibleRows = reader.findVisibleRows(block, range, deletedKeys);
@@ -46,7 +63,14 @@ public final class BlockCursor {
     }
 
     public List<ColumnType> getColumnTypes() {
-        return columnIndexes.stream().map(block.getColumnTypes()::get).toList();
+        return columnIndexes.stream()
+                .map(index -> getColumnType(block.getColumnTypes(), index))
+                .toList();
+    }
+
+    /** Returns the type of one of {@code storedTypes}, or of a virtual column. */
+    public static ColumnType getColumnType(List<ColumnType> storedTypes, int columnIndex) {
+        return columnIndex < 0 ? ColumnType.BIGINT : storedTypes.get(columnIndex);
     }
 
     public int getRemainingRowCount() {
@@ -66,7 +90,9 @@ public final class BlockCursor {
     /** Returns the next rows: at most {@code maxRowCount}, and at least one unless none remain. */
     public RowBatch readBatch(int maxRowCount) {
         int count = Math.min(Math.min(maxRowCount, batchRowCount), remainingRowCount);
-        RowBatch batch = reader.readRows(block, columnIndexes, sliceNextRows(count));
+        List<RowRange> rows = sliceNextRows(count);
+        RowBatch batch = new RowBatch(
+                columnIndexes.stream().map(index -> readColumn(index, rows)).toList(), count);
         remainingRowCount -= count;
         return isDescending ? batch.reverseRows() : batch;
     }
@@ -83,7 +109,7 @@ public final class BlockCursor {
         List<RowRange> rows = sliceNextRows(count);
         Map<Integer, ColumnVector> columns = new HashMap<>();
         Function<Integer, ColumnVector> decoder =
-                columnIndex -> columns.computeIfAbsent(columnIndex, _ -> reader.readColumn(block, columnIndex, rows));
+                columnIndex -> columns.computeIfAbsent(columnIndex, _ -> readColumn(columnIndex, rows));
         boolean[] matches = new boolean[count];
         Arrays.fill(matches, true);
         for (ColumnFilter filter : filters) {
@@ -110,6 +136,15 @@ public final class BlockCursor {
                 ? RowBatch.builder(getColumnTypes()).build()
                 : new RowBatch(columnIndexes.stream().map(decoder).toList(), count)
                         .selectRows(Arrays.copyOf(rowIndexes, matchCount));
+    }
+
+    private ColumnVector readColumn(int columnIndex, List<RowRange> rows) {
+        ColumnVector stored = reader.readColumn(block, columnIndex < 0 ? block.getKeyColumnIndex() : columnIndex, rows);
+        return switch (columnIndex) {
+            case KEY_COLUMN -> stored.mapLongs(ColumnType.BIGINT, key -> key);
+            case ORDINAL_COLUMN -> stored.mapLongs(ColumnType.BIGINT, codec::decodeOrdinal);
+            default -> columnIndex == block.getKeyColumnIndex() ? codec.decodeTimes(stored) : stored;
+        };
     }
 
     private List<RowRange> sliceNextRows(int count) {

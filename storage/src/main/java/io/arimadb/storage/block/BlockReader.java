@@ -6,7 +6,6 @@ import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
-import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.codec.ByteReader;
 import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.PageCodec;
@@ -109,15 +108,6 @@ public final class BlockReader {
             }
             sliceListener.accept(output.size() - startOffset);
         });
-    }
-
-    /** Returns the columns at {@code columnIndexes} of the rows in {@code rowRanges}. */
-    RowBatch readRows(Block block, List<Integer> columnIndexes, List<RowRange> rowRanges) {
-        return new RowBatch(
-                columnIndexes.stream()
-                        .map(columnIndex -> readColumn(block, columnIndex, rowRanges))
-                        .toList(),
-                RowRange.countRows(rowRanges));
     }
 
     ColumnVector readColumn(Block block, int columnIndex, List<RowRange> rowRanges) {

@@ -2,6 +2,7 @@ package io.arimadb.storage.block;
 
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
@@ -63,7 +64,7 @@ final class SampleRows {
     static BlockCursor openCursor(Block block, KeyRange range, KeyRangeSet deletedKeys, boolean isDescending) {
         List<Integer> columnIndexes =
                 IntStream.range(0, block.getColumnTypes().size()).boxed().toList();
-        return new BlockCursor(block, columnIndexes, range, deletedKeys, isDescending);
+        return new BlockCursor(block, KeyCodec.IDENTITY, columnIndexes, range, deletedKeys, isDescending);
     }
 
     static List<List<Object>> readRows(BlockCursor cursor) {

@@ -12,6 +12,7 @@ import io.arimadb.rpc.proto.CompactBlocksRequest;
 import io.arimadb.rpc.proto.CompactionSource;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
@@ -154,7 +155,7 @@ final class BlockCompactor {
             Block block, KeyRangeSet deletedKeys, RowBatch.Builder rows, RewriteMemory memory) {
         List<Integer> columnIndexes =
                 IntStream.range(0, block.getColumnTypes().size()).boxed().toList();
-        BlockCursor cursor = new BlockCursor(block, columnIndexes, KeyRange.ALL, deletedKeys, false);
+        BlockCursor cursor = new BlockCursor(block, KeyCodec.IDENTITY, columnIndexes, KeyRange.ALL, deletedKeys, false);
         checkArgument(
                 rows.getRowCount() + cursor.getRemainingRowCount() <= BlockEncoder.MAX_ROW_COUNT,
                 "the sources have more than %s visible rows",

@@ -43,8 +43,10 @@ final class BlockQueries {
     /** Covers one page of each column that is read: its buffer, its values and their copy in the response. */
     static long estimatePageBytes(Block block, List<Integer> columnIndexes, List<ColumnFilter> filters) {
         return Stream.concat(columnIndexes.stream(), filters.stream().map(ColumnFilter::columnIndex))
-                .mapToLong(
-                        index -> block.getColumnTypes().get(index).isStoredAsText() ? block.getMaxPageBytes(index) : 0)
+                .mapToLong(index ->
+                        BlockCursor.getColumnType(block.getColumnTypes(), index).isStoredAsText()
+                                ? block.getMaxPageBytes(index)
+                                : 0)
                 .map(textBytes -> PAGE_COPY_COUNT * (textBytes + PageCodec.PAGE_ROW_COUNT * Long.BYTES))
                 .sum();
     }
@@ -53,6 +55,7 @@ final class BlockQueries {
         KeyRange range = request.hasRange() ? BlockMessages.fromMessage(request.getRange()) : KeyRange.ALL;
         var cursor = new BlockCursor(
                 block,
+                BlockMessages.fromMessage(request.getKeyCodec()),
                 request.getColumnIndexesList(),
                 range,
                 BlockMessages.getDeletedKeys(block, request.getBlock(), tombstones),
@@ -82,7 +85,13 @@ final class BlockQueries {
     private static BlockAggregate computeAggregate(
             Block block, KeyRangeSet deletedKeys, AggregateBlocksRequest request) {
         KeyRange range = request.hasRange() ? BlockMessages.fromMessage(request.getRange()) : KeyRange.ALL;
-        var cursor = new BlockCursor(block, request.getColumnIndexesList(), range, deletedKeys, false);
+        var cursor = new BlockCursor(
+                block,
+                BlockMessages.fromMessage(request.getKeyCodec()),
+                request.getColumnIndexesList(),
+                range,
+                deletedKeys,
+                false);
         List<ColumnFilter> filters = BlockMessages.toFilters(request.getFiltersList());
         BlockAggregate.Builder result = BlockAggregate.newBuilder();
         if (filters.isEmpty() && request.getColumnIndexesCount() == 0) {
