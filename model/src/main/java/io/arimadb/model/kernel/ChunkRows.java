@@ -1,13 +1,11 @@
 package io.arimadb.model.kernel;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
-import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.kernel.DifferencedRows.Format;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -107,19 +105,18 @@ final class ChunkRows {
         if (negativeCount > 0) {
             gatherLanes(firstStep, negativeCount, target);
         }
-        long offset = Math.max(0, firstStep) * LANE_COUNT * Double.BYTES;
-        int elementCount = (stepCount - negativeCount) * LANE_COUNT;
-        MemorySegment.copy(
-                values.getSegment(), JAVA_DOUBLE_UNALIGNED, offset, target, negativeCount * LANE_COUNT, elementCount);
+        values.readElements(
+                Math.max(0, firstStep) * LANE_COUNT,
+                target,
+                negativeCount * LANE_COUNT,
+                (stepCount - negativeCount) * LANE_COUNT);
     }
 
     private void gatherLanes(long firstStep, int stepCount, double[] target) {
         // The rows before a lane are those of the previous lane, which are one element earlier in memory.
         boolean isWithinPreviousLane = -firstStep <= getLaneLength();
         if (isWithinPreviousLane) {
-            long offset = (getLaneLength() + firstStep) * LANE_COUNT * Double.BYTES;
-            MemorySegment.copy(
-                    values.getSegment(), JAVA_DOUBLE_UNALIGNED, offset, target, 1, stepCount * LANE_COUNT - 1);
+            values.readElements((getLaneLength() + firstStep) * LANE_COUNT, target, 1, stepCount * LANE_COUNT - 1);
         }
         double[] rows = new double[stepCount];
         for (int lane = 0; lane < (isWithinPreviousLane ? 1 : LANE_COUNT); lane++) {

@@ -6,6 +6,7 @@ import io.arimadb.model.Order;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.ChunkWriter;
 import io.arimadb.model.series.TaskInput;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
@@ -46,23 +47,27 @@ public final class KernelWarmUp {
         double[] values = new SplittableRandom(0).doubles(ROW_COUNT).toArray();
         // Compiled code is specific to the kind of arena, and a worker's chunks are in shared ones.
         try (Arena arena = Arena.ofShared()) {
-            ChunkValues chunk =
-                    ChunkValues.write(values, ROW_COUNT, arena.allocate(ChunkValues.getByteSize(ROW_COUNT)));
+            ChunkValues chunk = ChunkWriter.of(values, ROW_COUNT).write(arena);
+            double[] decimals = Arrays.stream(values)
+                    .map(value -> Math.rint(value * 1000) / 1000)
+                    .toArray();
+            ChunkValues packedChunk = ChunkWriter.of(decimals, ROW_COUNT).write(arena);
             idleWait.waitUntilIdle();
-            summaryWarmUp.accept(chunk);
-            runTasks(chunk, values, idleWait);
+            summaryWarmUp.accept(packedChunk);
+            runTasks(List.of(chunk, packedChunk), values, idleWait);
             SeasonalWarmUp.compileKernels(chunk, values, idleWait);
         }
     }
 
     /** Compiles the loops that only the first chunks of a series need last. */
-    private static void runTasks(ChunkValues chunk, double[] history, IdleWait idleWait) throws InterruptedException {
+    private static void runTasks(List<ChunkValues> chunks, double[] history, IdleWait idleWait)
+            throws InterruptedException {
         List<Recurrence> recurrences = listCommonRecurrences();
         compileLoops(recurrences, FilterGraph.Variants::steady, idleWait);
         ChunkMomentsTask moments = new ChunkMomentsTask(2);
         for (int run = 0; run < MOMENT_RUN_COUNT; run++) {
             moments.execute(
-                    chunk,
+                    chunks.get(run % chunks.size()),
                     new TaskInput(
                             moments, FIRST_ROW_INDEX, Arrays.copyOf(history, moments.historyLength()), new double[0]));
         }
@@ -70,7 +75,8 @@ public final class KernelWarmUp {
             SplittableRandom random = new SplittableRandom(0);
             for (int search = 0; search < SEARCH_COUNT; search++) {
                 idleWait.waitUntilIdle();
-                runSearch(chunk.withCache(cache, 0), history, random);
+                int index = search % chunks.size();
+                runSearch(chunks.get(index).withCache(cache, index), history, random);
             }
         }
         compileLoops(recurrences, FilterGraph.Variants::exact, idleWait);

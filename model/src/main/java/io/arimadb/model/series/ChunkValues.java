@@ -1,12 +1,10 @@
 package io.arimadb.model.series;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import io.arimadb.common.BudgetedCache;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -29,14 +27,7 @@ public final class ChunkValues {
             ? DoubleVector.SPECIES_PREFERRED
             : DoubleVector.SPECIES_512;
 
-    private static final int TILE_LENGTH = 256;
-    /** Short enough for the lanes to be read as eight concurrent streams. */
-    private static final int WRITE_TILE_LENGTH = 32;
-
-    private static final MemorySegment NO_MASK = MemorySegment.ofArray(SeriesRows.NO_MASK);
-
-    private final List<MemorySegment> columns;
-    private final MemorySegment segment;
+    private final List<ChunkColumn> columns;
     private final MemorySegment mask;
     private final int rowCount;
     private final BiFunction<StatisticKey, Supplier<?>, Object> statistics;
@@ -44,63 +35,16 @@ public final class ChunkValues {
     /** The key of a statistic in the cache of {@link #withCache}. */
     public record CacheKey(Object chunkId, StatisticKey statistic) {}
 
-    private ChunkValues(
-            List<MemorySegment> columns,
+    ChunkValues(
+            List<ChunkColumn> columns,
             MemorySegment mask,
             int rowCount,
             BiFunction<StatisticKey, Supplier<?>, Object> statistics) {
         this.columns = columns;
-        this.segment = columns.getFirst();
+
         this.mask = mask;
         this.rowCount = rowCount;
         this.statistics = statistics;
-    }
-
-    public static long getByteSize(int rowCount) {
-        return (long) rowCount * Double.BYTES;
-    }
-
-    /** Returns the size of the target of {@link #write(SeriesRows, MemorySegment)}. */
-    public static long getByteSize(SeriesRows rows) {
-        return rows.columns().size() * getByteSize(rows.getRowCount()) + rows.mask().length;
-    }
-
-    /** Interleaves {@code rows} into {@code target}. */
-    public static ChunkValues write(SeriesRows rows, MemorySegment target) {
-        int rowCount = rows.getRowCount();
-        List<MemorySegment> columns = new ArrayList<>();
-        for (double[] column : rows.columns()) {
-            columns.add(write(column, rowCount, target.asSlice(columns.size() * getByteSize(rowCount))).segment);
-        }
-        MemorySegment mask = NO_MASK;
-        if (rows.countFilledRows() > 0) {
-            mask = target.asSlice(columns.size() * getByteSize(rowCount), rowCount)
-                    .fill(RowMask.READING);
-            for (int row = 0; row < rowCount; row++) {
-                if (rows.mask()[row] != RowMask.READING) {
-                    mask.set(JAVA_BYTE, getElementIndex(row, rowCount / LANE_COUNT), rows.mask()[row]);
-                }
-            }
-        }
-        return new ChunkValues(List.copyOf(columns), mask, rowCount, (_, computation) -> computation.get());
-    }
-
-    /** Interleaves the first {@code rowCount} of {@code values} into {@code target}. */
-    public static ChunkValues write(double[] values, int rowCount, MemorySegment target) {
-        int laneLength = rowCount / LANE_COUNT;
-        double[] tile = new double[WRITE_TILE_LENGTH * LANE_COUNT];
-        for (int step = 0; step < laneLength; step += WRITE_TILE_LENGTH) {
-            int stepCount = Math.min(WRITE_TILE_LENGTH, laneLength - step);
-            for (int lane = 0; lane < LANE_COUNT; lane++) {
-                spreadLane(values, lane * laneLength + step, stepCount, tile, lane);
-            }
-            MemorySegment.copy(
-                    tile, 0, target, JAVA_DOUBLE_UNALIGNED, getByteSize(step * LANE_COUNT), stepCount * LANE_COUNT);
-        }
-        int tailIndex = laneLength * LANE_COUNT;
-        MemorySegment.copy(
-                values, tailIndex, target, JAVA_DOUBLE_UNALIGNED, getByteSize(tailIndex), rowCount - tailIndex);
-        return wrap(target, rowCount);
     }
 
     /** Copies {@code values} to native memory that the garbage collector frees. */
@@ -110,20 +54,12 @@ public final class ChunkValues {
 
     /** Copies {@code rows} to native memory that the garbage collector frees. */
     public static ChunkValues copyOf(SeriesRows rows) {
-        return write(rows, Arena.ofAuto().allocate(getByteSize(rows), Double.BYTES));
+        return ChunkWriter.of(rows).write(Arena.ofAuto());
     }
 
     static ChunkValues copyToHeap(SeriesRows rows) {
-        return write(rows, MemorySegment.ofArray(new double[(int) Math.ceilDiv(getByteSize(rows), Double.BYTES)]));
-    }
-
-    /** Wraps the bytes that {@link #write(double[], int, MemorySegment)} produced. */
-    public static ChunkValues wrap(MemorySegment segment, int rowCount) {
-        return new ChunkValues(
-                List.of(segment.asSlice(0, getByteSize(rowCount))),
-                NO_MASK,
-                rowCount,
-                (_, computation) -> computation.get());
+        ChunkWriter writer = ChunkWriter.ofDoubles(rows);
+        return writer.write(MemorySegment.ofArray(new double[(int) Math.ceilDiv(writer.getByteSize(), Double.BYTES)]));
     }
 
     /** Returns the same values, whose statistics are kept in {@code cache}. {@code chunkId} identifies the values. */
@@ -143,9 +79,14 @@ public final class ChunkValues {
         return rowCount / LANE_COUNT;
     }
 
-    /** Returns the interleaved values: the first column. */
-    public MemorySegment getSegment() {
-        return segment;
+    /** Column 0 has the values of the series. */
+    public ChunkColumn getColumn(int index) {
+        return columns.get(index);
+    }
+
+    /** Writes {@code count} interleaved values, from {@code firstElement} on, to {@code target}. */
+    public void readElements(long firstElement, double[] target, int targetIndex, int count) {
+        columns.getFirst().readElements(firstElement, target, targetIndex, count);
     }
 
     /** Returns whether any row is not a reading. */
@@ -160,9 +101,10 @@ public final class ChunkValues {
 
     /** Returns {@code count} rows in row order, starting at row {@code firstIndex} of this chunk. */
     public SeriesRows readRows(int firstIndex, int count) {
+        Objects.checkFromIndexSize(firstIndex, count, rowCount);
         return new SeriesRows(
                 columns.stream()
-                        .map(column -> wrap(column, rowCount).readValues(firstIndex, count))
+                        .map(column -> column.readValues(firstIndex, count, new double[count]))
                         .toList(),
                 hasMask() ? readMask(firstIndex, count) : SeriesRows.NO_MASK);
     }
@@ -193,25 +135,7 @@ public final class ChunkValues {
     /** As {@link #readValues(int, int)}, into the start of {@code values}, which it returns. */
     public double[] readValues(int firstIndex, int count, double[] values) {
         Objects.checkFromIndexSize(firstIndex, count, rowCount);
-        int laneLength = getLaneLength();
-        int interleavedCount = Math.clamp((long) laneLength * LANE_COUNT - firstIndex, 0, count);
-        if (interleavedCount > 0) {
-            int endIndex = firstIndex + interleavedCount;
-            // A range of several lanes is read a tile at a time, so that they share each cache line.
-            int tileLength = interleavedCount > laneLength ? TILE_LENGTH : laneLength;
-            for (int step = 0; step < laneLength; step += tileLength) {
-                for (int lane = firstIndex / laneLength; lane * laneLength < endIndex; lane++) {
-                    int start = Math.max(firstIndex, lane * laneLength + step);
-                    int end = Math.min(endIndex, lane * laneLength + Math.min(laneLength, step + tileLength));
-                    long firstElement = (long) (start - lane * laneLength) * LANE_COUNT + lane;
-                    copyLane(firstElement, values, start - firstIndex, end - start);
-                }
-            }
-        }
-        long tailOffset = getByteSize(firstIndex + interleavedCount);
-        MemorySegment.copy(
-                segment, JAVA_DOUBLE_UNALIGNED, tailOffset, values, interleavedCount, count - interleavedCount);
-        return values;
+        return columns.getFirst().readValues(firstIndex, count, values);
     }
 
     /**
@@ -230,19 +154,7 @@ public final class ChunkValues {
         return count;
     }
 
-    private static long getElementIndex(int row, int laneLength) {
+    static long getElementIndex(int row, int laneLength) {
         return row < laneLength * LANE_COUNT ? (long) (row % laneLength) * LANE_COUNT + row / laneLength : row;
-    }
-
-    private static void spreadLane(double[] values, int firstIndex, int count, double[] tile, int lane) {
-        for (int i = 0; i < count; i++) {
-            tile[i * LANE_COUNT + lane] = values[firstIndex + i];
-        }
-    }
-
-    private void copyLane(long firstElement, double[] target, int targetIndex, int count) {
-        for (int i = 0; i < count; i++) {
-            target[targetIndex + i] = segment.getAtIndex(JAVA_DOUBLE_UNALIGNED, firstElement + (long) i * LANE_COUNT);
-        }
     }
 }

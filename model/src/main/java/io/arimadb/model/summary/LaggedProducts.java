@@ -2,6 +2,8 @@ package io.arimadb.model.summary;
 
 import com.google.common.math.IntMath;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.ChunkWriter;
+import io.arimadb.model.series.SeriesRows;
 import java.lang.foreign.Arena;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
@@ -83,8 +85,7 @@ final class LaggedProducts {
     /** As {@link #compute} for {@code values} minus {@code center}, which follow at most {@code lagCount - 1} of {@code history}. */
     static double[] compute(double[] values, double[] history, double center, int lagCount) {
         try (Arena arena = Arena.ofConfined()) {
-            ChunkValues chunk =
-                    ChunkValues.write(values, values.length, arena.allocate(ChunkValues.getByteSize(values.length)));
+            ChunkValues chunk = ChunkWriter.ofDoubles(SeriesRows.of(values)).write(arena);
             return compute(new CenteredChunk(chunk, history, Differencing.NONE, center), lagCount);
         }
     }

@@ -8,6 +8,7 @@ import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.ChunkWriter;
 import io.arimadb.model.series.RowMask;
 import io.arimadb.model.series.SeriesRows;
 import io.arimadb.rpc.chunk.ChunkMessages;
@@ -38,20 +39,15 @@ final class ChunkContents implements AutoCloseable {
     private final long keyStep;
     private final int runCount;
 
-    /** @param rowWriter fills the first {@code rowBytes} of the memory */
-    private ChunkContents(
-            MemoryPool pool,
-            KeyRuns keys,
-            long rowBytes,
-            Function<MemorySegment, ChunkValues> rowWriter,
-            ReadingStatistics statistics) {
+    private ChunkContents(MemoryPool pool, KeyRuns keys, ChunkWriter rows, ReadingStatistics statistics) {
+        long rowBytes = rows.getByteSize();
         ByteWriter keyBytes = packKeys(keys);
         keyStep = keys.step();
         runCount = keys.firstKeys().length;
         description = ChunkMessages.toMessage(statistics);
         allocation = pool.allocate(rowBytes + keyBytes.size());
         memory = allocation.memory();
-        values = rowWriter.apply(memory.asSlice(0, rowBytes));
+        values = rows.write(memory.asSlice(0, rowBytes));
         packedKeys = memory.asSlice(rowBytes);
         MemorySegment.copy(keyBytes.getBytes(), 0, packedKeys, ValueLayout.JAVA_BYTE, 0, keyBytes.size());
     }
@@ -61,19 +57,12 @@ final class ChunkContents implements AutoCloseable {
     }
 
     static ChunkContents create(MemoryPool pool, KeyRuns keys, double[] values, ReadingStatistics statistics) {
-        int rowCount = keys.getRowCount();
-        return new ChunkContents(
-                pool,
-                keys,
-                ChunkValues.getByteSize(rowCount),
-                target -> ChunkValues.write(values, rowCount, target),
-                statistics);
+        return new ChunkContents(pool, keys, ChunkWriter.of(values, keys.getRowCount()), statistics);
     }
 
     /** {@code keys} are those of the readings alone, since a chunk can have four times as many filled rows. */
     static ChunkContents create(MemoryPool pool, KeyRuns keys, SeriesRows rows, ReadingStatistics statistics) {
-        return new ChunkContents(
-                pool, keys, ChunkValues.getByteSize(rows), target -> ChunkValues.write(rows, target), statistics);
+        return new ChunkContents(pool, keys, ChunkWriter.of(rows), statistics);
     }
 
     private static ByteWriter packKeys(KeyRuns keys) {

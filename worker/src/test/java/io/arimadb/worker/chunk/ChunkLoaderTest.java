@@ -143,13 +143,13 @@ class ChunkLoaderTest {
         for (ChunkItem item : window.getItemsList()) {
             assertThat(store.readChunk(
                             item.getView(), chunk -> chunk.getValues().readValues(0, 1)[0]))
-                    .contains((double) item.getView().getId().getVersion());
+                    .contains(Math.PI + item.getView().getId().getVersion());
             response.addResultsBuilder();
         }
         return response.build();
     }
 
-    /** A chunk's version is its index, and its value. */
+    /** A chunk's version is its index. Its values are that plus pi, which is not packed as a decimal. */
     private static BuildChunksRequest createBuild(int tableId, int firstIndex, int endIndex) {
         BuildChunksRequest.Builder request = BuildChunksRequest.newBuilder();
         for (int index = firstIndex; index < endIndex; index++) {
@@ -167,7 +167,7 @@ class ChunkLoaderTest {
         for (PlannedChunk chunk : request.getChunksList()) {
             if (!store.containsChunk(chunk.getId())) {
                 double[] values = new double[CHUNK_ROW_COUNT];
-                Arrays.fill(values, (double) chunk.getId().getVersion());
+                Arrays.fill(values, Math.PI + chunk.getId().getVersion());
                 store.addChunk(
                         chunk.getId(),
                         new Readings(LongStream.range(0, CHUNK_ROW_COUNT).toArray(), values, CHUNK_ROW_COUNT));

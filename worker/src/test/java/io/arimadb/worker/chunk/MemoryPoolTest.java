@@ -26,9 +26,16 @@ class MemoryPoolTest {
 
     /** The pool does not clear released memory, so a chunk must overwrite every byte that its readers can reach. */
     @Property(seed = "1", tries = 100)
-    void chunkHasNoByteOfAnEarlierAllocation(@ForAll @IntRange(min = 1, max = 600) int rowCount) {
+    void chunkHasNoByteOfAnEarlierAllocation(
+            @ForAll @IntRange(min = 1, max = 600) int rowCount, @ForAll boolean isPacked) {
         long[] keys = LongStream.range(0, rowCount).map(row -> row + row / 7).toArray();
-        var readings = new Readings(keys, new Random(1).doubles(rowCount).toArray(), rowCount);
+        var readings = new Readings(
+                keys,
+                new Random(1)
+                        .doubles(rowCount)
+                        .map(value -> isPacked ? Math.rint(100 * value) : value)
+                        .toArray(),
+                rowCount);
 
         assertThat(writeChunkOver((byte) -1, readings)).isEqualTo(writeChunkOver((byte) 0, readings));
     }
@@ -41,10 +48,13 @@ class MemoryPoolTest {
             slab.memory().fill(staleByte);
             slab.release().run();
             try (var chunk = ChunkContents.fromReadings(pool, readings, readings.describe(OnDuplicate.ERROR))) {
-                assertThat(chunk.getValues().getSegment().address())
-                        .isEqualTo(slab.memory().address());
-                assertThat(chunk.getValues().getSegment().byteSize()).isEqualTo((long) Double.BYTES * readings.count());
-                return slab.memory().asSlice(0, chunk.getByteSize()).toArray(ValueLayout.JAVA_BYTE);
+                double[] values = chunk.getValues().readValues(0, readings.count());
+                byte[] bytes = slab.memory().asSlice(0, chunk.getByteSize()).toArray(ValueLayout.JAVA_BYTE);
+                slab.memory().fill((byte) 1);
+                assertThat(chunk.getValues().readValues(0, readings.count()))
+                        .as("the chunk is in the slab")
+                        .isNotEqualTo(values);
+                return bytes;
             }
         }
     }

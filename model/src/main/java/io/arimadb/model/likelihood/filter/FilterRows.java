@@ -2,7 +2,6 @@ package io.arimadb.model.likelihood.filter;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
@@ -96,7 +95,7 @@ final class FilterRows {
             long element = (firstStep + gatheredCount) * LANE_COUNT;
             int index = gatheredCount * LANE_COUNT;
             int count = stepCount * LANE_COUNT - index;
-            MemorySegment.copy(chunk.getSegment(), JAVA_DOUBLE_UNALIGNED, element * Double.BYTES, values, index, count);
+            chunk.readElements(element, values, index, count);
             if (chunk.hasMask()) {
                 MemorySegment.copy(chunk.getMaskSegment(), JAVA_BYTE, element, codes, index, count);
             } else {
