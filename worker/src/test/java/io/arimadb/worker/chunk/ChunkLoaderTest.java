@@ -103,7 +103,7 @@ class ChunkLoaderTest {
                     .hasSize(chunkCount)
                     .allSatisfy(result -> assertThat(
                                     ChunkMessages.decodeDoubles(result.getRows().getColumns(0)))
-                            .containsExactly(result.getIndex()));
+                            .containsExactly(Math.PI + result.getIndex()));
             assertThat(builtCount).hasValue(chunkCount);
             assertThat(store.getUsedBytes()).isLessThanOrEqualTo(store.getBudgetBytes());
         }
