@@ -1,11 +1,16 @@
 package io.arimadb.model;
 
+import java.time.Duration;
+
 /** Receives the progress of one fit, on the thread that runs it. */
 public interface FitListener {
     FitListener NONE = new FitListener() {};
 
     /** Called when the fit enters {@code phase}. */
     default void onPhase(FitPhase phase) {}
+
+    /** Called after each task on the chunks, and so before the {@link #onPass} of an evaluation. */
+    default void onTask(int chunkCount, long rowCount, int retryCount, Duration duration) {}
 
     /**
      * Called after each pass that evaluates the objective on the rows.

@@ -23,6 +23,7 @@ import io.arimadb.worker.chunk.ChunkStore;
 import io.arimadb.worker.chunk.RedistributionWarmUp;
 import io.arimadb.worker.chunk.SearchActivity;
 import io.arimadb.worker.membership.WorkerMembership;
+import io.arimadb.worker.series.SeriesService;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
 import io.micrometer.core.instrument.Metrics;
@@ -51,6 +52,7 @@ public final class Worker implements AutoCloseable {
 
     private final ChunkStore chunkStore;
     private final ChunkService chunkService;
+    private final SeriesService seriesService;
     private final RpcChannels channels;
     private final RpcServer server;
     private final WorkerMembership membership;
@@ -96,9 +98,11 @@ public final class Worker implements AutoCloseable {
                                 new NodeAddress(config.bindAddress().host(), config.bulkPort()),
                                 tls,
                                 membership::getWorkerId));
+        seriesService = new SeriesService(chunkService.getReadingsReader(), executor, memoryBudget);
         SearchActivity activity = new SearchActivity();
         List<BindableService> services = List.of(
                 membership.getWitness(),
+                seriesService,
                 new BlockService(blocks, membership::getDiskId, peers, executor, memoryBudget),
                 () -> ServerInterceptors.intercept(chunkService, activity));
         server = RpcServer.start(
@@ -165,6 +169,7 @@ public final class Worker implements AutoCloseable {
         server.close();
         chunkService.closeBulkTransport();
         channels.close();
+        seriesService.close();
         executor.close();
         chunkStore.close();
         scrubber.close();

@@ -47,7 +47,7 @@ public final class WorkerSet {
     }
 
     /** Returns whether the worker is live, not draining, and was not recently a straggler. */
-    boolean isPreferred(int workerId) {
+    public boolean isPreferred(int workerId) {
         return preferredIds.contains(workerId);
     }
 

@@ -66,6 +66,6 @@ final class RunningFit {
     }
 
     void recordReport(PassReport report) {
-        recorder.recordTask(report.chunkCount(), report.rowCount(), report.retryCount(), report.duration());
+        recorder.onTask(report.chunkCount(), report.rowCount(), report.retryCount(), report.duration());
     }
 }

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.ChunkReference;
@@ -50,7 +48,6 @@ import java.util.stream.IntStream;
  * leave as it is gets no view, and one whose rows are at consecutive grid times is not scanned. Thread-safe.
  */
 final class SeriesAssembler {
-    private static final int MAX_FILLED_ROWS_PER_CHUNK = 1 << 22;
 
     private final ChunkDispatcher dispatcher;
     private final SeriesContext context;
@@ -281,15 +278,8 @@ final class SeriesAssembler {
     }
 
     private void checkFilledCount(long filledCount, GridStatistics scan) {
-        if (filledCount > MAX_FILLED_ROWS_PER_CHUNK) {
-            throw new ArimadbException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "%s readings are missing in the chunk that ends at time %s, but the limit is %s; narrow time_from and time_to, or set on_gap => 'consecutive' if nothing is missing"
-                            .formatted(
-                                    filledCount,
-                                    columns.keyFormatter().apply(scan.last().key()),
-                                    MAX_FILLED_ROWS_PER_CHUNK));
-        }
+        GapFill.checkFilledCount(
+                filledCount, () -> columns.formatKey(scan.last().key()));
     }
 
     private GridSelection createGridSelection(TimeGrid grid, int index) {

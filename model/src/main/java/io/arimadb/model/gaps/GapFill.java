@@ -1,5 +1,7 @@
 package io.arimadb.model.gaps;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Order;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.OnGap;
@@ -9,6 +11,7 @@ import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.RowMask;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * How a view fills gaps with rows. A filled row takes the key of the reading that ends its gap, and so belongs to that
@@ -24,6 +27,7 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
     public static final GapFill INTERPOLATE = new GapFill(Kind.INTERPOLATE, Seasons.NONE, 0, false);
     public static final GapFill BRIDGE = new GapFill(Kind.BRIDGE, Seasons.NONE, 0, false);
 
+    private static final int MAX_FILLED_ROWS_PER_CHUNK = 1 << 22;
     private static final int MIN_BRIDGE_LIMIT = 16;
     private static final int MAX_BRIDGE_LIMIT = 4096;
 
@@ -77,6 +81,16 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
     public static GapFill createDrawing(Seasons seasons, long readingCount) {
         int limit = Math.clamp(Long.highestOneBit(readingCount) / 4, MIN_DRAWN_LENGTH_LIMIT, MAX_DRAWN_LENGTH_LIMIT);
         return new GapFill(Kind.DRAW, seasons, limit, readingCount >= MIN_SECTIONED_READING_COUNT);
+    }
+
+    /** Refuses a chunk that gets {@code filledCount} rows and ends at {@code lastTime}, if they are too many. */
+    public static void checkFilledCount(long filledCount, Supplier<String> lastTime) {
+        if (filledCount > MAX_FILLED_ROWS_PER_CHUNK) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "%s readings are missing in the chunk that ends at time %s, but the limit is %s; narrow time_from and time_to, or set on_gap => 'consecutive' if nothing is missing"
+                            .formatted(filledCount, lastTime.get(), MAX_FILLED_ROWS_PER_CHUNK));
+        }
     }
 
     /** Completes the result of {@link #of} for a series of {@code readingCount} readings. */

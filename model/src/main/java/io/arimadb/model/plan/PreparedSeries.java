@@ -3,10 +3,7 @@ package io.arimadb.model.plan;
 import io.arimadb.model.draw.GapSampler;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GapLayout;
-import io.arimadb.model.gaps.GridSelection;
-import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.gaps.RowOptions;
-import io.arimadb.model.grid.KeySample;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
@@ -28,22 +25,13 @@ public record PreparedSeries(long[] keys, SeriesRows rows, SeriesPlan plan) {
 
     /** Applies all row options to a whole series, or throws {@code INVALID_SERIES}. */
     public static PreparedSeries create(Readings readings, RowOptions options, SeriesColumns columns) {
-        Readings.Selection selection = readings.select(options.firstKey(), options.lastKey(), options.onDuplicate());
-        selection.statistics().check(options.onDuplicate(), columns);
-        Readings rows = selection.readings();
-        KeySample.Reader keyReader = windows -> windows.stream()
-                .map(window -> Arrays.copyOfRange(
-                        rows.keys(), (int) window.firstIndex(), (int) window.firstIndex() + window.length()))
-                .toList();
-        SeriesPlan plan = SeriesPlan.create(selection.statistics(), keyReader, options, columns, null, (grid, fill) -> {
-            GridSelection onGrid = new GridSelection(grid, null, null);
-            return onGrid.isComplete(selection.statistics())
-                    ? GridStatistics.createComplete(selection.statistics())
-                    : onGrid.describeRows(KeyRuns.of(rows), row -> rows.values()[row], fill);
-        });
-        Readings kept = plan.statistics().getOmittedCount() == 0
-                ? rows
-                : new GridSelection(plan.grid(), null, null).selectReadings(rows);
+        return create(PlannedReadings.create(readings, options, columns));
+    }
+
+    /** Fills the gaps of {@code planned} as its plan says. */
+    public static PreparedSeries create(PlannedReadings planned) {
+        Readings kept = planned.readings();
+        SeriesPlan plan = planned.plan();
         if (plan.getMaskedRowCount() > 0) {
             GapLayout layout = new GapLayout(KeyRuns.of(kept), plan.grid(), plan.fill(), null);
             return new PreparedSeries(

@@ -25,6 +25,11 @@ public interface ChunkedSeries {
         return ChunkBoundaries.countConsecutiveRows(getRowCount(), ChunkBoundaries.DEFAULT_CHUNK_ROWS);
     }
 
+    /** Returns whether a fit may compute on other threads besides its own. That changes no result. */
+    default boolean allowsHelperThreads() {
+        return true;
+    }
+
     /**
      * Runs {@code task} once on every chunk. Concurrent calls may share one scan of the rows.
      *

@@ -67,7 +67,7 @@ public final class StartingRule {
      */
     public <T> T callWhileExploring(ChunkedSeries series, Order order, Supplier<T> action) {
         List<Future<?>> explorations = new ArrayList<>();
-        if (options.initialValues() != InitialValues.ZERO) {
+        if (options.initialValues() != InitialValues.ZERO && series.allowsHelperThreads()) {
             for (Order nested : NestedOrders.listAllCheap(order)) {
                 if (runs.putIfAbsent(nested, new Memo<>()) == null) {
                     explorations.add(explorers.submit(() -> findBestRun(series, nested)));

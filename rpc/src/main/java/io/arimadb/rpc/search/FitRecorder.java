@@ -42,8 +42,9 @@ public final class FitRecorder implements FitListener {
         phase = FitPhase.FITTING;
     }
 
-    /** Called for every task. The retries of tasks that do not evaluate the objective count towards the next pass. */
-    public synchronized void recordTask(int chunkCount, long rowCount, int retryCount, Duration duration) {
+    /** The retries of tasks that do not evaluate the objective count towards the next pass. */
+    @Override
+    public synchronized void onTask(int chunkCount, long rowCount, int retryCount, Duration duration) {
         nextPass.setChunkCount(chunkCount)
                 .setRowCount(rowCount)
                 .setRetryCount(nextPass.getRetryCount() + retryCount)

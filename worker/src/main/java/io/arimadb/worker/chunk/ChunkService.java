@@ -68,6 +68,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
     private final OverlayCache overlayCache;
     private final ChunkLoader loader;
     private final RangeSorter rangeSorter;
+    private final ReadingsReader readingsReader;
     private final Preemptions preemptions = new Preemptions(System::nanoTime);
 
     public ChunkService(
@@ -112,6 +113,11 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.overlayCache = new OverlayCache(blockOpener, exchange);
         this.loader = new ChunkLoader(store, new ChunkBuilder(store, exchange, overlayCache)::buildChunks);
         this.rangeSorter = new RangeSorter(exchange, blockSink);
+        this.readingsReader = new ReadingsReader(exchange);
+    }
+
+    public ReadingsReader getReadingsReader() {
+        return readingsReader;
     }
 
     /** Starts opening the connections through which rows come from a worker. */

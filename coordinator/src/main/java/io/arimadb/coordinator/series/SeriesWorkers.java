@@ -1,0 +1,112 @@
+package io.arimadb.coordinator.series;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.BlockLayout;
+import io.arimadb.coordinator.chunk.BlockSources;
+import io.arimadb.coordinator.chunk.ChunkCluster;
+import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.coordinator.chunk.WorkerSet;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.ActivityRequest;
+import io.arimadb.rpc.proto.ActivityResponse;
+import io.arimadb.rpc.proto.RowSource;
+import io.arimadb.rpc.proto.SeriesServiceGrpc;
+import io.arimadb.storage.KeyRangeSet;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/** Runs this coordinator's tasks on short series: on a worker that stores most of their rows, unless all of those are busy. Thread-safe. */
+final class SeriesWorkers {
+    private static final Duration PROBE_TIMEOUT = Duration.ofMinutes(1);
+
+    private final ChunkCluster cluster;
+    private final Multiset<Integer> busyWorkerIds = ConcurrentHashMultiset.create();
+
+    SeriesWorkers(ChunkCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Waits for a task that reads {@code keys}. Interruption cancels it. */
+    <R> R runTask(SeriesContext context, KeyRangeSet keys, SeriesJob.Call<R> call) {
+        SeriesJob<R> job = new SeriesJob<>(this, context, keys, call);
+        cluster.getScheduler().runJob(job, context.getRetryPolicy());
+        return job.getResult();
+    }
+
+    /** Returns nothing if all live workers are in {@code runningIds}. Throws {@code UNAVAILABLE} if the rows are unreachable. */
+    Optional<RowSource> assignWorker(
+            SeriesContext context, KeyRangeSet keys, Set<Integer> runningIds, Set<Integer> avoidedIds) {
+        WorkerSet workers = cluster.getWorkers();
+        if (workers.getLiveWorkers().isEmpty()) {
+            throw new ArimadbException(ErrorCode.INSUFFICIENT_RESOURCES, "the cluster has 0 live workers");
+        }
+        TableSnapshot table = context.getSnapshot();
+        BlockLayout layout = BlockLayout.of(table, cluster.catalog().getLocalState());
+        BlockSources sources = new BlockSources(cluster, layout, keys, workers);
+        Multiset<Integer> replicaIds = HashMultiset.create();
+        table.getBlocks().stream()
+                .filter(block -> table.canHaveRows(block, keys))
+                .forEach(block -> replicaIds.addAll(layout.replicaFinder().apply(block.id())));
+        return workers.getLiveWorkers().stream()
+                .filter(worker -> !runningIds.contains(worker.id()))
+                .min(Comparator.<WorkerStatus, Boolean>comparing(worker -> avoidedIds.contains(worker.id()))
+                        .thenComparing(worker -> !workers.isPreferred(worker.id()))
+                        .thenComparingInt(worker -> (int) getLoad(worker))
+                        .thenComparingInt(worker -> -replicaIds.count(worker.id()))
+                        .thenComparingDouble(this::getLoad))
+                .map(worker -> {
+                    BlockSources.Selection selection = sources.selectForReader(worker.id(), keys);
+                    return RowSource.newBuilder()
+                            .setQueueKey(context.getQueueKey())
+                            .addAllRanges(Lists.transform(keys.ranges(), BlockMessages::toMessage))
+                            .addAllSources(selection.sources())
+                            .setTombstones(selection.tombstones())
+                            .setWorkerId(worker.id())
+                            .build();
+                });
+    }
+
+    <R> ListenableFuture<R> startTask(
+            int workerId, Function<SeriesServiceGrpc.SeriesServiceFutureStub, ListenableFuture<R>> method) {
+        busyWorkerIds.add(workerId);
+        ListenableFuture<R> response = startCall(workerId, method);
+        response.addListener(() -> busyWorkerIds.remove(workerId), MoreExecutors.directExecutor());
+        return response;
+    }
+
+    ListenableFuture<Long> startProbe(int workerId, String queueKey) {
+        ActivityRequest request =
+                ActivityRequest.newBuilder().setQueueKey(queueKey).build();
+        return Futures.transform(
+                startCall(
+                        workerId, stub -> stub.withDeadlineAfter(PROBE_TIMEOUT).getActivity(request)),
+                ActivityResponse::getMarker,
+                MoreExecutors.directExecutor());
+    }
+
+    private <R> ListenableFuture<R> startCall(
+            int workerId, Function<SeriesServiceGrpc.SeriesServiceFutureStub, ListenableFuture<R>> method) {
+        return Futures.submitAsync(
+                () -> method.apply(SeriesServiceGrpc.newFutureStub(
+                        cluster.client().directory().getChannel(workerId))),
+                MoreExecutors.directExecutor());
+    }
+
+    /** Returns the running tasks for each core. */
+    private double getLoad(WorkerStatus worker) {
+        return (double) busyWorkerIds.count(worker.id()) / Math.max(1, worker.coreCount());
+    }
+}

@@ -1,0 +1,63 @@
+package io.arimadb.coordinator.series;
+
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.ChunkCluster;
+import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.coordinator.chunk.SeriesPhase;
+import io.arimadb.coordinator.layout.SeriesSchemas;
+import io.arimadb.model.search.SearchSpec;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.ShortSearchRequest;
+import io.arimadb.rpc.search.SeriesMessages;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TableSchema;
+import java.util.List;
+
+/** Runs the whole search of a short series as one task on a worker. Any coordinator can use it. Thread-safe. */
+public final class ShortSearchClient {
+    /** Longer series gain from the summaries that their chunks cache. */
+    private static final int MAX_ROW_COUNT = 1 << 18;
+
+    private final ChunkCluster cluster;
+    private final SeriesWorkers workers;
+
+    public ShortSearchClient(ChunkCluster cluster) {
+        this.cluster = cluster;
+        workers = new SeriesWorkers(cluster);
+    }
+
+    /** Returns whether {@link #runSearch} takes {@code table}. It then is one chunk, so a chunked search gives the same bits. */
+    public boolean isShort(TableSnapshot table) {
+        return !table.schema().hasSeriesColumn()
+                && table.sumStoredRows()
+                        <= Math.min(
+                                MAX_ROW_COUNT, cluster.catalog().getLocalState().getChunkRows());
+    }
+
+    /**
+     * Returns an outcome for each of {@code orderIndexes}, which is its fit id. Interruption cancels the search.
+     *
+     * @param context the caller keeps its snapshot pinned
+     * @throws ArimadbException if no worker has run the search within the wait timeout of {@code context}
+     */
+    public List<FitOutcome> runSearch(
+            SeriesContext context, SearchSpec spec, int valueColumnIndex, List<Integer> orderIndexes) {
+        TableSchema schema = context.getSnapshot().schema();
+        ShortSearchRequest template = ShortSearchRequest.newBuilder()
+                .setMaxRowCount(Math.toIntExact(context.getSnapshot().sumStoredRows()))
+                .setColumns(SeriesMessages.toMessage(
+                        SeriesSchemas.describeColumns(schema, valueColumnIndex),
+                        schema.getTimeColumn().type(),
+                        valueColumnIndex))
+                .setSpec(SeriesMessages.toMessage(spec))
+                .addAllOrderIndexes(orderIndexes)
+                .build();
+        context.startPhase(SeriesPhase.Step.FITTING);
+        return workers.runTask(
+                        context,
+                        KeyRangeSet.ALL,
+                        (stub, rows) -> stub.runSearch(
+                                template.toBuilder().setRows(rows).build()))
+                .getOutcomesList();
+    }
+}

@@ -1,0 +1,209 @@
+package io.arimadb.coordinator.series;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Futures;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.chunk.ChunkCluster;
+import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.coordinator.chunk.SortedRanges;
+import io.arimadb.coordinator.layout.PlanCache;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
+import io.arimadb.coordinator.layout.SeriesProvider;
+import io.arimadb.coordinator.layout.SeriesRequest;
+import io.arimadb.coordinator.layout.TableSeries;
+import io.arimadb.coordinator.table.InProcessCluster;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.search.OrderFitter;
+import io.arimadb.model.search.SearchSpec;
+import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.StoredFit;
+import io.arimadb.rpc.search.FitRecorder;
+import io.arimadb.rpc.search.StoredFits;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the searches that run as one task on a worker with those that run on chunks. */
+class ShortSearchTest {
+    private static final int WORKER_COUNT = 3;
+    private static final long STEP_MICROS = 1_800_000_000L;
+    private static final String ORDERS = "(0..2,1,0..1); (1,0,1); (1,0,0)(0,1,1)[24]";
+    private static final TableSchema SCHEMA = new TableSchema(
+            List.of(new Column("ts", ColumnType.TIMESTAMPTZ), new Column("value", ColumnType.DOUBLE_PRECISION)), 0);
+
+    private static InProcessCluster cluster;
+    private static SeriesProvider provider;
+    private static ShortSearchClient client;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, WORKER_COUNT, 2);
+        ChunkCluster chunks =
+                new ChunkCluster(cluster.catalog, cluster.membership, new ChunkClient(cluster.client.directory()));
+        provider = new SeriesProvider(
+                chunks,
+                new PlanCache(chunks, cluster.budget),
+                new SortedRanges(_ -> Futures.immediateVoidFuture()),
+                cluster.budget,
+                1);
+        client = new ShortSearchClient(chunks);
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        provider.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource(OnGap.class)
+    void matchesTheChunkedSearchUnderEveryGapPolicy(OnGap onGap) {
+        TableSnapshot table =
+                createTable(3000, index -> index % 97 != 5 && (index < 1200 || index > 1500) && index != 2996);
+        List<FitOutcome> outcomes = assertSameOutcomes(table, createKey(table, onGap), FitOptions.DEFAULT);
+        assertThat(outcomes).allMatch(outcome -> outcome.getErrorCode().isEmpty() == (onGap != OnGap.ERROR));
+    }
+
+    @Test
+    void matchesTheChunkedSearchWithOtherOptions() {
+        TableSnapshot table = createTable(3000, _ -> true);
+        SeriesDescriptor key = createKey(table, OnGap.DEFAULT);
+        assertSameOutcomes(table, key.withLastTime(2000 * STEP_MICROS), FitOptions.DEFAULT.withIncludeMean(true));
+        assertSameOutcomes(table, key, FitOptions.DEFAULT.withMethod(FitOptions.Method.ML));
+        assertSameOutcomes(table, key, FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3, 20})
+    void refusesTooFewRowsAsTheChunkedSearchDoes(int rowCount) {
+        TableSnapshot table = createTable(rowCount, _ -> true);
+        List<FitOutcome> outcomes = assertSameOutcomes(table, createKey(table, OnGap.DEFAULT), FitOptions.DEFAULT);
+        assertThat(outcomes.getLast().getErrorCode()).isEqualTo("INVALID_SERIES");
+    }
+
+    @Test
+    void survivesEachPausedWorker() {
+        TableSnapshot table = createTable(2000, _ -> true);
+        SeriesDescriptor key = createKey(table, OnGap.DEFAULT);
+        List<FitOutcome> expected = searchOnWorker(table, key, FitOptions.DEFAULT);
+        for (int workerId = 1; workerId <= WORKER_COUNT; workerId++) {
+            cluster.setPaused(workerId, true);
+            try {
+                assertThat(searchOnWorker(table, key, FitOptions.DEFAULT)).isEqualTo(expected);
+            } finally {
+                cluster.setPaused(workerId, false);
+            }
+        }
+    }
+
+    private static List<FitOutcome> assertSameOutcomes(TableSnapshot table, SeriesDescriptor key, FitOptions options) {
+        List<Order> orders = OrderList.parse(ORDERS);
+        List<FitOutcome> expected = new ArrayList<>();
+        for (Order order : orders) {
+            FitRecorder recorder = new FitRecorder(expected.size(), order);
+            SeriesRequest request = new SeriesRequest(
+                    table,
+                    key.resolveFor(order),
+                    null,
+                    true,
+                    UserIdentity.FIRST_ADMINISTRATOR,
+                    InProcessCluster.TIMEOUT,
+                    _ -> {});
+            try (TableSeries series = provider.open(request)) {
+                expected.add(recorder.createOutcome(StoredFits.toMessage(
+                        new OrderFitter(orders, options).fitOrder(series, series, order, FitListener.NONE))));
+            } catch (ArimadbException e) {
+                expected.add(recorder.createFailure(e));
+            }
+        }
+        assertThat(searchOnWorker(table, key, options)).containsExactlyElementsOf(expected);
+        return expected;
+    }
+
+    /** Returns the outcomes without their passes, whose durations vary. */
+    private static List<FitOutcome> searchOnWorker(TableSnapshot table, SeriesDescriptor key, FitOptions options) {
+        List<Order> orders = OrderList.parse(ORDERS);
+        SearchSpec spec = new SearchSpec(
+                orders, Lists.transform(orders, order -> key.resolveFor(order).toRowOptions()), options);
+        SeriesContext context =
+                new SeriesContext(table, UserIdentity.FIRST_ADMINISTRATOR, InProcessCluster.TIMEOUT, _ -> {});
+        assertThat(client.isShort(table)).isTrue();
+        return client
+                .runSearch(
+                        context,
+                        spec,
+                        1,
+                        IntStream.range(0, orders.size()).boxed().toList())
+                .stream()
+                .map(outcome -> {
+                    StoredFit fit = StoredFits.parseOutcome(outcome);
+                    if (outcome.getErrorCode().isEmpty()) {
+                        assertThat(fit.getPassesList()).isNotEmpty().allMatch(pass -> pass.getChunkCount() == 1);
+                    }
+                    return outcome.toBuilder()
+                            .setResult(fit.toBuilder().clearPasses().build().toByteString())
+                            .build();
+                })
+                .toList();
+    }
+
+    private static SeriesDescriptor createKey(TableSnapshot table, OnGap onGap) {
+        return SeriesDescriptor.of(table.name(), "value").withOnGap(onGap);
+    }
+
+    /** Commits the odd and the even rows apart, so that a task must sort them. A row that is not {@code hasValue} is NULL. */
+    private static TableSnapshot createTable(int rowCount, IntPredicate hasValue) {
+        String name = "t" + cluster.catalog.read().getLogIndex();
+        Random random = new Random(rowCount);
+        List<RowBatch.Builder> batches =
+                List.of(RowBatch.builder(SCHEMA.getColumnTypes()), RowBatch.builder(SCHEMA.getColumnTypes()));
+        double noise = 0;
+        for (int index = 0; index < rowCount; index++) {
+            noise = 0.7 * noise + random.nextGaussian();
+            RowBatch.Builder rows = batches.get(index % 2);
+            rows.appendLong(0, index * STEP_MICROS);
+            if (hasValue.test(index)) {
+                rows.appendDouble(1, 50 + 5 * Math.sin(index * Math.PI / 12) + noise);
+            } else {
+                rows.appendNull(1);
+            }
+            rows.endRow();
+        }
+        try (Transaction transaction = cluster.begin()) {
+            transaction.createTable(name, SCHEMA);
+            transaction.commit();
+        }
+        for (RowBatch.Builder rows : batches) {
+            try (Transaction transaction = cluster.begin()) {
+                transaction.append(name, rows.build());
+                transaction.commit();
+            }
+        }
+        return cluster.catalog.read().getTable(name);
+    }
+}

@@ -1,0 +1,34 @@
+package io.arimadb.model.plan;
+
+import io.arimadb.model.gaps.GridSelection;
+import io.arimadb.model.gaps.GridStatistics;
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.grid.KeySample;
+import io.arimadb.model.readings.KeyRuns;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.SeriesColumns;
+import java.util.Arrays;
+
+/** The readings of a whole series that its {@code plan} keeps: one for each grid time that has one. */
+public record PlannedReadings(Readings readings, SeriesPlan plan) {
+    /** Applies the row options and infers the grid, or throws {@code INVALID_SERIES}. */
+    public static PlannedReadings create(Readings readings, RowOptions options, SeriesColumns columns) {
+        Readings.Selection selection = readings.select(options.firstKey(), options.lastKey(), options.onDuplicate());
+        selection.statistics().check(options.onDuplicate(), columns);
+        Readings rows = selection.readings();
+        KeySample.Reader keyReader = windows -> windows.stream()
+                .map(window -> Arrays.copyOfRange(
+                        rows.keys(), (int) window.firstIndex(), (int) window.firstIndex() + window.length()))
+                .toList();
+        SeriesPlan plan = SeriesPlan.create(selection.statistics(), keyReader, options, columns, null, (grid, fill) -> {
+            GridSelection onGrid = new GridSelection(grid, null, null);
+            return onGrid.isComplete(selection.statistics())
+                    ? GridStatistics.createComplete(selection.statistics())
+                    : onGrid.describeRows(KeyRuns.of(rows), row -> rows.values()[row], fill);
+        });
+        Readings kept = plan.statistics().getOmittedCount() == 0
+                ? rows
+                : new GridSelection(plan.grid(), null, null).selectReadings(rows);
+        return new PlannedReadings(kept, plan);
+    }
+}

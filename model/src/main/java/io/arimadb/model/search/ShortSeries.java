@@ -1,0 +1,90 @@
+package io.arimadb.model.search;
+
+import io.arimadb.common.Memo;
+import io.arimadb.model.gaps.GapFill;
+import io.arimadb.model.gaps.GridSelection;
+import io.arimadb.model.plan.PlannedReadings;
+import io.arimadb.model.plan.PreparedSeries;
+import io.arimadb.model.plan.SeriesPlan;
+import io.arimadb.model.plan.TimedSeries;
+import io.arimadb.model.readings.KeyRuns;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.SeriesRows;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A whole series in this process, with the views that a table of one chunk gives. Thread-safe. */
+public final class ShortSeries implements TimedSeries {
+    /** A filled row's time, its value before and after interleaving, and its mask. */
+    private static final int FILLING_BYTES_PER_ROW = 32;
+
+    private final PlannedReadings planned;
+    private final SearchResources resources;
+    private final Map<GapFill, Memo<SingleChunk>> views = new ConcurrentHashMap<>();
+
+    public ShortSeries(PlannedReadings planned, SearchResources resources) {
+        this.planned = planned;
+        this.resources = resources;
+    }
+
+    @Override
+    public SeriesPlan getPlan() {
+        return planned.plan();
+    }
+
+    @Override
+    public ChunkedSeries getValues() {
+        return getView(GapFill.NONE);
+    }
+
+    @Override
+    public long[] readKeys(long firstRowIndex, int count) {
+        return Arrays.copyOfRange(planned.readings().keys(), (int) firstRowIndex, (int) firstRowIndex + count);
+    }
+
+    @Override
+    public ChunkedSeries markGaps(int period) {
+        return getView(GapFill.createMarking(period));
+    }
+
+    /** Returns the rows that the estimator sees. */
+    SingleChunk getFilledRows() {
+        return getView(getPlan().fill());
+    }
+
+    private SingleChunk getView(GapFill requestedFill) {
+        GapFill fill = hasGaps() ? requestedFill : GapFill.NONE;
+        return views.computeIfAbsent(fill, _ -> new Memo<>()).get(() -> createView(fill));
+    }
+
+    private SingleChunk createView(GapFill fill) {
+        Readings readings = planned.readings();
+        if (fill.equals(GapFill.NONE)) {
+            return SingleChunk.of(SeriesRows.of(Arrays.copyOf(readings.values(), readings.count())), resources);
+        }
+        TimeGrid grid = getPlan().grid();
+        long filledCount = fill.equals(getPlan().fill())
+                ? getPlan().statistics().filledCount()
+                : new GridSelection(grid, null, null)
+                        .describeRows(KeyRuns.of(readings), row -> readings.values()[row], fill)
+                        .filledCount();
+        GapFill.checkFilledCount(
+                filledCount,
+                () -> getPlan()
+                        .columns()
+                        .formatKey(getPlan().statistics().last().key()));
+        long rowCount = readings.count() + filledCount;
+        resources.holdBytes((Double.BYTES + 1) * rowCount);
+        return resources.callWithMemory(
+                "filling gaps",
+                FILLING_BYTES_PER_ROW * rowCount,
+                () -> SingleChunk.of(
+                        fill.kind() == GapFill.Kind.MARK
+                                ? SeriesRows.of(fill.fillGaps(readings, grid).values())
+                                : PreparedSeries.create(planned).rows(),
+                        resources));
+    }
+}

@@ -1,0 +1,98 @@
+package io.arimadb.worker.series;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.common.TimeSlicer;
+import io.arimadb.model.Order;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.search.SearchSpec;
+import io.arimadb.model.search.ShortSearch;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.proto.ActivityRequest;
+import io.arimadb.rpc.proto.ActivityResponse;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.RowSource;
+import io.arimadb.rpc.proto.SeriesServiceGrpc;
+import io.arimadb.rpc.proto.ShortSearchRequest;
+import io.arimadb.rpc.proto.ShortSearchResponse;
+import io.arimadb.rpc.search.FitRecorder;
+import io.arimadb.rpc.search.SeriesMessages;
+import io.arimadb.rpc.search.StoredFits;
+import io.arimadb.worker.chunk.ReadingsReader;
+import io.grpc.stub.StreamObserver;
+import java.util.List;
+
+/** The worker's side of {@code series_tasks.proto}. */
+public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase implements AutoCloseable {
+    private final ReadingsReader reader;
+    private final TimeSlicer slicer;
+    private final MemoryBudget budget;
+    private final int coreCount;
+
+    public SeriesService(ReadingsReader reader, FairExecutor executor, MemoryBudget budget) {
+        this.reader = reader;
+        this.budget = budget;
+        slicer = new TimeSlicer(executor);
+        coreCount = executor.getThreadCount();
+    }
+
+    @Override
+    public void runSearch(ShortSearchRequest request, StreamObserver<ShortSearchResponse> observer) {
+        RpcCalls.respondInterruptibly(
+                observer,
+                () -> ShortSearchResponse.newBuilder()
+                        .addAllOutcomes(fitOrders(request))
+                        .build());
+    }
+
+    @Override
+    public void getActivity(ActivityRequest request, StreamObserver<ActivityResponse> observer) {
+        RpcCalls.respond(
+                observer,
+                () -> ActivityResponse.newBuilder()
+                        .setMarker(slicer.sumProcessorNanos(request.getQueueKey()))
+                        .build());
+    }
+
+    @Override
+    public void close() {
+        slicer.close();
+    }
+
+    private List<FitOutcome> fitOrders(ShortSearchRequest request) {
+        SearchSpec spec = SeriesMessages.toSpec(request.getSpec());
+        RowSource rows = request.getRows();
+        int threadCount = Math.min(coreCount, request.getOrderIndexesCount());
+        long byteCount = ShortSearch.estimateBytes(request.getMaxRowCount(), spec, threadCount);
+        try (TaskResources resources = new TaskResources(budget, reader.reserveMemory(rows, byteCount))) {
+            Readings readings = reader.readRanges(rows, request.getColumns().getValueColumnIndex())
+                    .getFirst();
+            ShortSearch search =
+                    new ShortSearch(readings, SeriesMessages.toColumns(request.getColumns()), spec, resources);
+            return TaskGroup.mapConcurrently(
+                    request.getOrderIndexesList(),
+                    threadCount,
+                    index -> slicer.call(
+                            rows.getQueueKey(),
+                            () -> fitOrder(search, index, spec.orders().get(index))));
+        }
+    }
+
+    /** Throws what the rows do not determine, so that the task is repeated. */
+    private static FitOutcome fitOrder(ShortSearch search, int orderIndex, Order order) {
+        FitRecorder recorder = new FitRecorder(orderIndex, order);
+        try {
+            return recorder.createOutcome(StoredFits.toMessage(search.fitOrder(orderIndex, recorder)));
+        } catch (RuntimeException | Error e) {
+            ArimadbException failure = RpcCalls.toException(e);
+            if (failure.isRetryable() || failure.getCode() == ErrorCode.QUERY_CANCELED) {
+                throw new ArimadbException(
+                        ErrorCode.UNAVAILABLE, "the worker has stopped the search: " + failure.getMessage(), e);
+            }
+            return recorder.createFailure(e);
+        }
+    }
+}
