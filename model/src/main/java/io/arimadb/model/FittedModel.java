@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
  * @param passCount the passes that evaluated the objective on the rows
  * @param lastValues the last {@link Order#getConditioningRowCount} values of the series, oldest first
  * @param lastResiduals the last {@link Order#getMaLag} residuals, oldest first
+ * @param regression if it has coefficients, the other components describe its errors
  */
 public record FittedModel(
         Order order,
@@ -25,7 +26,33 @@ public record FittedModel(
         int iterationCount,
         int passCount,
         double[] lastValues,
-        double[] lastResiduals) {
+        double[] lastResiduals,
+        RegressionEstimate regression) {
+    /** Creates a model without regressors. */
+    public FittedModel(
+            Order order,
+            double[] coefficients,
+            double[] standardErrors,
+            long rowCount,
+            FitSums sums,
+            boolean atBoundary,
+            int iterationCount,
+            int passCount,
+            double[] lastValues,
+            double[] lastResiduals) {
+        this(
+                order,
+                coefficients,
+                standardErrors,
+                rowCount,
+                sums,
+                atBoundary,
+                iterationCount,
+                passCount,
+                lastValues,
+                lastResiduals,
+                RegressionEstimate.NONE);
+    }
 
     /** Creates the model of a conditional sum of squares on rows without gaps. */
     public FittedModel(
@@ -68,7 +95,24 @@ public record FittedModel(
                 iterationCount,
                 passCount,
                 lastValues,
-                lastResiduals);
+                lastResiduals,
+                regression);
+    }
+
+    /** Returns this model for the errors of {@code estimate}, which end with {@code errorValues} and {@code errorResiduals}. */
+    public FittedModel withRegression(RegressionEstimate estimate, double[] errorValues, double[] errorResiduals) {
+        return new FittedModel(
+                order,
+                coefficients,
+                standardErrors,
+                rowCount,
+                sums,
+                atBoundary,
+                iterationCount,
+                passCount,
+                errorValues,
+                errorResiduals,
+                estimate);
     }
 
     /**
@@ -137,9 +181,9 @@ public record FittedModel(
         return sums.getLogLikelihood();
     }
 
-    /** Returns the number of coefficients, the mean included, plus 1 for the residual variance, as R counts it. */
+    /** Returns the number of coefficients, the mean and the regressors included, plus 1 for the residual variance, as R counts it. */
     public int getParameterCount() {
-        return coefficients.length + 1;
+        return coefficients.length + regression.coefficients().length + 1;
     }
 
     public double getAic() {

@@ -20,6 +20,7 @@ import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.readings.TestReadings;
+import io.arimadb.model.regression.RegressionCase;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.summary.Differencing;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import org.hipparchus.util.MathArrays;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -213,6 +215,62 @@ class RComparisonTest {
         assertThat(extractColumn(
                         Correlogram.ofSeries(series, Order.parse("(0,1,0)(0,1,0)[7]"), 400), CorrelogramLag::acf))
                 .containsExactly(expected.get(2), within(1e-9));
+    }
+
+    /** With missing readings, R's CSS is undefined, so both maximize the exact likelihood. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "(2,0,1)            | c(2, 0, 1) | c(0, 0, 0) | CSS | 0",
+                "(1,1,2)            | c(1, 1, 2) | c(0, 0, 0) | CSS | 0",
+                "(1,0,1)(0,1,1)[7]  | c(1, 0, 1) | c(0, 1, 1) | CSS | 0",
+                "(2,0,1)            | c(2, 0, 1) | c(0, 0, 0) | ML  | 40",
+                "(1,0,1)(1,0,0)[7]  | c(1, 0, 1) | c(1, 0, 0) | ML  | 40"
+            })
+    void regressionMatchesXreg(String text, String plain, String seasonal, FitOptions.Method method, int gapCount)
+            throws Exception {
+        Order order = Order.parse(text);
+        double[] errors = TestSeries.removeRuns(RegressionCase.simulateErrors(order, 1500), gapCount, 3, 1);
+        RegressionCase data = RegressionCase.simulate(errors, "24:1");
+        FittedModel model = data.fitChunked(text, FitOptions.DEFAULT.withMethod(method), 3);
+        List<double[]> expected = runR(
+                Doubles.concat(
+                        data.readings(),
+                        data.regressors().get(0),
+                        data.regressors().get(1)),
+                """
+                columns <- matrix(x, ncol = 3)
+                angles <- 2 * pi * (seq_len(nrow(columns)) - 1) / 24
+                fit_arima <- function(...) arima(columns[, 1], %s, list(order = %s, period = 7), method = "%s", transform.pars = FALSE,
+                                                 xreg = cbind(columns[, -1], sin(angles), cos(angles)), ...)
+                # R rotates the regressors, but not their initial values.
+                start <- c(%s, rep(NA, %d))
+                fit <- fit_arima(init = start, optim.control = list(reltol = 1e-15, ndeps = rep(1e-4, length(start)), maxit = 1000))
+                print_row(coef(fit))
+                print_row(sqrt(diag(fit$var.coef)))
+                print_row(c(fit$sigma2, fit$loglik))
+                """.formatted(
+                                plain,
+                                seasonal,
+                                method,
+                                Doubles.join(
+                                        ", ",
+                                        MathArrays.scale(
+                                                0.9, Arrays.copyOf(model.coefficients(), order.getCoefficientCount()))),
+                                model.hasMean() ? 5 : 4));
+
+        assertThat(RegressionCase.listCoefficients(model)).containsExactly(expected.get(0), within(1e-5));
+        assertRelativelyClose(
+                "standard errors",
+                Doubles.concat(model.standardErrors(), model.regression().standardErrors()),
+                expected.get(1),
+                1e-3);
+        assertRelativelyClose(
+                "likelihood",
+                new double[] {model.getResidualVariance(), model.getLogLikelihood()},
+                expected.get(2),
+                1e-7);
     }
 
     /** Removes every 20th reading, a long run, and a short run just before the last reading. */

@@ -114,7 +114,7 @@ final class CssEstimator {
      *
      * @param chunks the same values, from {@link LocalSeries#ofChunks}
      */
-    FittedModel fitOrderSequentially(MemorySegment values, LocalSeries chunks, Order order) {
+    FittedModel fitOrderSequentially(MemorySegment values, ChunkedSeries chunks, Order order) {
         ChunkedSeries reference = ReferenceSeries.of(chunks);
         SummaryLevels levels = summarizeSeries(reference, order);
         RowIteration iteration = new RowIteration(

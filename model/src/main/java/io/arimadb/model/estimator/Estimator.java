@@ -6,6 +6,7 @@ import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.regression.RegressionSeries;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
@@ -21,11 +22,13 @@ public final class Estimator {
     private final FitOptions options;
     private final CssEstimator cssEstimator;
     private final LikelihoodEstimator likelihoodEstimator;
+    private final RegressionEstimator regressionEstimator;
 
     public Estimator(FitOptions options) {
         this.options = options;
         cssEstimator = new CssEstimator(options);
         likelihoodEstimator = new LikelihoodEstimator(options);
+        regressionEstimator = new RegressionEstimator(options);
     }
 
     /** Bounds what one thread's optimizer holds between steps: about twelve Hessians with an object for each element. */
@@ -61,9 +64,19 @@ public final class Estimator {
      *
      * @param chunks the same values with their mask, from {@link LocalSeries#ofChunks}
      */
-    public FittedModel fitOrderSequentially(MemorySegment values, LocalSeries chunks, Order order) {
+    public FittedModel fitOrderSequentially(MemorySegment values, ChunkedSeries chunks, Order order) {
         return options.isSumOfSquares(chunks.getFilledRowCount())
                 ? cssEstimator.fitOrderSequentially(values, chunks, order)
                 : likelihoodEstimator.fitOrderSequentially(chunks, order);
+    }
+
+    /** Fits a regression whose errors have {@code order}, where the chunks are stored. */
+    public FittedModel fitRegression(RegressionSeries series, Order order, FitListener listener) {
+        return regressionEstimator.fitOrder(series, order, listener, false);
+    }
+
+    /** As {@link #fitRegression}, and ends with scalar passes over all rows on one thread. */
+    public FittedModel fitRegressionSequentially(RegressionSeries series, Order order) {
+        return regressionEstimator.fitOrder(series, order, FitListener.NONE, true);
     }
 }

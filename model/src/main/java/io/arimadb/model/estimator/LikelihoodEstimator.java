@@ -38,13 +38,16 @@ final class LikelihoodEstimator {
     FittedModel fitOrder(ChunkedSeries series, Order order, FitListener listener) {
         listener.onPhase(FitPhase.SUMMARIZING);
         ChunkedSeries reference = ReferenceSeries.of(series);
-        SummaryLevels levels = summarizeSeries(reference, order);
-        LikelihoodIteration iteration =
-                Likelihoods.createChunkedIteration(series, order, options, levels.getTransform(), listener);
+        SummaryLevels levels = summarizeSeries(reference, order, options);
+        LikelihoodIteration iteration = Likelihoods.createIteration(
+                passes -> Likelihoods.createChunked(series, order, options, passes),
+                order,
+                levels.getTransform(),
+                listener);
         if (reference instanceof ReferenceSeries) {
             Maximum maximum = search.findMaximum(reference, order, FitListener.NONE);
             listener.onPhase(FitPhase.ITERATING);
-            return createModel(reference, order, levels, maximum.confirmWith(iteration));
+            return createModel(reference, order, options, levels, maximum.confirmWith(iteration));
         }
         Maximum maximum = search.findMaximum(series, order, listener);
         if (maximum.listener() != listener) {
@@ -52,19 +55,22 @@ final class LikelihoodEstimator {
             listener.onPhase(FitPhase.ITERATING);
             maximum.confirmWith(iteration);
         }
-        return createModel(series, order, levels, maximum);
+        return createModel(series, order, options, levels, maximum);
     }
 
     FittedModel fitOrderSequentially(ChunkedSeries series, Order order) {
         ChunkedSeries reference = ReferenceSeries.of(series);
-        SummaryLevels levels = summarizeSeries(reference, order);
-        LikelihoodIteration iteration =
-                Likelihoods.createSequentialIteration(series, order, options, levels.getTransform());
+        SummaryLevels levels = summarizeSeries(reference, order, options);
+        LikelihoodIteration iteration = Likelihoods.createIteration(
+                _ -> Likelihoods.createSequential(series, order, options),
+                order,
+                levels.getTransform(),
+                FitListener.NONE);
         Maximum maximum = search.findMaximum(reference, order, FitListener.NONE);
-        return createModel(reference, order, levels, maximum.confirmWith(iteration));
+        return createModel(reference, order, options, levels, maximum.confirmWith(iteration));
     }
 
-    private SummaryLevels summarizeSeries(ChunkedSeries series, Order order) {
+    static SummaryLevels summarizeSeries(ChunkedSeries series, Order order, FitOptions options) {
         ModelSpec spec = options.getSpec(order);
         int lagRowCount = Likelihoods.getSpec(order, options).getLagRowCount(true);
         int longestLag = Math.max(order.getArLag(), order.getMaLag());
@@ -83,7 +89,8 @@ final class LikelihoodEstimator {
         return levels;
     }
 
-    private FittedModel createModel(ChunkedSeries series, Order order, SummaryLevels levels, Maximum maximum) {
+    static FittedModel createModel(
+            ChunkedSeries series, Order order, FitOptions options, SummaryLevels levels, Maximum maximum) {
         Result end = maximum.end();
         LikelihoodSums sums = end.sums();
         long readingCount = series.getRowCount() - series.getFilledRowCount();
@@ -102,7 +109,7 @@ final class LikelihoodEstimator {
         if (end.outcome() == Outcome.FAILED) {
             throw SeriesChecks.createConvergenceFailure(order);
         }
-        long observationCount = sums.residualCount() + countArLagReadings(series, order);
+        long observationCount = sums.residualCount() + countArLagReadings(series, order, options);
         return new FittedModel(
                 order,
                 end.coefficients(),
@@ -117,7 +124,7 @@ final class LikelihoodEstimator {
     }
 
     /** Returns the readings that a stationary start would add to the likelihood. */
-    private int countArLagReadings(ChunkedSeries series, Order order) {
+    private static int countArLagReadings(ChunkedSeries series, Order order, FitOptions options) {
         int rowCount = Likelihoods.getSpec(order, options).getLagRowCount(true) - order.getDifferencingLag();
         return rowCount == 0 ? 0 : rowCount - series.readRows(0, rowCount).countFilledRows();
     }

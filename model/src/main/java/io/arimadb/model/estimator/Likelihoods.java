@@ -3,7 +3,9 @@ package io.arimadb.model.estimator;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
+import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.ChunkedFilter;
 import io.arimadb.model.likelihood.filter.SequentialFilter;
@@ -11,6 +13,7 @@ import io.arimadb.model.likelihood.solver.GapSolver;
 import io.arimadb.model.optimizer.LikelihoodIteration;
 import io.arimadb.model.optimizer.ParameterTransform;
 import io.arimadb.model.series.ChunkedSeries;
+import java.util.function.Function;
 
 /** Selects the evaluator of an order's likelihood. */
 final class Likelihoods {
@@ -20,26 +23,24 @@ final class Likelihoods {
         return new LikelihoodSpec(order, options.hasStationaryStart());
     }
 
-    static LikelihoodIteration createChunkedIteration(
-            ChunkedSeries series, Order order, FitOptions options, ParameterTransform transform, FitListener listener) {
+    static Likelihood createChunked(ChunkedSeries series, Order order, FitOptions options, PassListener passes) {
         LikelihoodSpec spec = getSpec(order, options);
-        return new LikelihoodIteration(
-                passes -> order.isSeasonal()
-                        ? GapSolver.createChunked(series, spec, options, passes)
-                        : new ChunkedFilter(series, spec, options, passes),
-                transform,
-                getMaxPrecision(order),
-                listener);
+        return order.isSeasonal()
+                ? GapSolver.createChunked(series, spec, options, passes)
+                : new ChunkedFilter(series, spec, options, passes);
     }
 
-    static LikelihoodIteration createSequentialIteration(
-            ChunkedSeries series, Order order, FitOptions options, ParameterTransform transform) {
+    static Likelihood createSequential(ChunkedSeries series, Order order, FitOptions options) {
         LikelihoodSpec spec = getSpec(order, options);
-        return new LikelihoodIteration(
-                _ -> order.isSeasonal() ? GapSolver.createSequential(series, spec) : new SequentialFilter(series, spec),
-                transform,
-                getMaxPrecision(order),
-                FitListener.NONE);
+        return order.isSeasonal() ? GapSolver.createSequential(series, spec) : new SequentialFilter(series, spec);
+    }
+
+    static LikelihoodIteration createIteration(
+            Function<PassListener, Likelihood> factory,
+            Order order,
+            ParameterTransform transform,
+            FitListener listener) {
+        return new LikelihoodIteration(factory, transform, getMaxPrecision(order), listener);
     }
 
     /** The gap solver has no compensated form, and the filter that replaces it takes milliseconds a row for a weekly order. */

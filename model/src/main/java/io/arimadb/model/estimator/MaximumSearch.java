@@ -8,7 +8,9 @@ import io.arimadb.model.FitPhase;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.estimator.CssEstimator.Plan;
+import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.optimizer.LikelihoodIteration;
 import io.arimadb.model.optimizer.LikelihoodIteration.Outcome;
 import io.arimadb.model.optimizer.LikelihoodIteration.Result;
@@ -26,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 
 /**
  * Chooses the local maximum of a likelihood. The first run starts at the CSS minimum of the filled series. The result is a function
@@ -66,10 +69,28 @@ final class MaximumSearch {
 
     /** {@code listener} receives the passes unless an earlier call has found this maximum. */
     Maximum findMaximum(ChunkedSeries series, Order order, FitListener listener) {
-        return maxima.computeIfAbsent(order, _ -> new Memo<>()).get(() -> searchMaximum(series, order, listener));
+        return findMaximum(
+                series,
+                order,
+                listener,
+                (nested, passes) -> Likelihoods.createChunked(series, nested, options, passes));
     }
 
-    private Maximum searchMaximum(ChunkedSeries series, Order order, FitListener listener) {
+    /** As above for the likelihoods of {@code factory}, to which {@code series} gives only the starts and the coordinates. */
+    Maximum findMaximum(
+            ChunkedSeries series,
+            Order order,
+            FitListener listener,
+            BiFunction<Order, PassListener, Likelihood> factory) {
+        return maxima.computeIfAbsent(order, _ -> new Memo<>())
+                .get(() -> searchMaximum(series, order, listener, factory));
+    }
+
+    private Maximum searchMaximum(
+            ChunkedSeries series,
+            Order order,
+            FitListener listener,
+            BiFunction<Order, PassListener, Likelihood> factory) {
         ModelSpec spec = options.getSpec(order);
         SummaryLevels levels = new SummaryLevels(series, spec);
         Start zero = Start.ofZero(spec.getCoefficientCount());
@@ -77,13 +98,13 @@ final class MaximumSearch {
                 ? new Plan(new Starts(List.of(zero), null), Map.of(), Map.of())
                 : filledSeriesEstimator.explorePlan(series, order);
         listener.onPhase(FitPhase.ITERATING);
-        LikelihoodIteration iteration =
-                Likelihoods.createChunkedIteration(series, order, options, levels.getTransform(), listener);
+        LikelihoodIteration iteration = Likelihoods.createIteration(
+                passes -> factory.apply(order, passes), order, levels.getTransform(), listener);
         Start first = plan.starts().candidates().getFirst();
         Result best = iterateFrom(first, iteration, levels);
         Map<Order, Integer> passCounts = new HashMap<>();
         for (Order nested : listCompetingOrders(order, plan, best, series.getRowCount())) {
-            Maximum maximum = findMaximum(series, nested, FitListener.NONE);
+            Maximum maximum = findMaximum(series, nested, FitListener.NONE, factory);
             passCounts.putAll(maximum.passCounts);
             if (maximum.end.outcome() != Outcome.FAILED && !isMeasurablyBetter(best, maximum.end)) {
                 double[] point = NestedOrders.embedPoint(maximum.end.point(), nested, order);

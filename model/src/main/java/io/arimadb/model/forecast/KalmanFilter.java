@@ -10,6 +10,7 @@ import io.arimadb.model.series.GapRule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.numbers.core.DD;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +102,13 @@ final class KalmanFilter {
         return filter;
     }
 
+    /** Starts stationary if {@code stationaryRow} is present, and otherwise conditional. */
+    static KalmanFilter startSegment(ModelEquation equation, double[] values, Optional<DD[]> stationaryRow) {
+        return stationaryRow
+                .map(firstRow -> startStationary(equation, values, firstRow))
+                .orElseGet(() -> startConditional(equation, values));
+    }
+
     static boolean canSkipRows(ModelEquation equation) {
         return equation.getStateLength() <= MAX_SKIPPING_STATE_LENGTH;
     }
@@ -158,6 +166,22 @@ final class KalmanFilter {
         covariance.compactColumns(maxRank, workLimited);
         lastVariance = variance;
         return (value - prediction) / Math.sqrt(variance);
+    }
+
+    /** Returns whether the state has no error, so that a reading only advances the recurrence. */
+    boolean isStateKnown() {
+        return startCovariance == null && covariance.getColumns().isEmpty();
+    }
+
+    /**
+     * Discards the state, and moves past a reading. Returns what a prediction error of 1 adds to each element of the state, beyond the
+     * terms of the recurrence. The equation must have no mean.
+     */
+    double[] consumeUnitError() {
+        Arrays.fill(state, 0);
+        consumeValue(1);
+        addTerms(state, -1, -1);
+        return unroll(state, state.length);
     }
 
     /** Returns the variance of the last prediction error of {@link #consumeValue}. */
@@ -224,7 +248,7 @@ final class KalmanFilter {
     }
 
     /** Returns the state, with the intercept, after the lag rows of a stationary start whose differences have {@code mean}. */
-    private double[] predictFromLags(double[] lags, double mean) {
+    double[] predictFromLags(double[] lags, double mean) {
         SparsePolynomial differencing = new SparsePolynomial(LagPolynomials.expandDifferencing(equation.order()));
         SparsePolynomial ar = new SparsePolynomial(LagPolynomials.expandAr(equation.order(), equation.coefficients()));
         double[] padded = Arrays.copyOf(lags, lags.length + state.length);
@@ -236,7 +260,7 @@ final class KalmanFilter {
     }
 
     /** Returns the first {@code count} values with a straight line across each gap. The first value must be a reading. */
-    private static double[] interpolateLags(double[] values, int count) {
+    static double[] interpolateLags(double[] values, int count) {
         double[] lines = values.clone();
         for (int start = 1, end = 1; start < count; start = ++end) {
             while (end < values.length && Double.isNaN(values[end])) {

@@ -147,9 +147,7 @@ final class SegmentFilter {
     }
 
     private void startFilter(double[] rows) {
-        filter = findStationaryRow()
-                .map(firstRow -> KalmanFilter.startStationary(equation, rows, firstRow))
-                .orElseGet(() -> KalmanFilter.startConditional(equation, rows));
+        filter = KalmanFilter.startSegment(equation, rows, findStationaryRow());
         filter.limitWork(operationCount, remainingRowCount);
         pendingRows.clear();
         for (int row = countLagRows(); row < rows.length; row++) {

@@ -2,6 +2,7 @@ package io.arimadb.model.grid;
 
 import com.google.common.primitives.Longs;
 import io.arimadb.model.readings.Readings;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -23,6 +24,13 @@ public record KeySample(List<long[]> windows) {
     public interface Reader {
         /** Returns the keys of each of the ascending, disjoint {@code windows}. */
         List<long[]> readKeys(List<Window> windows);
+
+        static Reader ofKeys(long[] keys) {
+            return windows -> windows.stream()
+                    .map(window -> Arrays.copyOfRange(
+                            keys, (int) window.firstIndex(), (int) window.firstIndex() + window.length()))
+                    .toList();
+        }
     }
 
     static List<Window> chooseWindows(long rowCount) {

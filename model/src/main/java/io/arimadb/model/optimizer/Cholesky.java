@@ -54,14 +54,25 @@ final class Cholesky {
         return solution;
     }
 
+    /** Returns a column of {@code L^-T D^-1/2}. The outer products of these columns add up to the inverse of a positive definite matrix. */
+    DD[] computeInverseFactor(int column) {
+        return DoubleDoubles.scaleVector(computeConjugateDirection(column), factors[column][column].sqrt());
+    }
+
     /** Returns an upper bound, at most 0, on the lowest eigenvalue of a matrix that is not positive definite. */
     double boundLowestEigenvalue() {
-        DD[] direction = DoubleDoubles.createZeros(positivePivotCount + 1);
-        direction[positivePivotCount] = DD.ONE;
-        for (int i = positivePivotCount - 1; i >= 0; i--) {
+        DD[] direction = computeConjugateDirection(positivePivotCount);
+        return lastPivot / computeDot(direction, direction).hi();
+    }
+
+    /** Returns a column of {@code L^-T}, up to its diagonal element. */
+    private DD[] computeConjugateDirection(int column) {
+        DD[] direction = DoubleDoubles.createZeros(column + 1);
+        direction[column] = DD.ONE;
+        for (int i = column - 1; i >= 0; i--) {
             direction[i] =
                     computeDot(factors[i], direction, i + 1, direction.length).negate();
         }
-        return lastPivot / computeDot(direction, direction).hi();
+        return direction;
     }
 }

@@ -51,6 +51,11 @@ public record GapRule(int maxShortLength, int period) {
         return minCount + Math.floorMod(missingCount - minCount, period);
     }
 
+    /** Returns a bound on {@link #getRowCount}. */
+    public int getMaxRowCount() {
+        return Math.max(maxShortLength, MAX_SHORT_LENGTH + period);
+    }
+
     /** Returns the rows for {@code readings}, which has NaN for each missing reading, but not at either end. */
     public SeriesRows fillGaps(double[] readings) {
         double[] values = new double[readings.length];

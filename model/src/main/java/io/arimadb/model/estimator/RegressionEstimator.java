@@ -1,0 +1,174 @@
+package io.arimadb.model.estimator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.common.Memo;
+import io.arimadb.model.Arguments;
+import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FitPhase;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.ModelSpec;
+import io.arimadb.model.Order;
+import io.arimadb.model.RegressionEstimate;
+import io.arimadb.model.estimator.MaximumSearch.Maximum;
+import io.arimadb.model.iteration.ChunkedObjective;
+import io.arimadb.model.iteration.Objective;
+import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.iteration.SequentialObjective;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.likelihood.Likelihood;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.optimizer.LikelihoodIteration;
+import io.arimadb.model.optimizer.StandardErrors;
+import io.arimadb.model.regression.ErrorSeries;
+import io.arimadb.model.regression.LeastSquares;
+import io.arimadb.model.regression.ProfileLikelihood;
+import io.arimadb.model.regression.RegressionSeries;
+import io.arimadb.model.regression.RegressionSpec;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.ReferenceSeries;
+import io.arimadb.model.start.SummaryLevels;
+import io.arimadb.model.summary.Residuals;
+import java.lang.foreign.MemorySegment;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.DoubleStream;
+import org.apache.commons.numbers.core.DD;
+
+/**
+ * Fits regressions with ARIMA errors (docs/regressors.md). Least squares gives a first series of errors, whose estimate starts a
+ * {@link MaximumSearch} on the {@link ProfileLikelihood}. Both run on the reference chunks, and other chunks confirm the end.
+ *
+ * <p>An instance serves the orders of one search on one series. Thread-safe.
+ */
+final class RegressionEstimator {
+    /** What the orders with one differencing share. {@code coefficients} are those of least squares. */
+    private record Pilot(double[] coefficients, MaximumSearch search, Estimator estimator) {}
+
+    private final FitOptions options;
+    private final Map<ModelSpec, Memo<Pilot>> pilots = new ConcurrentHashMap<>();
+
+    RegressionEstimator(FitOptions options) {
+        this.options = options;
+    }
+
+    /** @param isSequential whether the fit ends with scalar passes over all rows on the calling thread */
+    FittedModel fitOrder(RegressionSeries series, Order order, FitListener listener, boolean isSequential) {
+        listener.onPhase(FitPhase.SUMMARIZING);
+        int termCount = series.spec().listTermNames().size();
+        ChunkedSeries rows = series.rows();
+        Arguments.checkRowCount(
+                "order %s with %d regressors".formatted(order, termCount),
+                rows.getRowCount() - rows.getFilledRowCount(),
+                order.getConditioningRowCount() + options.getSpec(order).getCoefficientCount() + termCount + 1L);
+        series.checkReadings(Long.MAX_VALUE);
+        RegressionSeries reference = series.withRows(ReferenceSeries.of(rows));
+        ModelSpec differencing = LeastSquares.removeArmaTerms(options.getSpec(order));
+        Pilot pilot = pilots.computeIfAbsent(differencing, _ -> new Memo<>())
+                .get(() -> new Pilot(
+                        LeastSquares.estimateCoefficients(reference, differencing),
+                        new MaximumSearch(options),
+                        new Estimator(options)));
+        if (termCount > 0 && series.spec().method() == RegressionSpec.Method.JOINT) {
+            return fitJointly(series, reference, order, pilot, listener, isSequential);
+        }
+        ErrorSeries errors = series.getErrors(pilot.coefficients, order);
+        FittedModel model = isSequential
+                ? pilot.estimator.fitOrderSequentially(readAllValues(errors), errors, order)
+                : pilot.estimator.fitOrder(errors, order, listener);
+        // The standard errors of least squares assume uncorrelated errors.
+        double[] standardErrors =
+                DoubleStream.generate(() -> Double.NaN).limit(termCount).toArray();
+        return model.withRegression(
+                new RegressionEstimate(pilot.coefficients, standardErrors), model.lastValues(), model.lastResiduals());
+    }
+
+    private FittedModel fitJointly(
+            RegressionSeries series,
+            RegressionSeries reference,
+            Order order,
+            Pilot pilot,
+            FitListener listener,
+            boolean isSequential) {
+        ErrorSeries pilotErrors = reference.getErrors(pilot.coefficients, order);
+        SummaryLevels levels = LikelihoodEstimator.summarizeSeries(pilotErrors, order, options);
+        boolean hasReferenceChunks = !isSequential && !(reference.rows() instanceof ReferenceSeries);
+        Maximum maximum = pilot.search.findMaximum(
+                pilotErrors,
+                order,
+                hasReferenceChunks ? listener : FitListener.NONE,
+                (nested, passes) -> createProfile(reference, nested, pilot, passes, false));
+        AtomicReference<ProfileLikelihood> profile = new AtomicReference<>();
+        LikelihoodIteration iteration = Likelihoods.createIteration(
+                passes -> profile.updateAndGet(_ -> createProfile(series, order, pilot, passes, isSequential)),
+                order,
+                levels.getTransform(),
+                listener);
+        listener.onPhase(FitPhase.ITERATING);
+        // The evaluation also solves for the regressors' coefficients at the end of the search.
+        Maximum confirmed = maximum.confirmWith(iteration);
+        Maximum result = hasReferenceChunks ? maximum : confirmed;
+        FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, levels, result);
+        RegressionEstimate estimate = requireNonNull(profile.get())
+                .estimateRegression(
+                        model.coefficients(),
+                        StandardErrors.factorCovariance(
+                                result.end().expansion(), model.sums().observationCount()),
+                        model.sums());
+        return addRegression(model, estimate, series.getErrors(estimate.coefficients(), order));
+    }
+
+    /** Replaces the last values and residuals of {@code model} by those of {@code errors}. */
+    private FittedModel addRegression(FittedModel model, RegressionEstimate estimate, ErrorSeries errors) {
+        long rowCount = errors.getRowCount();
+        int valueCount = model.order().getConditioningRowCount();
+        int residualCount = model.order().getMaLag();
+        return model.withRegression(
+                estimate,
+                errors.readValues(rowCount - valueCount, valueCount),
+                residualCount > 0 && options.isSumOfSquares(errors.getFilledRowCount())
+                        ? new Residuals(model, errors).readValues(rowCount - residualCount, residualCount)
+                        : model.lastResiduals());
+    }
+
+    private ProfileLikelihood createProfile(
+            RegressionSeries series, Order order, Pilot pilot, PassListener passes, boolean isSequential) {
+        return new ProfileLikelihood(
+                series,
+                Likelihoods.getSpec(order, options),
+                pilot.coefficients,
+                errors -> createEvaluator(errors, order, passes, isSequential),
+                isSequential);
+    }
+
+    private Likelihood createEvaluator(ChunkedSeries errors, Order order, PassListener passes, boolean isSequential) {
+        if (!options.isSumOfSquares(errors.getFilledRowCount())) {
+            return isSequential
+                    ? Likelihoods.createSequential(errors, order, options)
+                    : Likelihoods.createChunked(errors, order, options, passes);
+        }
+        Objective objective = isSequential
+                ? new SequentialObjective(readAllValues(errors), order)
+                : new ChunkedObjective(errors, order, options, passes);
+        long residualCount = errors.getRowCount() - order.getConditioningRowCount();
+        return (candidates, precision) -> candidates.stream()
+                .map(coefficients -> objective.evaluate(coefficients, DerivativeOrder.GRADIENT, precision))
+                .map(evaluation -> new LikelihoodSums(
+                        evaluation.preciseSse(),
+                        DD.ZERO,
+                        residualCount,
+                        evaluation.preciseGradient(),
+                        DoubleDoubles.createZeros(evaluation.preciseGradient().length),
+                        evaluation.boundaryMismatch(),
+                        precision,
+                        0))
+                .toList();
+    }
+
+    private static MemorySegment readAllValues(ChunkedSeries series) {
+        return MemorySegment.ofArray(series.readValues(0, Math.toIntExact(series.getRowCount())));
+    }
+}

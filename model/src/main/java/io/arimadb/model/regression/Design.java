@@ -1,0 +1,73 @@
+package io.arimadb.model.regression;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.model.Transform;
+import io.arimadb.model.readings.TimeGrid;
+import java.time.ZoneId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the response and the regressors of a <em>regression series</em>. The columns of such a series are the values, the times as
+ * {@link #toTime} gives them, and the regressors that the source table stores.
+ *
+ * @param storedColumnCount the regressors among the columns of the series; 0 if there is a {@code table}
+ * @param grid its intervals are the unit of the Fourier periods
+ * @param zone the clock of the Fourier terms
+ */
+public record Design(
+        Transform transform,
+        int storedColumnCount,
+        @Nullable RegressorTable table,
+        FourierTerms fourier,
+        TimeGrid grid,
+        ZoneId zone) {
+    public static final int TIME_COLUMN = 1;
+    public static final int FIRST_STORED_COLUMN = 2;
+
+    /** {@code table} has the columns of {@code spec}, or is null if the series has them. */
+    public static Design of(RegressionSpec spec, @Nullable RegressorTable table, TimeGrid grid, ZoneId zone) {
+        if (grid.kind() == TimeGrid.Kind.NONE && !spec.fourier().seasons().isEmpty()) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_SERIES,
+                    "the periods of fourier count intervals, but the times have no regular interval; set time_interval");
+        }
+        return new Design(
+                spec.transform(), table == null ? spec.columnNames().size() : 0, table, spec.fourier(), grid, zone);
+    }
+
+    /** Returns {@code key} as a value of the time column. */
+    public static double toTime(long key) {
+        double time = (double) key;
+        if ((long) time != key) {
+            throw new ArimadbException(
+                    ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                    "regressors, fourier and transform need times of at most 53 significant bits, but one has the key %d; store the times in a coarser unit"
+                            .formatted(key));
+        }
+        return time;
+    }
+
+    /** Returns the number of regressors that are not Fourier terms. */
+    int getColumnCount() {
+        return table == null ? storedColumnCount : table.columnCount();
+    }
+
+    int countTerms() {
+        return getColumnCount() + fourier.listTerms().size();
+    }
+
+    int getSeriesColumnCount() {
+        return FIRST_STORED_COLUMN + storedColumnCount;
+    }
+
+    Design withTable(RegressorTable value) {
+        return new Design(transform, storedColumnCount, value, fourier, grid, zone);
+    }
+
+    /** Returns a bound on the heap that a {@link DesignReader} takes, with the table. */
+    long estimateBytes() {
+        long tableLength = table == null ? 0 : table.cells().length;
+        return Double.BYTES * (tableLength + 2L * fourier.seasons().size() * FourierValues.MAX_CACHED_VALUE_COUNT);
+    }
+}

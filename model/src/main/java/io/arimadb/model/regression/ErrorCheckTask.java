@@ -1,0 +1,47 @@
+package io.arimadb.model.regression;
+
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.SeriesRows;
+import io.arimadb.model.series.TaskInput;
+import io.arimadb.model.series.TaskResult;
+import io.arimadb.model.series.TaskSize;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Outputs, for each chunk of a regression series: its first row whose error is not finite, or -1; its first time; and its last time. */
+public record ErrorCheckTask(RegressionErrors errors) implements ChunkTask {
+    static final int INVALID_ROW = 0;
+    static final int FIRST_TIME = 1;
+    static final int LAST_TIME = 2;
+
+    @Override
+    public int historyLength() {
+        return 0;
+    }
+
+    @Override
+    public TaskSize estimateSize(int chunkCount, int rowCount) {
+        long tileBytes = (long) Double.BYTES * errors.design().getSeriesColumnCount() * DesignReader.TILE_ROW_COUNT;
+        return new TaskSize(
+                0,
+                3L * Double.BYTES * chunkCount,
+                errors.design().estimateBytes() + tileBytes + 2L * SeriesRows.BYTES_PER_ROW * rowCount);
+    }
+
+    @Override
+    public TaskResult execute(ChunkValues chunk, TaskInput input) {
+        double[] values = errors.computeErrors(SeriesRows.EMPTY, chunk).values();
+        int invalidRow = IntStream.range(0, values.length)
+                .filter(row -> !Double.isFinite(values[row]))
+                .findFirst()
+                .orElse(-1);
+        return new TaskResult(new double[0], List.of(new double[] {
+            invalidRow, readTime(chunk, 0), readTime(chunk, values.length - 1)
+        }));
+    }
+
+    private static double readTime(ChunkValues chunk, int row) {
+        return chunk.readRows(row, 1).columns().get(Design.TIME_COLUMN)[0];
+    }
+}

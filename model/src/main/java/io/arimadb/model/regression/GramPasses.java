@@ -1,0 +1,94 @@
+package io.arimadb.model.regression;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.model.forecast.ColumnFilter;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.GapRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** Computes the {@link GramMatrix} of one order on a regression series. */
+record GramPasses(RegressionSeries series, LikelihoodSpec spec) {
+    /** The most rows that one thread reads, where the chunks cannot start their own filters. */
+    private static final long MAX_SEQUENTIAL_ROW_COUNT = 1 << 24;
+
+    /** With a longer history for each row of a chunk, one thread does less work than the chunks. */
+    private static final int MAX_HISTORY_RATIO = 16;
+
+    /** Takes the arguments of a {@link GramTask}. Runs on the chunks, unless the filter depends on too many earlier rows. */
+    GramMatrix computeMatrix(double[] armaCoefficients, double[] coefficients, boolean hasConstant) {
+        ChunkedSeries rows = series.rows();
+        int historyLength = rows.getChunkCount() == 1 ? 0 : computeHistoryLength(armaCoefficients);
+        boolean isHistoryLong = historyLength > MAX_HISTORY_RATIO * (rows.getRowCount() / rows.getChunkCount());
+        if (historyLength == Integer.MAX_VALUE
+                || !series.canSendHistory(historyLength)
+                || (isHistoryLong && canRunSequentially())) {
+            return computeSequentially(armaCoefficients, coefficients, hasConstant);
+        }
+        Design design = series.design();
+        RegressorTable table = design.table();
+        GramTask task = new GramTask(
+                table == null ? design : design.withTable(new RegressorTable(table.columnCount(), new double[0])),
+                spec,
+                armaCoefficients,
+                coefficients,
+                hasConstant,
+                historyLength);
+        List<double[]> chunkInputs = table == null ? List.of() : sliceTable(table, historyLength);
+        return GramMatrix.fromSums(rows.runTask(task, chunkInputs).sums(), task.getColumnCount());
+    }
+
+    boolean canRunSequentially() {
+        return series.rows().getRowCount() <= MAX_SEQUENTIAL_ROW_COUNT;
+    }
+
+    /** As {@link #computeMatrix}, with one filter that reads all rows on the calling thread. */
+    GramMatrix computeSequentially(double[] armaCoefficients, double[] coefficients, boolean hasConstant) {
+        if (!canRunSequentially()) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "order %s has an MA root too near the unit circle for a joint fit of regressors on over %d rows; lower d, or set regression => 'least_squares'"
+                            .formatted(spec.order(), MAX_SEQUENTIAL_ROW_COUNT));
+        }
+        return filterAllRows(armaCoefficients, coefficients, hasConstant);
+    }
+
+    /** As {@link #computeSequentially}, for any number of rows. */
+    GramMatrix filterAllRows(double[] armaCoefficients, double[] coefficients, boolean hasConstant) {
+        GramTask task = new GramTask(series.design(), spec, armaCoefficients, coefficients, hasConstant, 0);
+        long byteCount = task.estimateSize(1, 0).workingBytes() + 3L * RegressionSeries.BLOCK_BYTES;
+        return series.rows().callWithMemory("a filter of the regressors", byteCount, () -> {
+            GramAccumulator accumulator = new GramAccumulator(task, series.design(), true);
+            series.readBlocks(0, series.rows().getRowCount(), rows -> accumulator.consumeRows(rows, true));
+            return GramMatrix.fromSums(accumulator.getSums(), task.getColumnCount());
+        });
+    }
+
+    /** Returns {@link Integer#MAX_VALUE} if no history is long enough. */
+    private int computeHistoryLength(double[] armaCoefficients) {
+        int gapLength = series.rows().getFilledRowCount() == 0
+                ? 0
+                : 2 * GapRule.of(spec.order()).getMaxRowCount();
+        OptionalInt warmUpLength = ColumnFilter.findWarmUpLength(spec.order(), armaCoefficients);
+        return warmUpLength.isPresent() ? warmUpLength.getAsInt() + gapLength : Integer.MAX_VALUE;
+    }
+
+    /** Returns, for each chunk, the rows of {@code table} for it and for the chunks of its history. */
+    private List<double[]> sliceTable(RegressorTable table, int historyLength) {
+        List<double[]> chunks = series.describeChunks();
+        List<double[]> slices = new ArrayList<>();
+        for (int chunk = 0; chunk < chunks.size(); chunk++) {
+            int first = chunk;
+            for (long rowCount = 0; rowCount < historyLength && first > 0; ) {
+                rowCount += series.rows().getChunkRowCount(--first);
+            }
+            slices.add(table.slice(
+                            chunks.get(first)[ErrorCheckTask.FIRST_TIME], chunks.get(chunk)[ErrorCheckTask.LAST_TIME])
+                    .cells());
+        }
+        return slices;
+    }
+}

@@ -1,0 +1,73 @@
+package io.arimadb.model.regression;
+
+import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.model.ModelSpec;
+import io.arimadb.model.Order;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import java.util.Arrays;
+import java.util.List;
+import org.hipparchus.util.MathArrays;
+
+/** Ordinary least squares on the differenced rows. Missing readings count as they do in the likelihood of the differencing alone. */
+public final class LeastSquares {
+    private LeastSquares() {}
+
+    /** Returns what the coefficients of {@code model}'s regression depend on: its differencing and its mean. */
+    public static ModelSpec removeArmaTerms(ModelSpec model) {
+        return model.withOrder(new Order(model.order().factors().stream()
+                .map(factor -> new Order.Factor(0, factor.d(), 0, factor.period()))
+                .toList()));
+    }
+
+    /**
+     * Returns the coefficients of the regressors, or throws {@code INVALID_SERIES} with the names of those that the rows do not determine.
+     *
+     * @param model from {@link #removeArmaTerms}
+     */
+    public static double[] estimateCoefficients(RegressionSeries series, ModelSpec model) {
+        checkFourierTerms(series.spec().fourier(), model.order());
+        double[] coefficients = new double[series.design().countTerms()];
+        double[] mean = new double[model.getCoefficientCount()];
+        GramPasses passes = new GramPasses(series, new LikelihoodSpec(model.order(), false));
+        // The second round corrects the rounding errors of a response that is much larger than its errors.
+        for (int round = 0; round < 2 && coefficients.length > 0; round++) {
+            GramMatrix matrix = passes.computeMatrix(mean, coefficients, model.hasMean());
+            if (!matrix.hasFullRank()) {
+                throw new ArimadbException(
+                        ErrorCode.INVALID_SERIES, describeDependency(matrix.findDependency(), series.spec(), model));
+            }
+            double[] step = matrix.solveCoefficients();
+            mean = MathArrays.ebeAdd(mean, Arrays.copyOfRange(step, coefficients.length, step.length));
+            coefficients = MathArrays.ebeAdd(coefficients, Arrays.copyOf(step, coefficients.length));
+        }
+        return coefficients;
+    }
+
+    private static void checkFourierTerms(FourierTerms fourier, Order order) {
+        for (FourierTerms.Term term : fourier.listTerms()) {
+            for (int period : order.listDifferencePeriods()) {
+                if (term.repeatsAfter(period)) {
+                    throw new ArimadbException(
+                            ErrorCode.INVALID_SERIES,
+                            "the difference of period %d removes the Fourier term \"%s\"; use either that difference or that season of fourier"
+                                    .formatted(period, term.getName()));
+                }
+            }
+        }
+    }
+
+    private static String describeDependency(List<Integer> columns, RegressionSpec spec, ModelSpec model) {
+        List<String> termNames = spec.listTermNames();
+        boolean isDifferenced = model.order().getDifferencingLag() > 0;
+        String meanName = isDifferenced ? "the drift" : "the mean";
+        List<String> names = Lists.transform(
+                columns, column -> column < termNames.size() ? "\"" + termNames.get(column) + "\"" : meanName);
+        String rows = isDifferenced ? "after differencing" : "on the fitted rows";
+        return names.size() == 1
+                ? "regressor %s is 0 %s; remove it".formatted(names.getFirst(), rows)
+                : "%s and %s are linearly dependent %s, or nearly so; remove one of them, or center the regressors before taking their powers"
+                        .formatted(String.join(", ", names.subList(1, names.size())), names.getFirst(), rows);
+    }
+}

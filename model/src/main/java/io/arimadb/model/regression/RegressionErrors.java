@@ -1,0 +1,98 @@
+package io.arimadb.model.regression;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Doubles;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.GapRule;
+import io.arimadb.model.series.SeriesRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts the rows of a regression series to its errors: the transformed values, less the regressors times {@code coefficients}.
+ *
+ * @param gapRule fills the rows without a reading, as it does for any series; null if there are none
+ */
+public record RegressionErrors(
+        Design design, double[] coefficients, @Nullable GapRule gapRule) {
+    /** Combines the columns of the design's table, since each pass sends it to the workers. */
+    static RegressionErrors create(Design design, double[] coefficients, @Nullable GapRule gapRule) {
+        RegressorTable table = design.table();
+        return table == null
+                ? new RegressionErrors(design, coefficients, gapRule)
+                : new RegressionErrors(
+                        design.withTable(table.combineColumns(coefficients)),
+                        Doubles.concat(
+                                new double[] {1},
+                                Arrays.copyOfRange(coefficients, table.columnCount(), coefficients.length)),
+                        gapRule);
+    }
+
+    /** Returns how many rows before or after a filled row its value can depend on. */
+    int getContextLength() {
+        return gapRule == null ? 0 : 2 * (gapRule.getMaxRowCount() + 1) + gapRule.period();
+    }
+
+    /** Returns the errors of {@code history} and of {@code chunk}, with 0 in the rows without a reading. */
+    SeriesRows computeErrors(SeriesRows history, ChunkValues chunk) {
+        DesignReader reader = new DesignReader(design);
+        List<SeriesRows> parts = new ArrayList<>(List.of(computeErrors(reader, history)));
+        for (int start = 0; start < chunk.getRowCount(); start += DesignReader.TILE_ROW_COUNT) {
+            parts.add(computeErrors(
+                    reader, chunk.readRows(start, Math.min(DesignReader.TILE_ROW_COUNT, chunk.getRowCount() - start))));
+        }
+        return SeriesRows.concat(parts);
+    }
+
+    /** Returns the errors of {@code rows}, with 0 in those without a reading. */
+    SeriesRows computeErrors(DesignReader reader, SeriesRows rows) {
+        double[] errors = new double[rows.getRowCount()];
+        for (int row = 0; row < errors.length; row++) {
+            if (rows.isReading(row)) {
+                reader.readRegressors(rows, row);
+                errors[row] = design.transform().apply(rows.values()[row]) - reader.combineRegressors(coefficients);
+            }
+        }
+        return SeriesRows.of(errors, rows.mask());
+    }
+
+    /** Fills the gaps of {@code errors} in place. The results hold from {@link #getContextLength} rows inside either end. */
+    void fillGaps(SeriesRows errors) {
+        if (gapRule == null || errors.mask().length == 0) {
+            return;
+        }
+        double[] values = errors.values();
+        int previousReading = -1;
+        for (int row = 0; row < values.length; row++) {
+            if (errors.isReading(row)) {
+                if (previousReading >= 0) {
+                    GapRule.drawLine(
+                            values,
+                            previousReading + 1,
+                            row - previousReading - 1,
+                            values[previousReading],
+                            values[row]);
+                }
+                previousReading = row;
+            }
+        }
+        gapRule.addSeasonalShape(values, Arrays.copyOf(errors.mask(), previousReading + 1), new double[0]);
+    }
+
+    /** Returns a hash that is equal only for equal errors of one series. */
+    HashCode computeDigest() {
+        Hasher hasher = Hashing.sha256()
+                .newHasher()
+                .putUnencodedChars(
+                        Arrays.asList(design.transform(), design.fourier(), design.grid(), design.zone(), gapRule)
+                                .toString());
+        RegressorTable table = design.table();
+        Arrays.stream(table == null ? coefficients : Doubles.concat(coefficients, table.cells()))
+                .forEach(hasher::putDouble);
+        return hasher.hash();
+    }
+}

@@ -1,0 +1,147 @@
+package io.arimadb.model.regression;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.model.grid.GridInference;
+import io.arimadb.model.grid.GridOptions;
+import io.arimadb.model.grid.KeySample;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.ReadingStatistics;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.readings.TimeGrid;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Regressors that are step functions of the time. The array is never changed.
+ *
+ * @param cells for each row in time order: its time, the first time to which it no longer applies, and {@code columnCount} values, NaN
+ *     for NULL
+ */
+public record RegressorTable(int columnCount, double[] cells) {
+    /** The limit on the length of {@code cells}, which must fit in a message. */
+    public static final int MAX_CELL_COUNT = 1 << 22;
+
+    static final int BOUND_COUNT = 2;
+
+    /** Throws unless a table of {@code rowCount} rows fits. */
+    public static void checkSize(String tableName, long rowCount, int columnCount) {
+        int maxRowCount = MAX_CELL_COUNT / (columnCount + BOUND_COUNT);
+        if (rowCount > maxRowCount) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "table \"%s\" has over %d rows, the limit for %d regressors that are matched by time; store them in the source table instead"
+                            .formatted(tableName, maxRowCount, columnCount));
+        }
+    }
+
+    /**
+     * Creates a table whose rows apply for one interval of the time grid that they have, or else only at their own times.
+     *
+     * @param keys ascending
+     * @param columns have a value for each key
+     * @param timeColumn describes the keys, with the zone of the fit
+     */
+    public static RegressorTable create(
+            String tableName, long[] keys, List<double[]> columns, SeriesColumns timeColumn) {
+        ReadingStatistics statistics =
+                new Readings(keys, new double[keys.length], keys.length).describe(OnDuplicate.ERROR);
+        if (statistics.duplicates().count() > 0) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_SERIES,
+                    "table \"%s\" has several rows at time %s; regressors need one row for each time"
+                            .formatted(
+                                    tableName,
+                                    timeColumn.formatKey(statistics.duplicates().firstKey())));
+        }
+        TimeGrid grid = new GridInference(
+                        statistics,
+                        KeySample.Reader.ofKeys(keys),
+                        timeColumn,
+                        new GridOptions(timeColumn.zone(), true, null, null, false),
+                        OnGap.IGNORE)
+                .inferGrid(null);
+        boolean isRegular = grid.kind() != TimeGrid.Kind.NONE && keys.length > 1;
+        int width = columns.size() + BOUND_COUNT;
+        double[] cells = new double[keys.length * width];
+        for (int row = 0; row < keys.length; row++) {
+            cells[row * width] = Design.toTime(keys[row]);
+            cells[row * width + 1] =
+                    isRegular ? (double) grid.getKeyAfter(keys[row], 1) : Math.nextUp(cells[row * width]);
+            for (int column = 0; column < columns.size(); column++) {
+                cells[row * width + BOUND_COUNT + column] = columns.get(column)[row];
+            }
+        }
+        return new RegressorTable(columns.size(), cells);
+    }
+
+    /** Returns this table with {@code converter}, which must be increasing, applied to its times. */
+    public RegressorTable convertTimes(LongUnaryOperator converter) {
+        double[] converted = cells.clone();
+        for (int start = 0; start < cells.length; start += getWidth()) {
+            converted[start] = Design.toTime(converter.applyAsLong((long) cells[start]));
+            converted[start + 1] = Design.toTime(converter.applyAsLong((long) Math.ceil(cells[start + 1])));
+        }
+        return new RegressorTable(columnCount, converted);
+    }
+
+    int getRowCount() {
+        return cells.length / getWidth();
+    }
+
+    /** Returns the last row that starts at or before {@code time}, or -1. The search begins at {@code hintRow}. */
+    int findRow(double time, int hintRow) {
+        int low = hintRow >= 0 && cells[hintRow * getWidth()] <= time ? hintRow : -1;
+        int high = low + 2 < getRowCount() && cells[(low + 2) * getWidth()] > time ? low + 2 : getRowCount();
+        while (high - low > 1) {
+            int middle = (low + high) >>> 1;
+            if (cells[middle * getWidth()] <= time) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Copies the values of {@code row}, from {@link #findRow}, to the start of {@code target}; NaN unless it applies at {@code time}. */
+    void copyValues(int row, double time, double[] target) {
+        if (row >= 0 && time < cells[row * getWidth() + 1]) {
+            System.arraycopy(cells, row * getWidth() + BOUND_COUNT, target, 0, columnCount);
+        } else {
+            Arrays.fill(target, 0, columnCount, Double.NaN);
+        }
+    }
+
+    /** Returns the rows that apply from {@code firstTime} to {@code lastTime}. */
+    RegressorTable slice(double firstTime, double lastTime) {
+        return new RegressorTable(
+                columnCount,
+                Arrays.copyOfRange(
+                        cells,
+                        Math.max(0, findRow(firstTime, -1)) * getWidth(),
+                        (findRow(lastTime, -1) + 1) * getWidth()));
+    }
+
+    /** Returns the table whose only column is the sum of these columns times the first of {@code coefficients}. */
+    RegressorTable combineColumns(double[] coefficients) {
+        double[] combined = new double[getRowCount() * (BOUND_COUNT + 1)];
+        for (int start = 0, index = 0; start < cells.length; start += getWidth()) {
+            combined[index++] = cells[start];
+            combined[index++] = cells[start + 1];
+            double sum = 0;
+            for (int column = 0; column < columnCount; column++) {
+                sum += coefficients[column] * cells[start + BOUND_COUNT + column];
+            }
+            combined[index++] = sum;
+        }
+        return new RegressorTable(1, combined);
+    }
+
+    private int getWidth() {
+        return columnCount + BOUND_COUNT;
+    }
+}
