@@ -4,6 +4,7 @@ import io.arimadb.benchmarks.analysts.AnalystsBenchmark;
 import io.arimadb.benchmarks.analysts.CorrectionsBenchmark;
 import io.arimadb.benchmarks.faults.FaultBenchmark;
 import io.arimadb.benchmarks.kernel.KernelCommand;
+import io.arimadb.benchmarks.load.CommitBenchmark;
 import io.arimadb.benchmarks.load.CopyBenchmark;
 import io.arimadb.benchmarks.overload.OverloadBenchmark;
 import io.arimadb.benchmarks.peer.PeerBenchmark;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
             GapsBenchmark.class,
             FaultBenchmark.class,
             CopyBenchmark.class,
+            CommitBenchmark.class,
             OverloadBenchmark.class,
             PeerBenchmark.class,
             KernelCommand.class

@@ -63,6 +63,12 @@ class BenchCommandTest {
     }
 
     @Test
+    void commitsStoreEveryRowOnce() throws IOException {
+        assertThat(runBenchmark("commits --coordinators 1 --clients 8 --tables 2 --seconds 1"))
+                .contains("commits/s", "rows once");
+    }
+
+    @Test
     void peerFindsNoBetterModel() throws IOException {
         assumeTrue(Programs.isInstalled("Rscript", "--version"));
         assertThat(runBenchmark("peer --rows 2e4 --workers 1 --runs 1")).contains("R (3,1,2)", "R, fit calls only");

@@ -201,6 +201,13 @@ public final class CatalogCommands {
                 .build();
     }
 
+    /** Makes a command from {@link #commitTransaction} also do what {@link #beginTransaction()} does, unless it is refused. */
+    public static CatalogCommand beginNextTransaction(CatalogCommand commit) {
+        return commit.toBuilder()
+                .setCommitTransaction(commit.getCommitTransaction().toBuilder().setBeginsNextTransaction(true))
+                .build();
+    }
+
     /** Has no effect on a closed transaction. */
     public static CatalogCommand abortTransaction(long transactionId) {
         return CatalogCommand.newBuilder().setAbortTransaction(transactionId).build();

@@ -54,9 +54,8 @@ final class CommandExecutor {
             case ADD_UNCOMMITTED_BLOCKS ->
                 command.getAddUncommittedBlocks().getBlocksList().forEach(this::addUncommittedBlock);
             case BEGIN_TRANSACTION -> beginTransaction(command.getBeginTransaction());
-            case COMMIT_TRANSACTION ->
-                new TableEditor(previous, next).commitTransaction(command.getCommitTransaction());
             case ADD_SERIES -> new TableEditor(previous, next).addSeries(command.getAddSeries());
+            case COMMIT_TRANSACTION -> commitTransaction(command.getCommitTransaction());
             case ABORT_TRANSACTION ->
                 next.transactions = next.transactions.closeTransaction(command.getAbortTransaction());
             case STAGE_RESTORE -> next.transactions = next.transactions.stageRestore(command.getStageRestore());
@@ -171,6 +170,13 @@ final class CommandExecutor {
                 ByteString.EMPTY,
                 TreePMap.empty(),
                 command.getIsCompaction()));
+    }
+
+    private void commitTransaction(CatalogCommand.CommitTransaction command) {
+        new TableEditor(previous, next).commitTransaction(command);
+        if (command.getBeginsNextTransaction()) {
+            beginTransaction(CatalogCommand.BeginTransaction.getDefaultInstance());
+        }
     }
 
     private void changeReplicas(CatalogCommand.ChangeReplicas command) {

@@ -25,6 +25,7 @@ import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -238,6 +239,13 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void commit() {
+        checkUsable();
+        Optional<PendingRows> smallAppend =
+                statements.isEmpty() && transaction.findId().isEmpty() ? buffers.findSmallAppend() : Optional.empty();
+        if (smallAppend.isPresent()) {
+            commitInGroup(smallAppend.get());
+            return;
+        }
         prepareCommit();
         if (!statements.isEmpty() || transaction.findId().isPresent()) {
             committer.commitCheckedStatements(statements);
@@ -285,6 +293,16 @@ final class BlockTransaction implements Transaction {
         buffers.discardAll();
         transaction.abort();
         markClosed();
+    }
+
+    private void commitInGroup(PendingRows pending) {
+        try {
+            tables.getGroupCommitter()
+                    .commitRows(user, pending.getTable(), pending.copyBuffer().orElseThrow());
+        } finally {
+            buffers.discardAll();
+            markClosed();
+        }
     }
 
     private synchronized void writeIdleBuffers() {

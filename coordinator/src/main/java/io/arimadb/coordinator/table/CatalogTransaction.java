@@ -25,6 +25,11 @@ final class CatalogTransaction {
         this.verifierFactory = verifierFactory;
     }
 
+    /** Continues {@code spareId} from {@link SpareTransactions}. Call it before any other method. */
+    void adoptId(long spareId) {
+        id = spareId;
+    }
+
     /** Begins the transaction in the catalog if it has not begun. */
     long getId() {
         checkOpen();

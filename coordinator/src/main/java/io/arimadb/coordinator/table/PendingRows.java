@@ -129,6 +129,10 @@ final class PendingRows {
         writes.forEach(write -> write.cancel(true));
     }
 
+    boolean hasWrites() {
+        return !writes.isEmpty();
+    }
+
     boolean isEmpty() {
         return writes.isEmpty() && buffer.getRowCount() == 0;
     }

@@ -7,16 +7,20 @@ import io.arimadb.common.IdleMemoryReclaimer;
 import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.EncodedBlock;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -50,6 +54,8 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     private final IdleMemoryReclaimer reclaimer;
     private final BlockRegistrar registrar;
     private final SnapshotPins pins;
+    private final SpareTransactions spares;
+    private final GroupCommitter groupCommitter = new GroupCommitter(this::commitRows);
     private final FairExecutor encoder =
             new FairExecutor("encode", Runtime.getRuntime().availableProcessors());
     private final int writeBudgetBytes = Math.clamp(
@@ -69,6 +75,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         reclaimer = new IdleMemoryReclaimer(budget);
         registrar = new BlockRegistrar(catalog);
         pins = new SnapshotPins(catalog);
+        spares = new SpareTransactions(catalog);
     }
 
     @Override
@@ -81,6 +88,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         reclaimer.close();
         registrar.close();
         pins.close();
+        spares.close();
         encoder.close();
     }
 
@@ -118,6 +126,10 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         return pins;
     }
 
+    GroupCommitter getGroupCommitter() {
+        return groupCommitter;
+    }
+
     BlockRegistrar getRegistrar() {
         return registrar;
     }
@@ -130,7 +142,10 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
             Blocking.acquire(writeBudget, byteCount);
             try {
                 admission.complete(true);
-                return writeBlock(id, rows, table);
+                EncodedBlock block = encoder.call(id.transactionId(), () -> encodeBlock(id, rows, table));
+                WrittenBlock written = writeBlock(block, rows, table);
+                registrar.addBlock(table.name(), written);
+                return written;
             } finally {
                 writeBudget.release(byteCount);
             }
@@ -143,13 +158,33 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         return new BlockWrite(admission, write);
     }
 
-    private WrittenBlock writeBlock(BlockId id, RowBatch rows, TableSnapshot table) {
+    /** See {@link GroupCommitter.Writer}. The rows are few, so the calling thread encodes them, and they do not queue behind loads. */
+    private void commitRows(UserIdentity user, TableSnapshot table, RowBatch rows, Runnable precondition) {
+        CatalogTransaction transaction =
+                new CatalogTransaction(catalog, () -> new ReplicaVerifier(catalog, client, policy));
+        spares.takeSpare().ifPresent(transaction::adoptId);
+        try {
+            WrittenBlock block = writeBlock(encodeBlock(transaction.createBlockId(), rows, table), rows, table);
+            List<TableStatement> statements = Lists.newArrayList(TableStatements.appendBlocks(table, List.of(block)));
+            transaction.verifyReplicas(statements);
+            precondition.run();
+            spares.executeCommit(CatalogCommands.commitTransaction(transaction.getId(), user, statements));
+            transaction.markClosed();
+        } finally {
+            transaction.abort();
+        }
+    }
+
+    private EncodedBlock encodeBlock(BlockId id, RowBatch rows, TableSnapshot table) {
+        try (var _ = budget.chargeBytes(WRITE_USER, "encoding a block", 2 * rows.getByteSize())) {
+            return BlockEncoder.encode(id, rows, table.schema().timeColumnIndex());
+        }
+    }
+
+    /** Replicates {@code block}, which holds {@code rows}. */
+    private WrittenBlock writeBlock(EncodedBlock block, RowBatch rows, TableSnapshot table) {
+        BlockId id = block.id();
         int keyColumnIndex = table.schema().timeColumnIndex();
-        EncodedBlock block = encoder.call(id.transactionId(), () -> {
-            try (var _ = budget.chargeBytes(WRITE_USER, "encoding a block", 2 * rows.getByteSize())) {
-                return BlockEncoder.encode(id, rows, keyColumnIndex);
-            }
-        });
         // The limit falls with each block, so that the commit of a large load stays small.
         int maxRangeCount = Math.max(MIN_COVER_RANGE_COUNT, MAX_COVER_RANGE_COUNT / (id.sequence() + 1));
         KeyRangeSet occupiedKeys = KeyRangeSet.coverKeys(
@@ -159,7 +194,6 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
             written =
                     client.retryWhileUnavailable(() -> client.writeBlock(block, policy.chooseTarget(table.name(), id)));
         }
-        registrar.addBlock(table.name(), written);
         return written.toBuilder()
                 .addAllOccupiedRanges(Lists.transform(occupiedKeys.ranges(), BlockMessages::toMessage))
                 .build();

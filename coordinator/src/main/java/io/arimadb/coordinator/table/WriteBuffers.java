@@ -9,6 +9,7 @@ import io.arimadb.storage.RowBatch;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -54,6 +55,17 @@ final class WriteBuffers {
     /** Forgets all tables, whose rows must have been flushed or discarded. */
     void removeAllTables() {
         pendingByTable.clear();
+    }
+
+    /** Returns the only rows that the transaction has appended, if they are all buffered and few enough for {@link GroupCommitter}. */
+    Optional<PendingRows> findSmallAppend() {
+        List<PendingRows> appends =
+                pendingByTable.values().stream().filter(rows -> !rows.isEmpty()).toList();
+        return appends.size() == 1
+                        && !appends.getFirst().hasWrites()
+                        && appends.getFirst().getBufferedBytes() <= GroupCommitter.MAX_TRANSACTION_BYTES
+                ? Optional.of(appends.getFirst())
+                : Optional.empty();
     }
 
     void flushAll() {

@@ -17,6 +17,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multisets;
 import com.google.common.reflect.Reflection;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
@@ -136,6 +137,25 @@ class TransactionTest {
         }
 
         assertThat(pinRecordCount).hasValueBetween(1, 2);
+    }
+
+    @Test
+    void concurrentSmallCommitsStoreEachRowOnceAndLeaveNoTransactionOpen() {
+        String table = createTable(cluster);
+        long earlierTransactionId = cluster.catalog.read().getLastTransactionId();
+        List<Long> keys = LongStream.range(0, 200).boxed().toList();
+
+        TaskGroup.mapConcurrently(keys, 16, key -> {
+            runTransaction(cluster, transaction -> transaction.append(table, createRows(LongStream.of(key), key)));
+            return key;
+        });
+
+        assertThat(readRows(cluster, table))
+                .isEqualTo(
+                        keys.stream().map(key -> new TestTables.Row(key, key)).toList());
+        assertReplicated(cluster, table);
+        waitUntil(() -> cluster.catalog.read().getOpenTransactions().stream()
+                .allMatch(transaction -> transaction.id() <= earlierTransactionId));
     }
 
     @Test
