@@ -45,6 +45,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The catalog of {{ $labels.instance }} is over a minute behind."
+      - alert: ArimadbSearchesQueued
+        expr: max by (job) (arimadb_searches_longest_wait_seconds) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A search has been queued for {{ $value | humanizeDuration }}. arima_fits shows the running ones; cancel some, or add workers."
       - alert: ArimadbDiskNearlyFull
         expr: arimadb_disk_used_bytes / arimadb_disk_budget_bytes > 0.75
         for: 15m

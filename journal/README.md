@@ -54,6 +54,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [The end of a pass on machines whose speed varies](preemption.md)
 - [Preloading](preloading.md)
 - [One scheduler, and its simulation](scheduler.md)
+- [Searches on drivers](drivers.md)
 - [Searches whose chunks exceed the workers' memory](search-admission.md)
 - [From 100 to 1,000 machines](scaling.md)
 

@@ -3,6 +3,7 @@ package io.arimadb.coordinator;
 import com.google.common.collect.Multimaps;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.fit.AssignerStatus;
 import io.arimadb.coordinator.maintenance.Maintenance;
 import io.arimadb.coordinator.maintenance.TableReplication;
 import io.arimadb.coordinator.membership.Membership;
@@ -29,11 +30,16 @@ final class ClusterMetrics implements AutoCloseable {
             MultiGauge.builder("arimadb.workers").register(Metrics.globalRegistry);
     private final BackgroundLoop loop;
 
-    ClusterMetrics(Catalog catalog, Membership membership, Maintenance maintenance) {
+    ClusterMetrics(Catalog catalog, Membership membership, Maintenance maintenance, Supplier<AssignerStatus> assigner) {
         addGauge(
                 "arimadb.leader",
                 () -> catalog.getLeaderId().equals(OptionalInt.of(catalog.getCoordinatorId())) ? 1 : 0);
         addGauge("arimadb.catalog.applied.index", () -> catalog.getLocalState().getLogIndex());
+        addGauge("arimadb.drivers", () -> assigner.get().driverCount());
+        addGauge("arimadb.searches.queued", () -> assigner.get().queuedCount());
+        addGauge(
+                "arimadb.searches.longest.wait.seconds",
+                () -> assigner.get().longestWait().toMillis() / 1e3);
         Map<String, ToIntFunction<TableReplication>> blockCounters = Map.of(
                 "arimadb.blocks.unavailable", TableReplication::unavailableBlockCount,
                 "arimadb.blocks.under.replicated", TableReplication::underReplicatedBlockCount,

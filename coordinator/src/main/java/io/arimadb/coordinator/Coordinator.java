@@ -65,22 +65,23 @@ public final class Coordinator implements AutoCloseable {
             maintenance = new Maintenance(
                     catalog, membership, workerDirectory, policy, catalog::getCoordinators, memoryBudget);
             catalog.addLeaderService(maintenance);
-            closeActions.push(new ClusterMetrics(catalog, membership, maintenance)::close);
             ChunkCluster chunkCluster = new ChunkCluster(catalog, membership, new ChunkClient(workerDirectory));
             fits = new CatalogFitService(
                     catalog,
                     workerDirectory.getScheduler(),
+                    config.getRpcAddresses().size(),
                     id -> NodeIdCheck.attachCoordinatorId(
                             channels.getChannel(config.getRpcAddresses().get(id)), id),
-                    epoch -> new SeriesProvider(
+                    () -> new SeriesProvider(
                             chunkCluster,
                             getMaintenance().getPlans(),
                             getMaintenance().getSortedRanges(),
-                            memoryBudget,
-                            epoch),
+                            memoryBudget),
                     config.fitWaitTimeout(),
                     new CrashHistory(config.dataDirectory()));
-            services.add(fits.getRpcService());
+            services.addAll(fits.getRpcServices());
+            closeActions.push(fits::stopDriver);
+            closeActions.push(new ClusterMetrics(catalog, membership, maintenance, fits::getAssignerStatus)::close);
             closeActions.push(EstimatorWarmUp.schedule(catalog)::close);
 
             closeActions.push(RpcServer.start(

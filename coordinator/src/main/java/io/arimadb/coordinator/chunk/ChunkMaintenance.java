@@ -17,12 +17,16 @@ import io.arimadb.rpc.proto.ChunkInventory;
 import io.arimadb.rpc.proto.DropChunksRequest;
 import io.arimadb.rpc.proto.ListChunksRequest;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 
 /**
- * Background work on chunks: adopts those that an earlier driver built, balances them between their replicas, and drops outdated ones. It
+ * Background work on the chunks of a driver's tables: adopts those that an earlier driver built, balances them between their replicas, and drops outdated ones. It
  * only saves time and memory, so a failed step is not repeated.
  */
 public final class ChunkMaintenance implements AutoCloseable {
@@ -39,23 +43,37 @@ public final class ChunkMaintenance implements AutoCloseable {
     /** By worker, the tables of its dropped chunks. It may still cache their corrections. */
     private final SetMultimap<Integer, Long> cachedTableIds = HashMultimap.create();
 
-    private final ListenableFuture<?> firstInventory;
+    private final Map<ListenableFuture<?>, LongPredicate> tablesByPendingInventory = new ConcurrentHashMap<>();
+    private volatile LongPredicate isDriven = _ -> false;
     private volatile boolean isClosed;
 
-    /** Starts the work, without blocking. {@code removalListener} runs after chunks have left {@code registry}. */
+    /** Starts the work, on no table and without blocking. {@code removalListener} runs after chunks have left {@code registry}. */
     public ChunkMaintenance(
             ChunkCluster cluster, ChunkRegistry registry, SortedRanges sortedRanges, Runnable removalListener) {
         this.removalListener = removalListener;
         this.cluster = cluster;
         this.registry = registry;
         this.balancer = new ChunkBalancer(cluster, registry, sortedRanges);
-        this.firstInventory = cluster.getScheduler().startTimeout(adoptChunks(cluster.getWorkers()), INVENTORY_TIMEOUT);
         scheduleRound();
     }
 
-    /** Waits until the workers have listed their chunks, so that a failover does not redistribute again. */
-    public void awaitInventory() {
-        Blocking.await(firstInventory);
+    /** Adopts the chunks of the tables, by id, that {@code tables} adds. Those of the others are left to their drivers. Does not block. */
+    public synchronized void setDrivenTables(LongPredicate tables) {
+        LongPredicate addedTables = tables.and(isDriven.negate());
+        isDriven = tables;
+        ListenableFuture<?> inventory = cluster.getScheduler()
+                .startTimeout(adoptChunks(cluster.getWorkers().getLiveWorkers(), addedTables), INVENTORY_TIMEOUT);
+        tablesByPendingInventory.put(inventory, addedTables);
+        inventory.addListener(() -> tablesByPendingInventory.remove(inventory), directExecutor());
+    }
+
+    /** Waits until the workers have listed the table's chunks, so that a new driver does not build them again. */
+    public void awaitInventory(long tableId) {
+        tablesByPendingInventory.forEach((inventory, tables) -> {
+            if (tables.test(tableId)) {
+                Blocking.await(inventory);
+            }
+        });
     }
 
     @Override
@@ -81,30 +99,46 @@ public final class ChunkMaintenance implements AutoCloseable {
 
     private void runRound() {
         WorkerSet workers = cluster.getWorkers();
-        var _ = adoptChunks(workers);
+        adoptChunksOfNewWorkers(workers);
+        if (registry.forgetChunks(isDriven.negate())) {
+            removalListener.run();
+        }
         dropOutdatedChunks(workers);
         balancer.runRound(workers);
     }
 
-    private ListenableFuture<?> adoptChunks(WorkerSet workers) {
-        return Futures.successfulAsList(workers.getLiveWorkers().stream()
-                .filter(worker -> listedWorkerIds.add(worker.id()))
+    private synchronized void adoptChunksOfNewWorkers(WorkerSet workers) {
+        var _ = adoptChunks(
+                workers.getLiveWorkers().stream()
+                        .filter(worker -> !listedWorkerIds.contains(worker.id()))
+                        .toList(),
+                isDriven);
+    }
+
+    private ListenableFuture<?> adoptChunks(Collection<WorkerStatus> workers, LongPredicate tables) {
+        workers.forEach(worker -> listedWorkerIds.add(worker.id()));
+        return Futures.successfulAsList(workers.stream()
                 .map(worker -> Futures.submitAsync(
-                        () -> adoptChunksOf(worker), cluster.getScheduler().getExecutor()))
+                        () -> adoptChunksOf(worker, tables),
+                        cluster.getScheduler().getExecutor()))
                 .toList());
     }
 
-    private ListenableFuture<ChunkInventory> adoptChunksOf(WorkerStatus worker) {
+    private ListenableFuture<ChunkInventory> adoptChunksOf(WorkerStatus worker, LongPredicate tables) {
         return Futures.transform(
                 cluster.client()
                         .startCall(worker.id(), stub -> stub.listChunks(ListChunksRequest.getDefaultInstance())),
-                inventory -> addHolder(worker, inventory),
+                inventory -> addHolder(worker, inventory, tables),
                 directExecutor());
     }
 
-    private ChunkInventory addHolder(WorkerStatus worker, ChunkInventory inventory) {
-        inventory.getBuiltChunksList().forEach(id -> registry.addHolder(id, worker.id(), worker.bootId(), true));
-        inventory.getSpareChunksList().forEach(id -> registry.addHolder(id, worker.id(), worker.bootId(), false));
+    private ChunkInventory addHolder(WorkerStatus worker, ChunkInventory inventory, LongPredicate tables) {
+        inventory.getBuiltChunksList().stream()
+                .filter(id -> tables.test(id.getTableId()))
+                .forEach(id -> registry.addHolder(id, worker.id(), worker.bootId(), true));
+        inventory.getSpareChunksList().stream()
+                .filter(id -> tables.test(id.getTableId()))
+                .forEach(id -> registry.addHolder(id, worker.id(), worker.bootId(), false));
         return inventory;
     }
 

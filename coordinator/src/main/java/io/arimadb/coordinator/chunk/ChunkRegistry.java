@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -128,6 +129,15 @@ public final class ChunkRegistry implements AutoCloseable {
         return removed;
     }
 
+    /** Forgets the unused chunks of the tables that another driver has taken over. Their holders keep them. Returns whether there were any. */
+    synchronized boolean forgetChunks(LongPredicate isTakenOver) {
+        List<Chunk> forgotten = idleChunks.keySet().stream()
+                .filter(chunk -> isTakenOver.test(chunk.id.getTableId()))
+                .toList();
+        forgotten.forEach(this::forgetChunk);
+        return !forgotten.isEmpty();
+    }
+
     /** Has all holders of {@code chunk} but the first drop it. */
     synchronized void removeSecondCopies(Chunk chunk, WorkerSet workers) {
         chunk.getHolders(workers).stream().skip(1).forEach(workerId -> {
@@ -190,10 +200,14 @@ public final class ChunkRegistry implements AutoCloseable {
         }
     }
 
-    private void removeChunk(Chunk chunk) {
+    private void forgetChunk(Chunk chunk) {
         markAsUsed(chunk);
         chunks.remove(Position.of(chunk.id), chunk);
         chunk.isRemoved = true;
+    }
+
+    private void removeChunk(Chunk chunk) {
+        forgetChunk(chunk);
         // A worker may have built the chunk for a request that was canceled.
         Stream.concat(chunk.bootIdsByHolder.keySet().stream(), Stream.of(chunk.primaryWorkerId, chunk.standbyWorkerId))
                 .filter(Objects::nonNull)

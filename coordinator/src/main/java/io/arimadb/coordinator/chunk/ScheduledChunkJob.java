@@ -286,7 +286,12 @@ final class ScheduledChunkJob implements Job {
             }
             long delayNanos = hedgePolicy.getDelayNanos(work, state);
             delayNanos += Math.min(preparationNanos, elapsedNanos);
-            delayNanos = probe.extendDelay(delayNanos, elapsedNanos, loads.runsOtherJob(getWorkerId(), job));
+            delayNanos = probe.extendDelay(
+                    delayNanos,
+                    elapsedNanos,
+                    loads.runsOtherJob(getWorkerId(), job)
+                            || cluster.hasSearchOfOtherTable(
+                                    context.getSnapshot().id()));
             if (elapsedNanos < delayNanos) {
                 return delayNanos;
             }

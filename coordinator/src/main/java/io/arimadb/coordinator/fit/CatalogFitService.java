@@ -41,35 +41,40 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Stores searches in the catalog, drives them while this coordinator leads, and forwards analysis calls to the leader. */
+/** Stores searches in the catalog, drives those that the leader assigns to this coordinator, and sends analysis calls to the leader. */
 public final class CatalogFitService implements FitService {
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
 
     private final Catalog catalog;
     private final DriverClient driver;
-    private final DriverHost host;
+    private final SearchDriver localDriver;
+    private final AssignerHost host;
     private final Function<String, TableSnapshot> tableReader;
     private final Function<FitRow, TableSnapshot> fittedTableReader;
 
     /**
-     * Registers the driver as a leader service.
+     * Registers the assigner as a leader service.
      *
-     * @param coordinatorChannels by coordinator id; each must reach that coordinator's {@link #getRpcService}
-     * @param seriesSourceFactory takes the epoch
+     * @param coordinatorChannels by coordinator id; each must reach that coordinator's {@link #getRpcServices}
+     * @param seriesSourceFactory is called again after each recovery of the catalog
      */
     public CatalogFitService(
             Catalog catalog,
             Scheduler scheduler,
+            int coordinatorCount,
             IntFunction<Channel> coordinatorChannels,
-            LongFunction<SeriesSource> seriesSourceFactory,
+            Supplier<SeriesSource> seriesSourceFactory,
             Duration waitTimeout,
             CrashHistory crashHistory) {
         this.catalog = catalog;
-        driver = new DriverClient(catalog, scheduler, coordinatorChannels);
-        host = new DriverHost(catalog, driver, seriesSourceFactory, waitTimeout, crashHistory);
+        driver = new DriverClient(catalog, scheduler, coordinatorCount, coordinatorChannels);
+        host = new AssignerHost(catalog.getCoordinatorId(), this::startLeadership);
+        OutcomeSender sender =
+                new OutcomeSender(catalog.getCoordinatorId(), batch -> driver.commitOutcomes(batch, host));
+        localDriver = new SearchDriver(catalog, driver, seriesSourceFactory, waitTimeout, crashHistory, sender);
         tableReader =
                 tableName -> catalog.read(state -> state.findTable(tableName)).getTable(tableName);
         fittedTableReader = fit -> tableReader.apply(fit.request().tableName());
@@ -82,6 +87,7 @@ public final class CatalogFitService implements FitService {
             Function<FitRow, TableSnapshot> fittedTableReader) {
         catalog = service.catalog;
         driver = service.driver;
+        localDriver = service.localDriver;
         host = service.host;
         this.tableReader = tableReader;
         this.fittedTableReader = fittedTableReader;
@@ -93,8 +99,17 @@ public final class CatalogFitService implements FitService {
         return new CatalogFitService(this, newTableReader, newFittedTableReader);
     }
 
-    public BindableService getRpcService() {
-        return host;
+    public List<BindableService> getRpcServices() {
+        return List.of(host, new DriverHost(localDriver, driver));
+    }
+
+    public AssignerStatus getAssignerStatus() {
+        return host.getStatus();
+    }
+
+    /** Stops this coordinator's searches without an outcome, so that other drivers replay them. */
+    public void stopDriver() {
+        localDriver.close();
     }
 
     @Override
@@ -273,6 +288,10 @@ public final class CatalogFitService implements FitService {
                 .hasChangedRowsSince(
                         fit.snapshotVersion(),
                         fit.request().series().timeRange().withLastTime(getRangeEnd(fit)));
+    }
+
+    private Leadership startLeadership(long epoch) {
+        return new Leadership(catalog, epoch, localDriver, driver);
     }
 
     private CatalogState readSearches(FitFilter filter) {

@@ -6,9 +6,12 @@ import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
+import io.arimadb.rpc.proto.AssignerServiceGrpc;
 import io.arimadb.rpc.proto.BlockReservation;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.DriverServiceGrpc;
+import io.arimadb.rpc.proto.OutcomeBatch;
+import io.arimadb.rpc.proto.OutcomeReceipt;
 import io.arimadb.rpc.proto.ProgressRequest;
 import io.arimadb.rpc.proto.ProgressResponse;
 import io.arimadb.rpc.proto.WrittenBlock;
@@ -23,20 +26,40 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
-/** Calls the {@link DriverHost} of the current leader, which may be this coordinator. */
+/** Calls the {@link AssignerHost} of the current leader, which may be this coordinator, and other coordinators' drivers. */
 final class DriverClient {
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(30);
 
     private final Catalog catalog;
     private final Scheduler scheduler;
+    private final int coordinatorCount;
     private final IntFunction<Channel> coordinatorChannels;
     private final Map<String, Supplier<BlockTarget>> targetSuppliersByWriteId = new ConcurrentHashMap<>();
 
-    DriverClient(Catalog catalog, Scheduler scheduler, IntFunction<Channel> coordinatorChannels) {
+    DriverClient(Catalog catalog, Scheduler scheduler, int coordinatorCount, IntFunction<Channel> coordinatorChannels) {
+        this.coordinatorCount = coordinatorCount;
         this.catalog = catalog;
         this.scheduler = scheduler;
         this.coordinatorChannels = coordinatorChannels;
+    }
+
+    int getCoordinatorCount() {
+        return coordinatorCount;
+    }
+
+    Channel getChannel(int coordinatorId) {
+        return coordinatorChannels.apply(coordinatorId);
+    }
+
+    /** Has the leader commit {@code batch}. If this coordinator leads, {@code localHost} does so without a message. */
+    OutcomeReceipt commitOutcomes(OutcomeBatch batch, AssignerHost localHost) {
+        return LeaderCall.callLeader(
+                catalog,
+                scheduler,
+                leaderId -> leaderId == catalog.getCoordinatorId()
+                        ? localHost.getLeadership().commitOutcomes(batch)
+                        : createStub(leaderId).commitOutcomes(batch));
     }
 
     /** Returns empty if no leader answers promptly. Progress is advisory, so nothing waits or fails for it. */
@@ -81,12 +104,12 @@ final class DriverClient {
     }
 
     BlockTarget reserveRemoteBlock(BlockReservation reservation) {
-        return RpcCalls.call(() -> createStub(reservation.getCoordinatorId())
+        return RpcCalls.call(() -> DriverServiceGrpc.newBlockingStub(getChannel(reservation.getCoordinatorId()))
                 .withDeadlineAfter(RESERVATION_TIMEOUT)
                 .reserveBlock(reservation));
     }
 
-    private DriverServiceGrpc.DriverServiceBlockingStub createStub(int coordinatorId) {
-        return DriverServiceGrpc.newBlockingStub(coordinatorChannels.apply(coordinatorId));
+    private AssignerServiceGrpc.AssignerServiceBlockingStub createStub(int leaderId) {
+        return AssignerServiceGrpc.newBlockingStub(getChannel(leaderId));
     }
 }

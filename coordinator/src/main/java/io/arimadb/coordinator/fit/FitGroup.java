@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 
 /** The fits of a search that have the same row options, and therefore share one series and its scans. */
 final class FitGroup {
-    private static final int MAX_THREAD_COUNT = 32;
+    static final int MAX_THREAD_COUNT = 32;
 
     /** A shorter wait for workers is an ordinary retry. */
     private static final Duration MIN_OUTAGE = Duration.ofSeconds(2);

@@ -12,6 +12,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -46,15 +47,8 @@ final class SearchQueue {
         LONG
     }
 
-    /** Searches that were running at a crash run one at a time, so that the next crash identifies its cause. */
-    record Entry(
-            long searchId,
-            UserIdentity owner,
-            long rowCount,
-            ChunkDemand demand,
-            int fitCount,
-            boolean isCrashSuspect) {
-        private long tableId() {
+    record Entry(long searchId, UserIdentity owner, long rowCount, ChunkDemand demand, int fitCount) {
+        long tableId() {
             return demand.getTableId();
         }
 
@@ -73,8 +67,6 @@ final class SearchQueue {
         private final Map<SizeClass, Multiset<UserIdentity>> ownersBySizeClass = new EnumMap<>(SizeClass.class);
         private final Map<Long, Multiset<UserIdentity>> ownersByTableId = new HashMap<>();
 
-        private boolean hasCrashSuspect;
-
         private record RunningEntry(Entry entry, boolean isWaitingForWorkers) {}
 
         Load(long chunkMemoryBytes) {
@@ -85,7 +77,6 @@ final class SearchQueue {
             if (fitCount > 0) {
                 searchesBySizeClass.put(search.getSizeClass(), new RunningEntry(search, isWaitingForWorkers));
             }
-            hasCrashSuspect |= search.isCrashSuspect();
             getClassFits(search).add(search.owner(), fitCount);
             getTableFits(search).add(search.owner(), fitCount);
         }
@@ -95,9 +86,6 @@ final class SearchQueue {
         }
 
         private boolean hasCapacityFor(Entry search) {
-            if (hasCrashSuspect && search.isCrashSuspect()) {
-                return false;
-            }
             int ownerFitCount = getOwnerFitCount(search);
             boolean isFirstSearch = ownerFitCount == 0;
             return ownerFitCount + search.fitCount() <= GUARANTEED_FITS_PER_OWNER
@@ -157,6 +145,10 @@ final class SearchQueue {
 
     void addSearch(Entry entry) {
         entriesBySearchId.put(entry.searchId(), entry);
+    }
+
+    Optional<Entry> removeSearch(long searchId) {
+        return Optional.ofNullable(entriesBySearchId.remove(searchId));
     }
 
     void retainSearches(Set<Long> searchIds) {

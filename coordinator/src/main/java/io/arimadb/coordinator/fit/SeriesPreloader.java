@@ -28,13 +28,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Has the workers rebuild the chunks and summaries of recently searched long series before the next search needs them:
- * after a column's first search, after a change of leader, which includes a restart, and after writes to many chunks. It repeats
+ * after a column's first search, after a change of its driver, which includes a restart, and after writes to many chunks. It repeats
  * part of the column's latest search, discards the models, and adds the summaries that other plain orders need. Any search on a long table cancels it. See journal/preloading.md.
  */
 final class SeriesPreloader implements AutoCloseable {
@@ -52,6 +53,7 @@ final class SeriesPreloader implements AutoCloseable {
     private final SeriesSource seriesSource;
     private final Duration waitTimeout;
 
+    private final LongPredicate isDriven;
     private final BackgroundLoop loop;
     private final Map<ColumnId, Long> preloadedVersions = new HashMap<>();
 
@@ -62,12 +64,22 @@ final class SeriesPreloader implements AutoCloseable {
         }
     }
 
-    SeriesPreloader(Catalog catalog, SeriesSource seriesSource, Duration waitTimeout) {
+    /** @param isDriven whether the table with an id is routed to this driver */
+    SeriesPreloader(Catalog catalog, SeriesSource seriesSource, Duration waitTimeout, LongPredicate isDriven) {
+        this.isDriven = isDriven;
         this.catalog = catalog;
         this.seriesSource = seriesSource;
         this.waitTimeout = waitTimeout;
 
         loop = BackgroundLoop.start("preloader", INTERVAL, this::runRound);
+    }
+
+    /** Returns the tables that their drivers may preload. */
+    static List<TableSnapshot> listPreloadedTables(CatalogState state) {
+        return findLatestSearches(state).values().stream()
+                .map(search -> findTable(state, search).orElseThrow())
+                .filter(table -> isLong(state, table))
+                .toList();
     }
 
     @Override
@@ -81,7 +93,7 @@ final class SeriesPreloader implements AutoCloseable {
             return;
         }
         Map<ColumnId, Search> searches = findLatestSearches(state);
-        preloadedVersions.keySet().retainAll(searches.keySet());
+        preloadedVersions.keySet().removeIf(id -> !searches.containsKey(id) || !isDriven.test(id.tableId));
         // The rest is left to the series that are in memory, and to second copies.
         long remainingBytes = seriesSource.areWorkersJoining() ? 0 : seriesSource.getChunkMemoryBytes() / 2;
         for (Search search : searches.values()) {
@@ -89,7 +101,7 @@ final class SeriesPreloader implements AutoCloseable {
             long byteCount = Double.BYTES * table.sumStoredRows();
             if (isLong(state, table) && byteCount <= remainingBytes) {
                 remainingBytes -= byteCount;
-                if (isOutdated(search, table)) {
+                if (isDriven.test(table.id()) && isOutdated(search, table)) {
                     preloadSeries(search);
                     return;
                 }

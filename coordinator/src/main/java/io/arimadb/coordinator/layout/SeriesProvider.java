@@ -23,12 +23,14 @@ import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
-/** Turns table snapshots into sorted, distributed series, for the driver of one epoch. Thread-safe. */
+/** Turns table snapshots into sorted, distributed series, for one driver. Thread-safe. */
 public final class SeriesProvider implements SeriesSource {
     private static final long SCAN_NANOS_PER_ROW = 3;
     private static final long MIN_COLLECTION_NANOS = Duration.ofMillis(1).toNanos();
@@ -44,16 +46,17 @@ public final class SeriesProvider implements SeriesSource {
     private final ChunkMaintenance maintenance;
     private final PlanCache plans;
     private final SortedRanges sortedRanges;
-    private final long epoch;
+
+    /** Makes the ids of this driver's passes differ from those of all others. */
+    private final long nonce = new SecureRandom().nextLong();
+
     private final long startNanos;
 
     /** Does not block. */
-    public SeriesProvider(
-            ChunkCluster cluster, PlanCache plans, SortedRanges sortedRanges, MemoryBudget budget, long epoch) {
+    public SeriesProvider(ChunkCluster cluster, PlanCache plans, SortedRanges sortedRanges, MemoryBudget budget) {
         this.sortedRanges = sortedRanges;
         this.cluster = cluster;
         this.plans = plans;
-        this.epoch = epoch;
         startNanos = cluster.getScheduler().getClock().getNanos();
         statistics = new BudgetedCache(budget, "the summaries of series", budget.getMaxShareBytes() / 4);
 
@@ -78,6 +81,21 @@ public final class SeriesProvider implements SeriesSource {
         return cluster.getWorkers().getLiveWorkers().stream()
                 .mapToLong(WorkerStatus::getMemoryBudgetBytes)
                 .sum();
+    }
+
+    @Override
+    public int getLiveWorkerCount() {
+        return cluster.membership().getLiveWorkers().size();
+    }
+
+    @Override
+    public void setDrivenTables(LongPredicate tables) {
+        maintenance.setDrivenTables(tables);
+    }
+
+    @Override
+    public Runnable trackRemoteSeries() {
+        return sortedRanges.openSeries();
     }
 
     @Override
@@ -116,7 +134,7 @@ public final class SeriesProvider implements SeriesSource {
         memory.waitForAdmission(rowCount, intervals.size(), unmetDemand);
         Collection<WorkerStatus> workers =
                 cluster.getScheduler().callWithRetries(context.getRetryPolicy(), this::getLiveWorkers);
-        maintenance.awaitInventory();
+        maintenance.awaitInventory(request.snapshot().id());
         List<Chunk> chunks = registry.acquireChunks(request.snapshot(), request.valueColumnIndex(), intervals);
         Runnable closeAction = sortedRanges.openSeries();
         try {
@@ -128,7 +146,7 @@ public final class SeriesProvider implements SeriesSource {
             return DistributedSeries.create(
                     assembler,
                     sequence -> {
-                        PassRunner runner = new PassRunner(dispatcher, context, sequence, epoch);
+                        PassRunner runner = new PassRunner(dispatcher, context, sequence, nonce);
                         Memo<int[]> defaultRowCounts = new Memo<>();
                         return new DistributedSeries.Shared(
                                 runner,

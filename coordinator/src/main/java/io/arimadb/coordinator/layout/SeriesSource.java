@@ -1,13 +1,23 @@
 package io.arimadb.coordinator.layout;
 
-/** Opens series for the driver of one epoch. Thread-safe. */
+import java.util.function.LongPredicate;
+
+/** Opens series for one driver. Thread-safe. */
 public interface SeriesSource extends AutoCloseable {
     TableSeries open(SeriesRequest request);
 
     /** Returns the live workers' memory for chunks. */
     long getChunkMemoryBytes();
 
-    /** Returns whether this leader is new, and has not heard from some workers yet. */
+    int getLiveWorkerCount();
+
+    /** Tells, by id, for which tables this driver keeps chunks. It starts with none, and can open a series of any. */
+    void setDrivenTables(LongPredicate tables);
+
+    /** Counts a series that another driver has opened until the result is run, so that this leader's maintenance yields to it. */
+    Runnable trackRemoteSeries();
+
+    /** Returns whether this driver is new, and has not heard from some workers yet. */
     boolean areWorkersJoining();
 
     @Override

@@ -33,8 +33,9 @@ public final class Maintenance implements Catalog.LeaderService {
     private final MaintenanceContext context;
 
     private final MemoryBudget budget;
-    private volatile PlanCache plans;
-    private volatile SortedRanges sortedRanges = new SortedRanges(this::startSorting);
+    private PlanCache plans;
+    private SortedRanges sortedRanges = new SortedRanges(this::startSorting);
+    private long recoveryTerm;
     private volatile @Nullable TableCompactor compactor;
     private volatile @Nullable ReplicaManager replicaManager;
     private final Supplier<List<CoordinatorRow>> coordinators;
@@ -58,12 +59,14 @@ public final class Maintenance implements Catalog.LeaderService {
         plans = new PlanCache(context.getChunkCluster(), budget);
     }
 
-    /** Returns the plans that the clustering and the searches of the current epoch share. */
-    public PlanCache getPlans() {
+    /** Returns the plans that the clustering and this coordinator's searches share, until the next recovery. */
+    public synchronized PlanCache getPlans() {
+        discardStateAfterRecovery();
         return plans;
     }
 
-    public SortedRanges getSortedRanges() {
+    public synchronized SortedRanges getSortedRanges() {
+        discardStateAfterRecovery();
         return sortedRanges;
     }
 
@@ -93,8 +96,8 @@ public final class Maintenance implements Catalog.LeaderService {
      * next round should follow soon.
      */
     public ImmutableMap<String, BooleanSupplier> createRounds(long epoch) {
-        compactor = new TableCompactor(new TableClusterer(context, plans, sortedRanges), epoch);
-        replicaManager = new ReplicaManager(context, sortedRanges::hasOpenSeries, epoch);
+        compactor = new TableCompactor(new TableClusterer(context, getPlans(), getSortedRanges()), epoch);
+        replicaManager = new ReplicaManager(context, getSortedRanges()::hasOpenSeries, epoch);
         return ImmutableMap.of(
                 "replica management",
                 replicaManager::runRound,
@@ -113,16 +116,19 @@ public final class Maintenance implements Catalog.LeaderService {
         return () -> {
             loops.forEach(BackgroundLoop::stop);
             started.close();
-            discardEpochState();
+            replicaManager = null;
         };
     }
 
     /** Plans and sorts are found by table id and version, which a recovered catalog can give to other rows. */
-    private void discardEpochState() {
-        replicaManager = null;
-        plans.close();
-        plans = new PlanCache(context.getChunkCluster(), budget);
-        sortedRanges = new SortedRanges(this::startSorting);
+    private void discardStateAfterRecovery() {
+        long currentTerm = context.catalog().getLocalState().getLineage().recoveryTerm();
+        if (currentTerm != recoveryTerm) {
+            recoveryTerm = currentTerm;
+            plans.close();
+            plans = new PlanCache(context.getChunkCluster(), budget);
+            sortedRanges = new SortedRanges(this::startSorting);
+        }
     }
 
     private ListenableFuture<?> startSorting(TableSnapshot table) {

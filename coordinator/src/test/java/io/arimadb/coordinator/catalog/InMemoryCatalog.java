@@ -38,6 +38,17 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
         services.forEach(service -> runningServices.add(service.start(newEpoch)));
     }
 
+    public long getEpoch() {
+        return epoch.get();
+    }
+
+    /** Simulates {@code arimadb recover} from {@code survivor}, an earlier state, without restarting the leader services. */
+    public synchronized void recoverFrom(CatalogState survivor) {
+        records.add(CatalogRecord.getDefaultInstance());
+        long term = epoch.incrementAndGet();
+        publishState(CatalogRecovery.createRecoveredState(survivor, term, records.size(), term, 0));
+    }
+
     /** Returns this catalog as a follower sees it, whose local state advances only with its own reads and commands. */
     public Catalog createFollowerView() {
         AtomicReference<CatalogState> localState = new AtomicReference<>(getLocalState());

@@ -71,17 +71,19 @@ class FitServiceTest {
         fits = new CatalogFitService(
                 catalog,
                 new WorkerDirectory(channels).getScheduler(),
+                1,
                 _ -> channels.getChannel(new NodeAddress("127.0.0.1", server.getPort())),
-                _ -> source,
+                () -> source,
                 TIMEOUT,
                 new CrashHistory(dataDirectory));
-        server = RpcServer.start("127.0.0.1", 0, null, List.of(fits.getRpcService()));
+        server = RpcServer.start("127.0.0.1", 0, null, fits.getRpcServices());
         createTable("load", 1000);
     }
 
     @AfterEach
     void stopService() {
         catalog.close();
+        fits.stopDriver();
         channels.close();
         server.close();
         await().atMost(TIMEOUT).until(() -> source.getOpenCount() == 0);
@@ -113,8 +115,9 @@ class FitServiceTest {
         CatalogFitService follower = new CatalogFitService(
                 catalog.createFollowerView(),
                 new WorkerDirectory(channels).getScheduler(),
+                1,
                 _ -> channels.getChannel(new NodeAddress("127.0.0.1", server.getPort())),
-                _ -> source,
+                () -> source,
                 TIMEOUT,
                 new CrashHistory(dataDirectory));
         SearchRequest request = createRequest(ADMINISTRATOR, "load", "value", "(1,0,0)")
@@ -128,6 +131,7 @@ class FitServiceTest {
         follower.waitForSearch(secondId, _ -> {});
         fits.deleteSearch(ADMINISTRATOR, secondId);
         assertRefused(ErrorCode.UNDEFINED_OBJECT, "does not exist", () -> follower.waitForSearch(secondId, _ -> {}));
+        follower.stopDriver();
     }
 
     @Test
@@ -463,6 +467,7 @@ class FitServiceTest {
                 .setFitId(catalog.read().getSearch(searchId).firstFitId())
                 .setResult(completeFit.toByteString())
                 .build())));
+        catalog.recoverFrom(catalog.getLocalState());
         catalog.startNewEpoch();
         source.unblockTables();
         return waitForSearch(searchId).getLast();

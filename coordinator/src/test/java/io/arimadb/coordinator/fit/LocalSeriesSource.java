@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.fit;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
@@ -36,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
@@ -47,6 +50,9 @@ final class LocalSeriesSource implements SeriesSource {
     private final Set<String> blockedTables = ConcurrentHashMap.newKeySet();
     private final Set<UserIdentity> users = ConcurrentHashMap.newKeySet();
     private final AtomicInteger openCount = new AtomicInteger();
+    private final Multiset<String> openedTables = ConcurrentHashMultiset.create();
+    private volatile LongPredicate drivenTables = _ -> false;
+    private volatile int liveWorkerCount = 3;
     private volatile long chunkMemoryBytes = Long.MAX_VALUE;
     private volatile Semaphore seriesPermits = new Semaphore(Integer.MAX_VALUE);
 
@@ -104,6 +110,34 @@ final class LocalSeriesSource implements SeriesSource {
         return chunkMemoryBytes;
     }
 
+    void setLiveWorkerCount(int count) {
+        liveWorkerCount = count;
+    }
+
+    /** Returns how many times a series of the table has been opened. */
+    int countOpenings(String tableName) {
+        return openedTables.count(tableName);
+    }
+
+    boolean drivesTable(long tableId) {
+        return drivenTables.test(tableId);
+    }
+
+    @Override
+    public int getLiveWorkerCount() {
+        return liveWorkerCount;
+    }
+
+    @Override
+    public void setDrivenTables(LongPredicate tables) {
+        drivenTables = tables;
+    }
+
+    @Override
+    public Runnable trackRemoteSeries() {
+        return () -> {};
+    }
+
     /** Keeps the preloader from opening series. */
     @Override
     public boolean areWorkersJoining() {
@@ -119,6 +153,7 @@ final class LocalSeriesSource implements SeriesSource {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "timed out waiting for workers");
         }
         users.add(request.owner());
+        openedTables.add(request.snapshot().name());
         Semaphore permits = seriesPermits;
         if (!Uninterruptibles.tryAcquireUninterruptibly(permits, request.waitTimeout())) {
             throw new ArimadbException(ErrorCode.OUT_OF_MEMORY, "timed out waiting for another series to close");

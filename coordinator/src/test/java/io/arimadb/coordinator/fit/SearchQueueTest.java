@@ -68,18 +68,9 @@ class SearchQueueTest {
         IntStream.rangeClosed(1, 4).forEach(id -> addSearch(id, "ann", 1, 20_000_000, 32));
         assertThat(startSearches()).containsExactly(1L, 2L, 3L);
 
-        queue.addSearch(new SearchQueue.Entry(
-                5, new UserIdentity("ann", 3), 20_000_000, createDemand(1, 1, 20_000_000), 12, false));
+        queue.addSearch(
+                new SearchQueue.Entry(5, new UserIdentity("ann", 3), 20_000_000, createDemand(1, 1, 20_000_000), 12));
         assertThat(startSearches()).containsExactly(5L);
-    }
-
-    @Test
-    void crashSuspectsRunOneAtATime() {
-        IntStream.rangeClosed(1, 3)
-                .forEach(id -> queue.addSearch(new SearchQueue.Entry(
-                        id, new UserIdentity("owner", id), 1000, createDemand(1, 1, 1000), 1, id < 3)));
-
-        assertThat(startSearches()).containsExactly(1L, 3L);
     }
 
     @Test
@@ -132,8 +123,7 @@ class SearchQueueTest {
     }
 
     private static SearchQueue.Entry createEntry(long searchId, String owner, ChunkDemand demand, int fitCount) {
-        return new SearchQueue.Entry(
-                searchId, new UserIdentity(owner, 1), demand.getRowCount(), demand, fitCount, false);
+        return new SearchQueue.Entry(searchId, new UserIdentity(owner, 1), demand.getRowCount(), demand, fitCount);
     }
 
     /** The keys are the row indexes, in ten blocks. {@code version} has changed {@code changedRanges}. */

@@ -44,7 +44,7 @@ class DerivedStateTest extends MaintenanceTestBase {
     }
 
     @Test
-    void plansAndSortsEndWithTheirEpoch() throws IOException {
+    void plansAndSortsOutliveAnEpochAndEndWithARecovery() throws IOException {
         startCluster(1, 1, CHUNK_ROWS);
         insertInterleavedKeys();
         MemoryBudget budget = new MemoryBudget(1L << 30);
@@ -62,8 +62,12 @@ class DerivedStateTest extends MaintenanceTestBase {
 
         maintenance.start(1).close();
 
-        assertThat(budget.getReservedBytes()).isZero();
+        assertThat(maintenance.getSortedRanges()).isSameAs(earlierSorts);
+
+        cluster.catalog.recoverFrom(cluster.catalog.getLocalState());
+
         assertThat(maintenance.getSortedRanges()).isNotSameAs(earlierSorts);
+        assertThat(budget.getReservedBytes()).isZero();
         assertThat(maintenance.getPlans().getPlan(table, "test", CHUNK_ROWS).stream()
                         .mapToLong(CountedInterval::rowCount)
                         .sum())

@@ -69,8 +69,8 @@ class ShortSearchTest {
                 chunks,
                 new PlanCache(chunks, cluster.budget),
                 new SortedRanges(_ -> Futures.immediateVoidFuture()),
-                cluster.budget,
-                1);
+                cluster.budget);
+        provider.setDrivenTables(_ -> true);
         client = new ShortSearchClient(chunks);
     }
 

@@ -1,0 +1,100 @@
+package io.arimadb.coordinator.fit;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.SeriesPhase;
+import io.arimadb.coordinator.layout.SeriesSource;
+import io.arimadb.coordinator.layout.TableSeries;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.ProgressResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One execution of a search's unfinished fits, each from its first step, on the pinned snapshot. Thread-safe. */
+final class DrivenSearch {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DrivenSearch.class);
+
+    private final Search search;
+    private final CatalogPosition position;
+    private final OutcomeSender sender;
+    private final List<FitGroup> groups = new CopyOnWriteArrayList<>();
+    private final List<Thread> threads = new CopyOnWriteArrayList<>();
+    private int unfinishedCount;
+    private volatile boolean isStopped;
+
+    /** @param position that of the assignment which starts the search */
+    DrivenSearch(Search search, CatalogPosition position, OutcomeSender sender) {
+        this.search = search;
+        this.position = position;
+        this.sender = sender;
+        unfinishedCount = search.getRunningFitIds().size();
+    }
+
+    /** Returns the outcomes of a search that cannot start. */
+    static List<FitOutcome> createFailures(Search search, Throwable cause) {
+        LOGGER.error("Cannot start search {}", search.id(), cause);
+        ArimadbException failure = RpcCalls.toException(cause);
+        return search.getRunningFitIds().stream()
+                .map(fitId -> FitOutcome.newBuilder()
+                        .setFitId(fitId)
+                        .setErrorCode(failure.getCode().name())
+                        .setErrorMessage(failure.getMessage())
+                        .build())
+                .toList();
+    }
+
+    Search getSearch() {
+        return search;
+    }
+
+    CatalogPosition getPosition() {
+        return position;
+    }
+
+    /** Does not block. */
+    void startFits(TableSnapshot snapshot, SeriesSource seriesSource, Duration waitTimeout) {
+        SearchRequest request = SearchDefinitions.toRequest(search.definition());
+        RunningFit.groupBySeries(search, search.getRunningFitIds()).forEach((seriesKey, fits) -> {
+            FitGroup group = new FitGroup(fits, request.createFitter(), this::addOutcome);
+            Function<Consumer<SeriesPhase>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
+                    SearchDefinitions.toSeriesRequest(request, snapshot, seriesKey, waitTimeout, phaseListener));
+            groups.add(group);
+            threads.add(Thread.startVirtualThread(() -> group.runFits(seriesOpener)));
+        });
+    }
+
+    void failFits(Throwable cause) {
+        createFailures(search, cause).forEach(this::addOutcome);
+    }
+
+    /** Outcomes that have not been sent are discarded, since the interruption itself fails fits. */
+    void stopFits() {
+        isStopped = true;
+        threads.forEach(Thread::interrupt);
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    boolean isWaitingForWorkers() {
+        return groups.stream().anyMatch(FitGroup::isWaitingForWorkers);
+    }
+
+    void addProgress(ProgressResponse.Builder response, boolean includePasses) {
+        groups.forEach(group -> group.addProgress(response, includePasses));
+    }
+
+    /** Holds the lock, so that no outcome is queued after the one that ends the search. */
+    private synchronized void addOutcome(FitOutcome outcome) {
+        sender.addOutcome(this, outcome, --unfinishedCount == 0);
+    }
+}

@@ -1,0 +1,113 @@
+package io.arimadb.coordinator.fit;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.MapMaker;
+import com.google.common.collect.Multiset;
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/**
+ * Chooses the driver of each table of several chunks. A table keeps its driver, which has its plan, its chunks' locations and
+ * its summaries, unless that driver has two more active tables than another. See journal/drivers.md. Not thread-safe.
+ */
+final class TableRouter {
+    /** A table counts towards its driver's load for this long after its last use. */
+    static final Duration ACTIVE_PERIOD = Duration.ofMinutes(10);
+
+    private final int leaderId;
+    private final LongSupplier nanoClock;
+    private final Map<Long, Integer> driverIdsByTableId;
+    private final Map<Long, Long> lastUseNanosByTableId = new HashMap<>();
+
+    /** Weak keys are compared by identity. */
+    private final Map<TableSnapshot, Boolean> isSortedBySnapshot =
+            new MapMaker().weakKeys().makeMap();
+
+    /** @param earlierRoutes those of the previous leader, as far as this coordinator received them */
+    TableRouter(int leaderId, Map<Long, Integer> earlierRoutes, LongSupplier nanoClock) {
+        this.leaderId = leaderId;
+        this.nanoClock = nanoClock;
+        driverIdsByTableId = new HashMap<>(earlierRoutes);
+        earlierRoutes.keySet().forEach(tableId -> lastUseNanosByTableId.put(tableId, nanoClock.getAsLong()));
+    }
+
+    /** Returns a live view of the drivers' ids by table id. */
+    Map<Long, Integer> getRoutes() {
+        return Collections.unmodifiableMap(driverIdsByTableId);
+    }
+
+    /**
+     * Returns the driver of {@code table}, which is the leader or one of {@code driverIds}. The leader drives an unsorted
+     * table, since its searches read the blocks that the leader's clustering has not committed yet.
+     *
+     * @param mayMove whether the table may leave an available driver for a less loaded one
+     */
+    int routeTable(TableSnapshot table, Set<Integer> driverIds, boolean mayMove) {
+        Integer currentId = driverIdsByTableId.remove(table.id());
+        int driverId;
+        if (driverIds.isEmpty() || !isSortedBySnapshot.computeIfAbsent(table, TableRouter::isSorted)) {
+            driverId = leaderId;
+        } else {
+            Multiset<Integer> loads = countActiveTables();
+            int leastLoadedId = Collections.min(
+                    driverIds,
+                    Comparator.<Integer>comparingInt(loads::count)
+                            .thenComparing(id -> id == leaderId)
+                            .thenComparing(Comparator.naturalOrder()));
+            driverId = currentId != null
+                            && driverIds.contains(currentId)
+                            && (!mayMove || loads.count(currentId) <= loads.count(leastLoadedId))
+                    ? currentId
+                    : leastLoadedId;
+        }
+        setRoute(table.id(), driverId);
+        return driverId;
+    }
+
+    void setRoute(long tableId, int driverId) {
+        driverIdsByTableId.put(tableId, driverId);
+        lastUseNanosByTableId.put(tableId, nanoClock.getAsLong());
+    }
+
+    /** Keeps only the routes of one of {@code tableIds} to one of {@code driverIds}. */
+    void retainRoutes(Set<Long> tableIds, Set<Integer> driverIds) {
+        driverIdsByTableId.keySet().retainAll(tableIds);
+        driverIdsByTableId.values().retainAll(driverIds);
+        lastUseNanosByTableId.keySet().retainAll(driverIdsByTableId.keySet());
+    }
+
+    /** Returns one element for each active table, which is its driver. */
+    private Multiset<Integer> countActiveTables() {
+        long nowNanos = nanoClock.getAsLong();
+        Multiset<Integer> loads = HashMultiset.create();
+        driverIdsByTableId.forEach((tableId, driverId) -> {
+            if (nowNanos - lastUseNanosByTableId.getOrDefault(tableId, nowNanos) < ACTIVE_PERIOD.toNanos()) {
+                loads.add(driverId);
+            }
+        });
+        return loads;
+    }
+
+    /** Returns whether blocks with disjoint key ranges hold two thirds of the rows, by weighted interval scheduling. */
+    private static boolean isSorted(TableSnapshot table) {
+        TreeMap<Long, Long> maxRowCountsByLastKey = new TreeMap<>();
+        long maxRowCount = 0;
+        for (BlockEntry block : table.getBlocks().stream()
+                .sorted(Comparator.comparingLong(entry -> entry.keyRange().lastKey()))
+                .toList()) {
+            Map.Entry<Long, Long> preceding =
+                    maxRowCountsByLastKey.lowerEntry(block.keyRange().firstKey());
+            maxRowCount = Math.max(maxRowCount, block.rowCount() + (preceding == null ? 0 : preceding.getValue()));
+            maxRowCountsByLastKey.put(block.keyRange().lastKey(), maxRowCount);
+        }
+        return 3 * maxRowCount >= 2 * table.sumStoredRows();
+    }
+}
