@@ -68,6 +68,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Scans of shuffled tables](scans.md)
 - [Value filters and the list of gaps](value-filters.md)
 - [Which worker a data directory is](worker-identity.md)
+- [Restore points](undo.md)
 - [Backup, restore and privileges](backup.md)
 
 ## Catalog

@@ -8,15 +8,25 @@ import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
-/** The locations of all blocks that are in a table, retired, or registered by an open transaction. */
+/**
+ * The locations of all blocks that are in a table, retired, or registered by an open transaction.
+ *
+ * @param tableCountsBySharedId for each block that a restored table has had, the number of tables that list it, unless that is 0
+ */
 record BlockRegistry(
         PSortedMap<BlockId, List<Integer>> replicas,
         PSortedMap<BlockId, RetiredBlock> retired,
-        PSortedMap<Long, PSortedMap<BlockId, UncommittedBlock>> uncommittedByTransactionId) {
-    static final BlockRegistry EMPTY = new BlockRegistry(TreePMap.empty(), TreePMap.empty(), TreePMap.empty());
+        PSortedMap<Long, PSortedMap<BlockId, UncommittedBlock>> uncommittedByTransactionId,
+        PSortedMap<BlockId, Integer> tableCountsBySharedId) {
+    static final BlockRegistry EMPTY =
+            new BlockRegistry(TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty());
 
     BlockRegistry putReplicas(BlockId blockId, List<Integer> workerIds) {
-        return new BlockRegistry(replicas.plus(blockId, List.copyOf(workerIds)), retired, uncommittedByTransactionId);
+        return new BlockRegistry(
+                replicas.plus(blockId, List.copyOf(workerIds)),
+                retired,
+                uncommittedByTransactionId,
+                tableCountsBySharedId);
     }
 
     BlockRegistry putUncommittedBlock(UncommittedBlock block) {
@@ -49,14 +59,46 @@ record BlockRegistry(
                         result.replicas.minusAll(
                                 getUncommittedBlocks(transactionId).keySet()),
                         retired,
-                        result.uncommittedByTransactionId.minus(transactionId));
+                        result.uncommittedByTransactionId.minus(transactionId),
+                        tableCountsBySharedId);
             }
         }
         return result;
     }
 
+    /** Records that a restored table lists the block, which another table lists too or has retired. */
+    BlockRegistry shareBlock(BlockId blockId) {
+        int tableCount = retired.containsKey(blockId) ? 0 : tableCountsBySharedId.getOrDefault(blockId, 1);
+        return withTableCount(blockId, tableCount + 1);
+    }
+
+    BlockRegistry withTableCount(BlockId blockId, int tableCount) {
+        return new BlockRegistry(
+                replicas,
+                retired.minus(blockId),
+                uncommittedByTransactionId,
+                tableCount == 0
+                        ? tableCountsBySharedId.minus(blockId)
+                        : tableCountsBySharedId.plus(blockId, tableCount));
+    }
+
+    /** Records that a table no longer lists the block. The last table of a shared block retires it for all of them. */
+    BlockRegistry removeFromTable(RetiredBlock block) {
+        Integer tableCount = tableCountsBySharedId.get(block.id());
+        if (tableCount == null) {
+            return retireBlock(block);
+        }
+        BlockRegistry result = withTableCount(block.id(), tableCount - 1);
+        // Another table may have compacted it.
+        return tableCount > 1
+                ? result
+                : result.retireBlock(
+                        new RetiredBlock(block.id(), RetiredBlock.SHARED_TABLE_ID, block.lastTransactionId(), true));
+    }
+
     BlockRegistry retireBlock(RetiredBlock block) {
-        return new BlockRegistry(replicas, retired.plus(block.id(), block), uncommittedByTransactionId);
+        return new BlockRegistry(
+                replicas, retired.plus(block.id(), block), uncommittedByTransactionId, tableCountsBySharedId);
     }
 
     BlockRegistry markUnlisted(BlockId blockId) {
@@ -67,7 +109,8 @@ record BlockRegistry(
     }
 
     BlockRegistry releaseBlock(BlockId blockId) {
-        return new BlockRegistry(replicas.minus(blockId), retired.minus(blockId), uncommittedByTransactionId);
+        return new BlockRegistry(
+                replicas.minus(blockId), retired.minus(blockId), uncommittedByTransactionId, tableCountsBySharedId);
     }
 
     BlockRegistry changeReplicas(CatalogCommand.ChangeReplicas.Change change, WorkerRegistry workers) {
@@ -92,7 +135,8 @@ record BlockRegistry(
                 retired,
                 blocks.isEmpty()
                         ? uncommittedByTransactionId.minus(transactionId)
-                        : uncommittedByTransactionId.plus(transactionId, blocks));
+                        : uncommittedByTransactionId.plus(transactionId, blocks),
+                tableCountsBySharedId);
     }
 
     private static List<Integer> uniteWorkers(Stream<Integer> first, List<Integer> second) {

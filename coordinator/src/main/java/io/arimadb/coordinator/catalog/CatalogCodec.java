@@ -22,6 +22,7 @@ public final class CatalogCodec {
                 .setVersions(state.versions.toMessage())
                 .setReplicationFactor(state.getReplicationFactor())
                 .setChunkRows(state.getChunkRows())
+                .setUndo(state.undo.toMessage())
                 .setReplicaGroups(state.groups.toMessage())
                 .setLastTransactionId(state.transactions.lastId());
         state.sessions.forEach((coordinatorId, session) -> message.putSessions(coordinatorId, encodeSession(session)));
@@ -56,6 +57,7 @@ public final class CatalogCodec {
         state.transactions = new TransactionRegistry(TreePMap.empty(), message.getLastTransactionId());
         state.groups = GroupAssignment.fromMessage(message.getReplicaGroups());
         state.lastTableId = message.getLastTableId();
+        state.undo = message.hasUndo() ? UndoRegistry.fromMessage(message.getUndo()) : UndoRegistry.EMPTY;
         state.searches = SearchRegistry.createEmpty(message.getLastSearchId(), message.getLastFitId());
         state.sessions = TreePMap.from(Maps.transformValues(message.getSessionsMap(), CatalogCodec::decodeSession));
         for (CatalogCommand.ChangeUser user : message.getUsersList()) {
@@ -120,6 +122,7 @@ public final class CatalogCodec {
     private static StoredCatalog.BlockLocation encodeLocation(CatalogState state, BlockId blockId) {
         StoredCatalog.BlockLocation.Builder message = StoredCatalog.BlockLocation.newBuilder()
                 .setId(BlockMessages.toMessage(blockId))
+                .setSharingTableCount(state.blocks.tableCountsBySharedId().getOrDefault(blockId, 0))
                 .addAllWorkerIds(state.getReplicas(blockId));
         RetiredBlock retired = state.blocks.retired().get(blockId);
         if (retired != null) {
@@ -135,7 +138,8 @@ public final class CatalogCodec {
 
     private static BlockRegistry addLocation(BlockRegistry blocks, StoredCatalog.BlockLocation message) {
         BlockId blockId = BlockMessages.fromMessage(message.getId());
-        BlockRegistry extended = blocks.putReplicas(blockId, message.getWorkerIdsList());
+        BlockRegistry extended = blocks.putReplicas(blockId, message.getWorkerIdsList())
+                .withTableCount(blockId, message.getSharingTableCount());
         if (message.hasUncommittedTableName()) {
             return extended.putUncommittedBlock(new UncommittedBlock(
                     blockId, message.getUncommittedTableName(), message.getUncommittedByteCount()));

@@ -29,6 +29,7 @@ public final class CatalogState {
     final PSortedMap<String, TableSnapshot> tables;
     final long lastTableId;
     final BlockRegistry blocks;
+    final UndoRegistry undo;
     final SearchRegistry searches;
 
     CatalogState(StateBuilder builder) {
@@ -44,6 +45,7 @@ public final class CatalogState {
         tables = builder.tables;
         lastTableId = builder.lastTableId;
         blocks = builder.blocks;
+        undo = builder.undo;
         searches = builder.searches;
     }
 
@@ -219,7 +221,15 @@ public final class CatalogState {
         return blocks.retired().values();
     }
 
-    /** Returns the retired blocks that no running search and no open transaction pins. */
+    public boolean isRetired(BlockId blockId) {
+        return blocks.retired().containsKey(blockId);
+    }
+
+    public UndoRegistry getUndo() {
+        return undo;
+    }
+
+    /** Returns the retired blocks that no running search, open transaction or restore point needs. */
     public List<BlockId> getReleasableBlocks() {
         return blocks.retired().keySet().stream().filter(this::isReleasable).toList();
     }
@@ -274,10 +284,14 @@ public final class CatalogState {
 
     public boolean isReleasable(BlockId blockId) {
         RetiredBlock block = blocks.retired().get(blockId);
-        return block != null
-                && !transactions.isPinned(block)
-                && searches.pinnedSnapshots().values().stream()
-                        .noneMatch(table -> table.id() == block.tableId()
-                                && table.blocksById().containsKey(blockId));
+        return block != null && !isPinned(block) && !undo.retainsBlock(block);
+    }
+
+    /** Returns whether a running search or an open transaction may read the block. */
+    public boolean isPinned(RetiredBlock block) {
+        return transactions.isPinned(block)
+                || searches.pinnedSnapshots().values().stream()
+                        .anyMatch(table -> block.canBelongTo(table.id())
+                                && table.blocksById().containsKey(block.id()));
     }
 }

@@ -54,6 +54,8 @@ final class CommandExecutor {
             case ADD_UNCOMMITTED_BLOCKS ->
                 command.getAddUncommittedBlocks().getBlocksList().forEach(this::addUncommittedBlock);
             case BEGIN_TRANSACTION -> beginTransaction(command.getBeginTransaction());
+            case UNDO ->
+                result = new UndoExecutor(previous, next, command.getUndo(), record.getTimeMicros()).executeCommand();
             case ADD_SERIES -> new TableEditor(previous, next).addSeries(command.getAddSeries());
             case COMMIT_TRANSACTION -> commitTransaction(command.getCommitTransaction());
             case ABORT_TRANSACTION ->
@@ -174,6 +176,7 @@ final class CommandExecutor {
 
     private void commitTransaction(CatalogCommand.CommitTransaction command) {
         new TableEditor(previous, next).commitTransaction(command);
+        new RemovalRecorder(previous, next, record).recordCommit(command.getStatementsList());
         if (command.getBeginsNextTransaction()) {
             beginTransaction(CatalogCommand.BeginTransaction.getDefaultInstance());
         }

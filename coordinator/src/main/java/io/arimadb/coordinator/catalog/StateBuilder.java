@@ -19,6 +19,7 @@ final class StateBuilder {
     PSortedMap<String, TableSnapshot> tables = TreePMap.empty();
     long lastTableId;
     BlockRegistry blocks = BlockRegistry.EMPTY;
+    UndoRegistry undo = UndoRegistry.EMPTY;
     SearchRegistry searches = SearchRegistry.createEmpty(0, 0);
 
     StateBuilder() {}
@@ -36,6 +37,7 @@ final class StateBuilder {
         tables = state.tables;
         lastTableId = state.lastTableId;
         blocks = state.blocks;
+        undo = state.undo;
         searches = state.searches;
     }
 

@@ -253,7 +253,7 @@ final class TableEditor {
 
     private TableSnapshot retireBlocks(TableSnapshot table, List<BlockId> blockIds, boolean isCompacted) {
         for (BlockId blockId : blockIds) {
-            next.blocks = next.blocks.retireBlock(
+            next.blocks = next.blocks.removeFromTable(
                     new RetiredBlock(blockId, table.id(), next.transactions.lastId(), isCompacted));
         }
         return table.withManifest(table.blocksById().minusAll(blockIds), table.tombstones());

@@ -15,6 +15,7 @@ import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
+import org.pcollections.TreePVector;
 
 /**
  * An immutable view of a table. Snapshots with equal {@code id} and {@code version} have the same rows, though
@@ -142,6 +143,21 @@ public record TableSnapshot(
                 tombstones,
                 changeLog.addRanges(newVersion, ranges, rowKeys),
                 grants,
+                series);
+    }
+
+    /** Returns a table with the same blocks and version, and without grants or a record of earlier changes. */
+    TableSnapshot copyRows(long newId, String newName, String newOwner) {
+        return new TableSnapshot(
+                newId,
+                newName,
+                newOwner,
+                schema,
+                version,
+                blocksById,
+                tombstones,
+                new ChangeLog(version, TreePVector.empty()),
+                TreePSet.empty(),
                 series);
     }
 

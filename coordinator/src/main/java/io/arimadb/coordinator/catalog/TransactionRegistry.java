@@ -80,6 +80,6 @@ record TransactionRegistry(PSortedMap<Long, OpenTransaction> open, long lastId) 
         return open.values().stream()
                 .anyMatch(transaction -> transaction.pinnedSinceId() <= block.lastTransactionId()
                         && transaction.canReadBlock(block.id())
-                        && transaction.pinnedTableIds().contains(block.tableId()));
+                        && transaction.pinnedTableIds().stream().anyMatch(block::canBelongTo));
     }
 }

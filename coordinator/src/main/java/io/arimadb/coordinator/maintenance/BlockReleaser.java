@@ -40,9 +40,12 @@ final class BlockReleaser {
     private final Membership membership;
     private final InventoryTracker tracker;
     private final long epoch;
-    private final GracePeriod<BlockId> gracePeriod;
+    private final GracePeriod<Retirement> gracePeriod;
     private final GracePeriod<BlockId> retention;
     private final Map<Integer, CommittedState> committedStatesByCoordinatorId = new HashMap<>();
+
+    /** A restored block can be retired again between two rounds. */
+    private record Retirement(BlockId blockId, long lastTransactionId) {}
 
     /** The latest state that one coordinator is known to have reached, and the next one to wait for. */
     private static final class CommittedState {
@@ -86,7 +89,9 @@ final class BlockReleaser {
                 .filter(BlockReleaser::isShortOfSpace)
                 .map(WorkerStatus::id)
                 .collect(Collectors.toSet());
-        List<BlockId> releasedIds = gracePeriod.updateKeys(releasableIds).stream()
+        List<BlockId> releasedIds = gracePeriod.updateKeys(listUnpinnedBlocks(state)).stream()
+                .map(Retirement::blockId)
+                .filter(Set.copyOf(releasableIds)::contains)
                 .filter(blockId -> !retainedIds.contains(blockId)
                         || (!state.isNeededForRecovery(blockId)
                                 && (expiredIds.contains(blockId)
@@ -100,6 +105,14 @@ final class BlockReleaser {
         markUnlistedBlocks(releasableIds.stream()
                 .filter(blockId -> state.isNeededForRecovery(blockId) && retainedIds.contains(blockId))
                 .toList());
+    }
+
+    /** No reader uses a restore point, so the grace period runs while one retains the block. */
+    private static List<Retirement> listUnpinnedBlocks(CatalogState state) {
+        return state.getRetiredBlocks().stream()
+                .filter(block -> !state.isPinned(block))
+                .map(block -> new Retirement(block.id(), block.lastTransactionId()))
+                .toList();
     }
 
     private void markUnlistedBlocks(List<BlockId> retainedIds) {

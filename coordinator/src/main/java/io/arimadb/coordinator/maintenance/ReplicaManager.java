@@ -7,6 +7,7 @@ import io.arimadb.coordinator.catalog.OpenTransaction;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.storage.BlockId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ final class ReplicaManager {
     private final MaintenanceContext context;
     private final long epoch;
     private final InventoryTracker tracker;
+    private final RestorePointDiscarder pointDiscarder;
     private final BlockReleaser releaser;
     private final FileSweeper sweeper;
     private final GroupUpdater groupUpdater;
@@ -51,6 +53,7 @@ final class ReplicaManager {
         this.context = context;
         this.epoch = epoch;
         tracker = new InventoryTracker(context);
+        pointDiscarder = new RestorePointDiscarder(context, epoch);
         releaser = new BlockReleaser(context, tracker, epoch);
         sweeper = new FileSweeper(context, tracker, epoch);
         groupUpdater = new GroupUpdater(context, epoch);
@@ -63,6 +66,7 @@ final class ReplicaManager {
     /** Returns whether the round changed replicas, so that another one should follow soon. */
     boolean runRound() {
         repairer.resolveLastCommit();
+        pointDiscarder.discardPoints(Instant.now());
         releaser.releaseBlocks();
         sweeper.sweepFiles(tracker.refreshInventories());
         // A worker that sends heartbeats but cannot be listed is replaced like one that is down.

@@ -4,6 +4,7 @@ import com.google.common.reflect.Reflection;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.lang.reflect.InvocationTargetException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -20,7 +21,7 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
     private volatile LongConsumer catchUpListener = _ -> {};
     private volatile CoordinatorProgress stoppedFollower = new CoordinatorProgress(Long.MAX_VALUE, Long.MAX_VALUE);
 
-    /** Creates a cluster whose only user is {@link User#FIRST_ADMINISTRATOR}. */
+    /** Creates a cluster whose only user is {@link User#FIRST_ADMINISTRATOR}, and which records no restore points. */
     public InMemoryCatalog(int replicationFactor) {
         this(replicationFactor, ChunkBoundaries.DEFAULT_CHUNK_ROWS);
     }
@@ -29,6 +30,7 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
         super(0);
         startSession();
         execute(CatalogCommands.createCluster("test-cluster", replicationFactor, chunkRows, "verifier"));
+        execute(UndoCommands.setRetention(UserIdentity.FIRST_ADMINISTRATOR, Duration.ZERO));
     }
 
     /** Simulates a failover: ends the epoch and restarts the leader services. */

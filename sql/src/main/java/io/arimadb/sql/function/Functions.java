@@ -27,6 +27,9 @@ public final class Functions {
                     GenerateFunction.GENERATE,
                     MadlibFunctions.TRAIN,
                     MadlibFunctions.FORECAST,
+                    UndoFunctions.RESTORE_TABLE,
+                    UndoFunctions.PURGE_TABLE,
+                    UndoFunctions.SET_RETENTION,
                     ClusterFunctions.DECOMMISSION_WORKER,
                     ClusterFunctions.RAISE_CLUSTER_VERSION),
             SqlFunction::name);

@@ -8,6 +8,7 @@ import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.maintenance.TableReplication;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.placement.ReplicaGroups;
+import io.arimadb.expression.type.PgInterval;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.VersionRange;
@@ -107,7 +108,11 @@ final class ClusterViews {
             "arimadb_cluster",
             new RowType<CatalogState>()
                     .withColumn("replication_factor", PgType.INT4, CatalogState::getReplicationFactor)
-                    .withColumn("chunk_rows", PgType.INT4, CatalogState::getChunkRows),
+                    .withColumn("chunk_rows", PgType.INT4, CatalogState::getChunkRows)
+                    .withColumn(
+                            "retention",
+                            PgType.INTERVAL,
+                            state -> new PgInterval(0, 0, state.getUndo().retentionMicros())),
             scope -> Stream.of(scope.getCoordinator().getCatalog().readUnconfirmed()));
 
     private static final View<VersionRow> VERSIONS = new View<>(

@@ -61,7 +61,9 @@ public final class Views {
             scope -> scope.getTables().listTables().stream());
 
     private static final ImmutableMap<String, View<?>> VIEWS_BY_NAME = Maps.uniqueIndex(
-            Iterables.concat(List.<View<?>>of(FITS, ITERATIONS, TABLES), ClusterViews.VIEWS), View::name);
+            Iterables.concat(
+                    List.<View<?>>of(FITS, ITERATIONS, TABLES, RestorePointView.RESTORE_POINTS), ClusterViews.VIEWS),
+            View::name);
 
     private Views() {}
 

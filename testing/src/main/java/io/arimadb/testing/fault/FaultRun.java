@@ -74,6 +74,9 @@ public final class FaultRun {
                 HeapAuditor auditor = new HeapAuditor(cluster);
                 Workload workload = new Workload(cluster.getEndpoint(), options)) {
             FaultTarget target = new FaultTarget(cluster, network, disks, new InstallationSettings());
+            if (faults.installation() == null) {
+                target.shortenRetention();
+            }
             FaultSchedule schedule = new FaultSchedule(target, workload, faults.kinds(), options);
             AtomicBoolean isInjecting = new AtomicBoolean(true);
             Future<?> clients = CompletableFuture.runAsync(

@@ -68,6 +68,11 @@ record FaultTarget(ProcessCluster cluster, Network network, DiskHooks disks, Lau
                 .toList();
     }
 
+    /** Lets restore points expire within the grace period of their blocks, so that faults also meet garbage collection. */
+    void shortenRetention() throws SQLException {
+        executeQuery("SELECT * FROM arimadb_set_retention('3 seconds')", QUERY_TIMEOUT);
+    }
+
     void ensureWorkerCount(int workerCount) throws IOException {
         int missingCount = workerCount - cluster.getWorkers().size();
         if (missingCount > 0) {

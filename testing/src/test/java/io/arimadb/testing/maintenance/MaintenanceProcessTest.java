@@ -76,6 +76,7 @@ class MaintenanceProcessTest {
             try (ResultSet rows =
                     query.executeQuery("SELECT ts FROM pinned_large UNION ALL SELECT ts FROM pinned_recent")) {
                 statement.execute("TRUNCATE pinned_recent");
+                statement.execute("SELECT arimadb_purge_table('pinned_recent')");
                 List<Path> earlierFiles = listBlockFiles(cluster.getWorkers().getFirst());
                 statement.execute("CREATE TABLE unpinned (ts bigint)");
                 statement.execute("INSERT INTO unpinned VALUES (1)");
@@ -83,6 +84,7 @@ class MaintenanceProcessTest {
                         new ArrayList<>(listBlockFiles(cluster.getWorkers().getFirst()));
                 unpinnedFiles.removeAll(earlierFiles);
                 statement.execute("DROP TABLE unpinned");
+                statement.execute("SELECT arimadb_purge_table('unpinned')");
                 waitUntil(() -> !listBlockFiles(cluster.getWorkers().getFirst()).containsAll(unpinnedFiles));
 
                 long rowCount = 0;

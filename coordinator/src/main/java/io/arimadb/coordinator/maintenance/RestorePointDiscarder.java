@@ -1,0 +1,42 @@
+package io.arimadb.coordinator.maintenance;
+
+import io.arimadb.coordinator.catalog.RestorePoint;
+import io.arimadb.coordinator.catalog.UndoCommands;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Discards the restore points that {@link RestorePointExpiry} chooses. */
+final class RestorePointDiscarder {
+    /** Lets the freed space appear in the heartbeats, so that one shortage does not discard ever more points. */
+    static final Duration DISPLACEMENT_INTERVAL = BlockReleaser.GRACE_PERIOD.plusSeconds(5);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RestorePointDiscarder.class);
+
+    private final MaintenanceContext context;
+    private final long epoch;
+    private long nextDisplacementNanos = Long.MIN_VALUE;
+
+    RestorePointDiscarder(MaintenanceContext context, long epoch) {
+        this.context = context;
+        this.epoch = epoch;
+    }
+
+    void discardPoints(Instant now) {
+        RestorePointExpiry expiry = new RestorePointExpiry(
+                context.catalog().getLocalState(), context.membership().getWorkers());
+        List<RestorePoint> points = expiry.listExpiredPoints(now);
+        if (points.isEmpty() && context.ticker().read() >= nextDisplacementNanos) {
+            points = expiry.listDisplacedPoints();
+            if (!points.isEmpty()) {
+                LOGGER.warn("Discarding {} restore points before their time, to free disk space", points.size());
+                nextDisplacementNanos = context.ticker().read() + DISPLACEMENT_INTERVAL.toNanos();
+            }
+        }
+        if (!points.isEmpty()) {
+            context.catalog().executeAsLeader(epoch, UndoCommands.discardPoints(points));
+        }
+    }
+}

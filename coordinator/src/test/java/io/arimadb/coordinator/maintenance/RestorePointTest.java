@@ -1,0 +1,166 @@
+package io.arimadb.coordinator.maintenance;
+
+import static io.arimadb.coordinator.catalog.UserIdentity.FIRST_ADMINISTRATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.coordinator.catalog.CatalogCodec;
+import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.RestorePoint;
+import io.arimadb.coordinator.catalog.UndoCommands;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Restore points keep their blocks, and restored tables share them. */
+class RestorePointTest extends MaintenanceTestBase {
+    private static final Duration RETENTION = Duration.ofHours(24);
+
+    @Test
+    void droppedBlockIsRepairedAndStaysUntilTheRetentionEnds() throws IOException {
+        startRetainingCluster(2, 2);
+        BlockId blockId = insertKeys(1, 2);
+        commit(transaction -> transaction.dropTable(TABLE));
+        replaceDisk(1);
+
+        runRoundsUntil(() -> cluster.listBlocks(1).contains(blockId));
+        discardPointsAfter(RETENTION.minusHours(1));
+        runRounds(3);
+        assertThat(getReplicas(blockId)).hasSize(2);
+
+        discardPointsAfter(RETENTION.plusHours(1));
+        runRoundsUntil(() -> cluster.listBlocks(1).isEmpty());
+    }
+
+    @Test
+    void deletedRowsReturnAfterTheirBlockWasCompacted() throws IOException {
+        startRetainingCluster(1, 1);
+        insertKeys(1, 100);
+        deleteKeys(2, 100);
+        assertThat(compactor.compactTable(getTable())).isTrue();
+        runRounds(3);
+        Instant deletedAt =
+                Instant.EPOCH.plusNanos(1000 * listPoints().getFirst().removedMicros());
+        commit(transaction -> transaction.dropTable(TABLE));
+
+        restoreTable(Optional.of(deletedAt), TABLE);
+        purgeTable(TABLE);
+        runRounds(3);
+
+        assertKeys(LongStream.rangeClosed(1, 100).boxed().toList());
+        insertKeys(101, 101);
+        deleteKeys(1, 99);
+        assertKeys(List.of(100L, 101L));
+    }
+
+    @Test
+    void sharedBlockStaysUntilItsLastTableAndReaderAreGone() throws IOException {
+        startRetainingCluster(1, 1);
+        BlockId blockId = insertKeys(1, 100);
+        deleteKeys(1, 1);
+        restoreTable(Optional.empty(), "copy");
+        assertSnapshotKeepsState();
+        long pinId = cluster.catalog.execute(CatalogCommands.pinTables(
+                cluster.catalog.read(), List.of(getTable().id())));
+        commit(transaction -> transaction.dropTable(TABLE));
+        purgeTable(TABLE);
+        assertThat(cluster.catalog.read().isRetired(blockId)).isFalse();
+
+        commit(transaction -> transaction.dropTable("copy"));
+        assertSnapshotKeepsState();
+        purgeTable("copy");
+        runRounds(3);
+        assertThat(cluster.listBlocks(1)).containsExactly(blockId);
+
+        cluster.catalog.execute(CatalogCommands.abortTransaction(pinId));
+        runRoundsUntil(() -> cluster.listBlocks(1).isEmpty());
+    }
+
+    @Test
+    void smallCorrectionsDoNotDisplaceALargeDeletion() throws IOException {
+        startRetainingCluster(1, 1);
+        insertKeys(1, 10_000);
+        deleteKeys(5001, 10_000);
+        LongStream.rangeClosed(1, 120).forEach(key -> deleteKeys(key, key));
+
+        assertThat(listPoints()).hasSize(100);
+        assertThat(listPoints().getFirst().removedRowCount()).isBetween(4000L, 6000L);
+        assertThat(listPoints().getLast().table().version())
+                .isEqualTo(getTable().version() - 1);
+        assertSnapshotKeepsState();
+    }
+
+    @Test
+    void oldestPointsGiveWayWhenADiskFills() throws IOException {
+        startRetainingCluster(1, 1);
+        for (int count = 0; count < 4; count++) {
+            insertKeys(1, 1000);
+            commit(transaction -> transaction.truncateTable(TABLE));
+        }
+        List<RestorePoint> points = listPoints();
+        long usedBytes = sumBlockBytes(1);
+        cluster.stopWorker(1);
+        // Four of five parts are used, so one block less is below 75%.
+        cluster.startWorker(1, usedBytes * 5 / 4);
+
+        new RestorePointDiscarder(context, 1).discardPoints(Instant.now());
+
+        assertThat(listPoints()).isEqualTo(points.subList(1, 4));
+        runRoundsUntil(() -> cluster.listBlocks(1).size() <= 3);
+    }
+
+    @Test
+    void pointWithLostRowsDoesNotBlockADecommissioning() throws IOException {
+        startRetainingCluster(2, 1);
+        int workerId = getReplicas(insertKeys(1, 2)).getFirst();
+        commit(transaction -> transaction.truncateTable(TABLE));
+        cluster.stopWorker(workerId);
+        runRounds(3);
+        assertThat(listPoints()).hasSize(1);
+
+        decommissionWorker(workerId);
+
+        runRoundsUntil(() -> cluster.membership.getWorkers().size() == 1);
+        assertThat(listPoints()).isEmpty();
+    }
+
+    private void startRetainingCluster(int workerCount, int replicationFactor) throws IOException {
+        startCluster(workerCount, replicationFactor);
+        cluster.catalog.execute(UndoCommands.setRetention(FIRST_ADMINISTRATOR, RETENTION));
+    }
+
+    private void deleteKeys(long firstKey, long lastKey) {
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(firstKey, lastKey))));
+    }
+
+    private void restoreTable(Optional<Instant> asOf, String outputTable) {
+        cluster.catalog.execute(UndoCommands.restoreTable(FIRST_ADMINISTRATOR, TABLE, asOf, outputTable));
+    }
+
+    private void purgeTable(String name) {
+        cluster.catalog.execute(UndoCommands.purgeTable(FIRST_ADMINISTRATOR, name));
+    }
+
+    private void discardPointsAfter(Duration duration) {
+        new RestorePointDiscarder(context, 1).discardPoints(Instant.now().plus(duration));
+    }
+
+    private List<RestorePoint> listPoints() {
+        return cluster.catalog.read().getUndo().streamPoints().toList();
+    }
+
+    private void assertSnapshotKeepsState() {
+        CatalogState state = cluster.catalog.read();
+        CatalogState decoded = CatalogCodec.decodeState(CatalogCodec.encodeState(state));
+        assertThat(decoded.getUndo()).isEqualTo(state.getUndo());
+        assertThat(decoded.getRetiredBlocks()).containsExactlyElementsOf(state.getRetiredBlocks());
+        assertThat(CatalogCodec.encodeState(decoded)).isEqualTo(CatalogCodec.encodeState(state));
+    }
+}

@@ -1,0 +1,106 @@
+package io.arimadb.sql.function;
+
+import static io.arimadb.sql.query.relation.Parameter.createOptional;
+import static io.arimadb.sql.query.relation.Parameter.createRequired;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.UndoCommands;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.expression.type.DateTimes;
+import io.arimadb.expression.type.PgInterval;
+import io.arimadb.expression.type.PgType;
+import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.sql.query.relation.FunctionAccess;
+import io.arimadb.sql.query.relation.FunctionCall;
+import io.arimadb.sql.query.relation.RowType;
+import io.arimadb.sql.query.relation.SqlFunction;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+
+/** The functions that bring back removed rows, or give them up. They commit at once, whatever the session's transaction does. */
+final class UndoFunctions {
+    static final SqlFunction<RestoredTable> RESTORE_TABLE = new SqlFunction<>(
+            "arimadb_restore_table",
+            FunctionAccess.CHANGES_STATE.withSourceTable(UndoFunctions::getTableName),
+            List.of(
+                    createRequired("table_name", PgType.TEXT),
+                    createOptional("as_of", PgType.TIMESTAMPTZ),
+                    createOptional("output_table", PgType.TEXT)),
+            new RowType<RestoredTable>()
+                    .withColumn("table_name", PgType.TEXT, RestoredTable::name)
+                    .withColumn("removed_at", PgType.TIMESTAMPTZ, RestoredTable::removedAt),
+            UndoFunctions::restoreTable);
+
+    static final SqlFunction<Long> PURGE_TABLE = new SqlFunction<>(
+            "arimadb_purge_table",
+            FunctionAccess.CHANGES_STATE.withSourceTable(UndoFunctions::getTableName),
+            List.of(createRequired("table_name", PgType.TEXT)),
+            new RowType<Long>().withColumn("restore_point_count", PgType.INT8, count -> count),
+            UndoFunctions::purgeTable);
+
+    static final SqlFunction<PgInterval> SET_RETENTION = new SqlFunction<>(
+            "arimadb_set_retention",
+            FunctionAccess.CHANGES_STATE,
+            List.of(createRequired("retention", PgType.INTERVAL)),
+            new RowType<PgInterval>().withColumn("retention", PgType.INTERVAL, retention -> retention),
+            UndoFunctions::setRetention);
+
+    private static final Duration MAX_RETENTION = Duration.ofDays(366);
+    /** As PostgreSQL compares intervals. */
+    private static final long DAYS_PER_MONTH = 30;
+
+    record RestoredTable(String name, Instant removedAt) {}
+
+    private UndoFunctions() {}
+
+    private static List<RestoredTable> restoreTable(FunctionCall call) {
+        String tableName = getTableName(call);
+        String outputTable = CreatedTable.checkName(
+                call.findArgument("output_table", String.class).orElse(tableName));
+        long removedMicros = executeCommand(
+                call,
+                UndoCommands.restoreTable(
+                        getActor(call), tableName, call.findArgument("as_of", Instant.class), outputTable),
+                "table \"%s\" was restored".formatted(outputTable));
+        return List.of(new RestoredTable(outputTable, DateTimes.toInstant(removedMicros)));
+    }
+
+    private static List<Long> purgeTable(FunctionCall call) {
+        String tableName = getTableName(call);
+        return List.of(executeCommand(
+                call,
+                UndoCommands.purgeTable(getActor(call), tableName),
+                "table \"%s\" was purged".formatted(tableName)));
+    }
+
+    private static List<PgInterval> setRetention(FunctionCall call) {
+        PgInterval interval = call.getArgument("retention", PgInterval.class);
+        Duration retention = Duration.ofDays(DAYS_PER_MONTH * interval.months() + interval.days())
+                .plus(interval.micros(), ChronoUnit.MICROS);
+        if (retention.isNegative() || retention.compareTo(MAX_RETENTION) > 0) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "retention must be from 0 to %d days".formatted(MAX_RETENTION.toDays()));
+        }
+        var _ = executeCommand(
+                call, UndoCommands.setRetention(getActor(call), retention), "the retention time was set");
+        return List.of(interval);
+    }
+
+    private static long executeCommand(FunctionCall call, CatalogCommand command, String changeDescription) {
+        long result = call.scope().getCoordinator().getCatalog().execute(command);
+        call.scope().getContext().recordCommittedChange(changeDescription);
+        return result;
+    }
+
+    private static String getTableName(FunctionCall call) {
+        return call.getArgument("table_name", String.class);
+    }
+
+    private static UserIdentity getActor(FunctionCall call) {
+        return call.scope().getContext().getUserIdentity();
+    }
+}
