@@ -16,6 +16,7 @@ import io.arimadb.model.optimizer.LikelihoodIteration.Outcome;
 import io.arimadb.model.optimizer.LikelihoodIteration.Result;
 import io.arimadb.model.optimizer.ParameterTransform;
 import io.arimadb.model.optimizer.RoundingCheck;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.start.NestedOrders;
 import io.arimadb.model.start.Start;
@@ -39,6 +40,9 @@ import java.util.function.BiFunction;
 final class MaximumSearch {
     /** The first rows alone can change a difference between two log-likelihoods by about this much. */
     private static final double MIN_MISLEADING_GAIN = 10;
+
+    /** The gaps are assumed to change a nested order's log-likelihood by at most this multiple of what they change that of the order. */
+    private static final double MAX_GAP_EFFECT_RATIO = 4;
 
     /**
      * The end of the best run.
@@ -122,21 +126,24 @@ final class MaximumSearch {
     }
 
     /**
-     * Returns the nested orders whose maxima bound that of {@code order}. A seasonal order has many, which are slow to fit, so it omits
-     * those that the filled series excludes. The gain of {@code firstRun} measures how far that series misleads.
+     * Returns the nested orders whose maxima bound that of {@code order}. Where they are slow to fit, it omits those that the filled
+     * series excludes. {@code firstRun} measures how far that series misleads.
      */
     private List<Order> listCompetingOrders(Order order, Plan plan, Result firstRun, long rowCount) {
         if (options.initialValues() == FitOptions.InitialValues.ZERO) {
             return List.of();
         }
         double filledMinimum = plan.starts().candidates().getFirst().sumOfSquares();
-        if (!order.isSeasonal() || firstRun.outcome() == Outcome.FAILED || !Double.isFinite(filledMinimum)) {
+        if (!(order.isSeasonal() || isLong(rowCount))
+                || firstRun.outcome() == Outcome.FAILED
+                || !Double.isFinite(filledMinimum)) {
             return NestedOrders.listWithSmallerQ(order);
         }
+        double value = firstRun.expansion().value();
+        double gapEffect = order.isSeasonal() ? 0 : Math.abs(Start.computeGain(filledMinimum, value, rowCount));
         double maxLoss = MIN_MISLEADING_GAIN
-                + 2
-                        * Start.computeGain(
-                                firstRun.startValue(), firstRun.expansion().value(), rowCount);
+                + 2 * Start.computeGain(firstRun.startValue(), value, rowCount)
+                + MAX_GAP_EFFECT_RATIO * gapEffect;
         return List.copyOf(Maps.filterValues(
                         plan.nestedMinima(),
                         minimum -> Start.computeGain(minimum.sumOfSquares(), filledMinimum, rowCount) <= maxLoss)
@@ -147,10 +154,18 @@ final class MaximumSearch {
         ParameterTransform transform = levels.getTransform();
         boolean needsCompensation = RoundingCheck.predictsFailure(
                 transform, levels.getSummary().getRowCount(), start.point(), start.sumOfSquares());
+        // On a short series the differences cost little, and are more accurate.
+        if (start.isMinimum() && isLong(levels.getSummary().getRowCount())) {
+            return iteration.maximizeFromMinimum(start.point(), levels.getHessianSource(start), needsCompensation);
+        }
         return iteration.maximize(
                 start.point(),
                 levels.getHessianSource(start).findExpansion(transform.toCoefficients(start.point())),
                 needsCompensation);
+    }
+
+    private static boolean isLong(long rowCount) {
+        return rowCount > ChunkBoundaries.DEFAULT_CHUNK_ROWS;
     }
 
     /** Any estimate is better than none. */

@@ -6,6 +6,7 @@ import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.optimizer.RowIteration.HessianSource;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Function;
@@ -82,10 +83,30 @@ public final class LikelihoodIteration {
      * @param needsCompensation whether doubles are known to fail there
      */
     public Result maximize(double[] start, @Nullable Quadratic approximation, boolean needsCompensation) {
-        Result result = iterate(start, approximation, needsCompensation ? maxPrecision : Precision.DOUBLE, null);
+        return maximize(start, approximation, HessianSource.NONE, needsCompensation);
+    }
+
+    /** As {@link #maximize} from the minimum of the filled series, whose Hessians replace the differences if the steps confirm them. */
+    public Result maximizeFromMinimum(double[] minimum, HessianSource filledSeries, boolean needsCompensation) {
+        return maximize(
+                minimum,
+                filledSeries.findExpansion(transform.toCoefficients(minimum)),
+                filledSeries,
+                needsCompensation);
+    }
+
+    private Result maximize(
+            double[] start, @Nullable Quadratic approximation, HessianSource filledSeries, boolean needsCompensation) {
+        Result result =
+                iterate(start, approximation, filledSeries, needsCompensation ? maxPrecision : Precision.DOUBLE, null);
         return result.outcome == Outcome.MAXIMUM || result.precision == maxPrecision
                 ? result
-                : iterate(result.point, result.expansion.isFinite() ? result.expansion : null, maxPrecision, result);
+                : iterate(
+                        result.point,
+                        result.expansion.isFinite() ? result.expansion : null,
+                        HessianSource.NONE,
+                        maxPrecision,
+                        result);
     }
 
     /**
@@ -120,15 +141,19 @@ public final class LikelihoodIteration {
     private Result continueFrom(Result end, Precision minPrecision, int maxStepCount) {
         // The other evaluator may have found that doubles do not suffice at this point.
         Precision precision = Comparators.max(minPrecision, end.sums.precision());
-        LikelihoodObjective objective =
-                new LikelihoodObjective(this::evaluateAll, transform, precision, end.expansion, end.point);
+        LikelihoodObjective objective = new LikelihoodObjective(
+                this::evaluateAll, transform, precision, end.expansion, HessianSource.NONE, end.point);
         return runOptimizer(objective, end.point, precision, maxStepCount, end);
     }
 
     private Result iterate(
-            double[] start, @Nullable Quadratic approximation, Precision precision, @Nullable Result earlier) {
+            double[] start,
+            @Nullable Quadratic approximation,
+            HessianSource filledSeries,
+            Precision precision,
+            @Nullable Result earlier) {
         LikelihoodObjective objective =
-                new LikelihoodObjective(this::evaluateAll, transform, precision, approximation, null);
+                new LikelihoodObjective(this::evaluateAll, transform, precision, approximation, filledSeries, null);
         return runOptimizer(objective, start, precision, MAX_STEP_COUNT, earlier);
     }
 

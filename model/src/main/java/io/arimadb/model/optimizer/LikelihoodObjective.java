@@ -1,7 +1,5 @@
 package io.arimadb.model.optimizer;
 
-import static io.arimadb.model.DoubleDoubles.computeDot;
-import static io.arimadb.model.DoubleDoubles.scaleVector;
 import static io.arimadb.model.DoubleDoubles.subtractVectors;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +7,7 @@ import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.optimizer.RowIteration.HessianSource;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.numbers.core.DD;
@@ -18,11 +17,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The function whose minimum maximizes a likelihood, for one run of the optimizer: the <em>generalized sum of squares</em>
  * {@code SSE exp(logDeterminant / residualCount)}. The rows give its value and gradient. Its Hessian costs one more evaluation
- * for each coefficient, so BFGS updates stand in for it while the steps shrink, but never at the end of the run.
+ * for each coefficient, so a {@link HessianEstimate} stands in for it while the steps shrink, and at the end of the run if
+ * they have confirmed it.
  */
 final class LikelihoodObjective implements NewtonOptimizer.Function {
     /** A Hessian serves unchanged within this distance in the coordinates. */
     private static final double HESSIAN_RADIUS = 1e-6;
+
+    /** An estimate of the Hessian that has predicted each change of the gradient this closely needs no differences. */
+    private static final double MAX_PREDICTION_ERROR = 0.03;
 
     /** A longer step that consists of rounding errors needs a higher precision. */
     private static final double MAX_NOISE_STEP_LENGTH = 1e-8;
@@ -34,12 +37,13 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     private static final int MAX_STALLED_STEP_COUNT = 10;
 
     /** One evaluation, with the Hessian that is assumed there. */
-    private record Sample(DD[] coefficients, LikelihoodSums sums, Quadratic expansion) {}
+    private record Sample(DD[] coefficients, LikelihoodSums sums, Quadratic expansion, HessianEstimate estimate) {}
 
     private final Likelihood likelihood;
     private final ParameterTransform transform;
     private final Precision precision;
     private final @Nullable Quadratic startExpansion;
+    private final HessianSource filledSeries;
     private @Nullable Sample latest;
     private @Nullable Sample accepted;
 
@@ -59,6 +63,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
 
     /**
      * @param startExpansion of this or a similar sum of squares at the start, or null if none is known
+     * @param filledSeries gives the Hessians of the filled series if the start is its minimum, and they may replace the differences
      * @param hessianPoint the start, if {@code startExpansion} has the Hessian of this function
      */
     LikelihoodObjective(
@@ -66,11 +71,13 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
             ParameterTransform transform,
             Precision precision,
             @Nullable Quadratic startExpansion,
+            HessianSource filledSeries,
             double @Nullable [] hessianPoint) {
         this.likelihood = likelihood;
         this.transform = transform;
         this.precision = precision;
         this.startExpansion = startExpansion;
+        this.filledSeries = filledSeries;
         this.hessianPoint = hessianPoint;
         slowStepAllowance = transform.getDimension() + 1;
         slowStepCount = startExpansion == null ? slowStepAllowance : 0;
@@ -87,10 +94,8 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         LikelihoodSums sums = likelihood.evaluate(rounded, precision);
         DD value = sums.sse().multiply(computeDeterminantFactor(sums));
         DD[] gradient = computeGradient(sums);
-        DD[][] hessian = accepted == null
-                ? scaleStartHessian(value)
-                : updatesHessian ? updateHessian(accepted, rounded, gradient) : accepted.expansion.preciseHessian();
-        latest = new Sample(rounded, sums, new Quadratic(value, gradient, hessian));
+        HessianEstimate estimate = estimateHessian(rounded, value, gradient);
+        latest = new Sample(rounded, sums, new Quadratic(value, gradient, estimate.hessian()), estimate);
         return latest.expansion.moveBy(subtractVectors(coefficients, rounded));
     }
 
@@ -111,7 +116,8 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
             hessianPoint = null;
             slowStepCount += step.isNewton() && length <= lastStepLength / 2 ? 0 : 1;
             boolean isSlow = slowStepCount > slowStepAllowance || slowStepAllowance == 0;
-            if (isSlow || isNegligible || length <= HESSIAN_RADIUS / 10) {
+            boolean isConfirmed = requireNonNull(accepted).estimate.predictionError() <= MAX_PREDICTION_ERROR;
+            if (isSlow || (!isConfirmed && (isNegligible || length <= HESSIAN_RADIUS / 10))) {
                 slowStepCount = 0;
                 slowStepAllowance /= 2;
                 return computeExpansion(model);
@@ -177,42 +183,36 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
             hessian = differences.computeHessian(gradient, gradients);
         }
         accepted = new Sample(
-                center.coefficients, center.sums, new Quadratic(center.expansion.preciseValue(), gradient, hessian));
+                center.coefficients,
+                center.sums,
+                new Quadratic(center.expansion.preciseValue(), gradient, hessian),
+                HessianEstimate.of(hessian));
         hessianPoint = model.getPoint();
         return accepted.expansion.moveBy(
                 subtractVectors(transform.toPreciseCoefficients(hessianPoint), center.coefficients));
     }
 
-    private DD[][] scaleStartHessian(DD value) {
-        return startExpansion == null
-                ? DoubleDoubles.createZeroMatrix(transform.getDimension())
-                : Arrays.stream(startExpansion.preciseHessian())
-                        .map(row -> scaleVector(row, value.divide(startExpansion.preciseValue())))
-                        .toArray(DD[][]::new);
-    }
-
-    /** Returns the BFGS update, or the Hessian of {@code from} if a curvature along the step is not positive. */
-    private static DD[][] updateHessian(Sample from, DD[] coefficients, DD[] gradient) {
-        DD[][] hessian = from.expansion.preciseHessian();
-        DD[] step = subtractVectors(coefficients, from.coefficients);
-        DD[] change = subtractVectors(gradient, from.expansion.preciseGradient());
-        DD[] predictedChange =
-                Arrays.stream(hessian).map(row -> computeDot(row, step)).toArray(DD[]::new);
-        DD curvature = computeDot(step, change);
-        DD predictedCurvature = computeDot(step, predictedChange);
-        if (!(curvature.hi() > 0 && predictedCurvature.hi() > 0)) {
-            return hessian;
-        }
-        DD[][] updated = new DD[step.length][step.length];
-        for (int i = 0; i < step.length; i++) {
-            for (int j = 0; j <= i; j++) {
-                updated[i][j] = hessian[i][j]
-                        .add(change[i].divide(curvature).multiply(change[j]))
-                        .subtract(predictedChange[i].divide(predictedCurvature).multiply(predictedChange[j]));
-                updated[j][i] = updated[i][j];
+    private HessianEstimate estimateHessian(DD[] coefficients, DD value, DD[] gradient) {
+        if (accepted == null) {
+            if (startExpansion == null) {
+                return HessianEstimate.of(DoubleDoubles.createZeroMatrix(transform.getDimension()));
             }
+            DD[][] hessian = HessianEstimate.scaleHessian(startExpansion, value);
+            // If the first step is negligible, so is the effect of the gaps.
+            return filledSeries == HessianSource.NONE
+                    ? HessianEstimate.of(hessian)
+                    : new HessianEstimate(hessian, hessian, 0);
         }
-        return updated;
+        if (!updatesHessian) {
+            return accepted.estimate;
+        }
+        Quadratic filled = accepted.estimate.filledHessian() == null
+                ? null
+                : filledSeries.findExpansion(DoubleDoubles.getHighParts(coefficients));
+        return accepted.estimate.advance(
+                subtractVectors(coefficients, accepted.coefficients),
+                subtractVectors(gradient, accepted.expansion.preciseGradient()),
+                filled == null ? null : HessianEstimate.scaleHessian(filled, value));
     }
 
     private static DD[] computeGradient(LikelihoodSums sums) {
