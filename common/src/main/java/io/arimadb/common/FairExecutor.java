@@ -3,6 +3,7 @@ package io.arimadb.common;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,14 +19,27 @@ import org.jspecify.annotations.Nullable;
  * <p>The next task comes from the key that has used the least time. A key that was idle starts level with the least
  * served active key, so it is served next. Tasks are interrupted only within {@link #runCancelably}. One key runs at most {@code threadCount} tasks
  * at once, and there is one thread more, so that a short task need not wait for another key's long task to end.
+ *
+ * <p>The keys with {@link Priority#BATCH} leave that thread free, all together. While an interactive task is queued, they run one task at a
+ * time, and for a tenth of the time: they may hold memory that interactive work waits for, so they must not starve.
  */
 public final class FairExecutor implements AutoCloseable {
     private static final ScopedValue<Task<?>> CURRENT_TASK = ScopedValue.newInstance();
 
+    private static final int INTERACTIVE_TO_BATCH_RATIO = 9;
+
     private final Map<Object, TaskQueue> queues = new HashMap<>();
     private final List<Thread> threads = new ArrayList<>();
     private final int threadCount;
-    private long minimumUsedNanos;
+    private final Map<Priority, Long> minimumUsedNanos = new EnumMap<>(Priority.class);
+    private int runningBatchCount;
+
+    /** The time that interactive tasks must run before a batch task overtakes one again. */
+    private long batchDebtNanos;
+
+    /** Whether the running batch task has overtaken an interactive one. */
+    private boolean isBatchInDebt;
+
     private boolean closed;
 
     public FairExecutor(String threadName, int threadCount) {
@@ -58,7 +72,8 @@ public final class FairExecutor implements AutoCloseable {
             future.completeExceptionally(createShutdownException());
             return future;
         }
-        TaskQueue queue = queues.computeIfAbsent(queueKey, key -> new TaskQueue(key, minimumUsedNanos));
+        TaskQueue queue = queues.computeIfAbsent(
+                queueKey, key -> new TaskQueue(key, minimumUsedNanos.getOrDefault(Priority.ofQueueKey(key), 0L)));
         queue.tasks.add(new Task<>(queue, callable, future));
         notifyAll();
         return future;
@@ -138,19 +153,18 @@ public final class FairExecutor implements AutoCloseable {
 
     private synchronized @Nullable Task<?> takeTask() {
         while (!closed) {
-            TaskQueue next = null;
-            for (TaskQueue queue : queues.values()) {
-                if (!queue.tasks.isEmpty()
-                        && queue.runningThreads.size() < threadCount
-                        && (next == null || queue.usedNanos < next.usedNanos)) {
-                    next = queue;
-                }
-            }
+            TaskQueue next = chooseQueue();
             if (next != null) {
-                minimumUsedNanos = Math.max(minimumUsedNanos, next.usedNanos);
+                minimumUsedNanos.merge(next.priority, next.usedNanos, Math::max);
                 next.runningThreads.add(Thread.currentThread());
                 // Breaks ties with keys that arrive before this task is charged.
                 next.usedNanos++;
+                // Batch tasks may have waited for this queue to empty.
+                if (next.tasks.size() == 1
+                        && next.priority == Priority.INTERACTIVE
+                        && minimumUsedNanos.containsKey(Priority.BATCH)) {
+                    notifyAll();
+                }
                 return next.tasks.remove();
             }
             try {
@@ -162,7 +176,42 @@ public final class FairExecutor implements AutoCloseable {
         return null;
     }
 
+    /** The caller starts the next task of the returned queue. */
+    private @Nullable TaskQueue chooseQueue() {
+        TaskQueue interactive = findLeastServed(Priority.INTERACTIVE);
+        boolean hasInteractiveTasks = queues.values().stream()
+                .anyMatch(queue -> queue.priority == Priority.INTERACTIVE && !queue.tasks.isEmpty());
+        boolean allowsBatch =
+                hasInteractiveTasks ? runningBatchCount == 0 && batchDebtNanos == 0 : runningBatchCount < threadCount;
+        TaskQueue batch = allowsBatch ? findLeastServed(Priority.BATCH) : null;
+        if (batch == null) {
+            return interactive;
+        }
+        runningBatchCount++;
+        isBatchInDebt = hasInteractiveTasks;
+        return batch;
+    }
+
+    private @Nullable TaskQueue findLeastServed(Priority priority) {
+        TaskQueue next = null;
+        for (TaskQueue queue : queues.values()) {
+            if (queue.priority == priority
+                    && !queue.tasks.isEmpty()
+                    && queue.runningThreads.size() < threadCount
+                    && (next == null || queue.usedNanos < next.usedNanos)) {
+                next = queue;
+            }
+        }
+        return next;
+    }
+
     private synchronized void finishTask(TaskQueue queue, long elapsedNanos) {
+        if (queue.priority == Priority.BATCH) {
+            runningBatchCount--;
+            batchDebtNanos += isBatchInDebt ? INTERACTIVE_TO_BATCH_RATIO * elapsedNanos : 0;
+        } else {
+            batchDebtNanos = Math.max(0, batchDebtNanos - elapsedNanos);
+        }
         queue.usedNanos += elapsedNanos;
         queue.runningThreads.remove(Thread.currentThread());
         if (queue.runningThreads.isEmpty() && queue.tasks.isEmpty()) {
@@ -172,12 +221,14 @@ public final class FairExecutor implements AutoCloseable {
 
     private static final class TaskQueue {
         final Object key;
+        final Priority priority;
         final ArrayDeque<Task<?>> tasks = new ArrayDeque<>();
         final List<Thread> runningThreads = new ArrayList<>();
         long usedNanos;
 
         TaskQueue(Object key, long usedNanos) {
             this.key = key;
+            priority = Priority.ofQueueKey(key);
             this.usedNanos = usedNanos;
         }
     }

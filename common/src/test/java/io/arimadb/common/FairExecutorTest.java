@@ -6,8 +6,13 @@ import static org.awaitility.Awaitility.await;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FairExecutorTest {
@@ -54,6 +59,49 @@ class FairExecutorTest {
             assertThat(isInterruptedAfterwards)
                     .succeedsWithin(Duration.ofMinutes(2))
                     .isEqualTo(false);
+        }
+    }
+
+    @Test
+    void batchTasksLeaveAThreadFreeAndYieldToQueuedInteractiveTasks() {
+        var release = new CompletableFuture<Boolean>();
+        var runningCount = new AtomicInteger();
+        try (var executor = new FairExecutor("test", 2)) {
+            var batchTasks = IntStream.range(0, 6)
+                    .mapToObj(index -> executor.submit(
+                            Priority.BATCH.toQueueKey("table " + index),
+                            () -> runningCount.incrementAndGet() > 0 && release.join()))
+                    .toList();
+            await().atMost(Duration.ofMinutes(2)).until(() -> runningCount.get() == 2);
+
+            assertThat(executor.callAll("analyst", Collections.nCopies(20, runningCount::get)))
+                    .containsOnly(2);
+
+            release.complete(true);
+            assertThat(batchTasks).allMatch(CompletableFuture::join);
+        }
+    }
+
+    @Test
+    void batchTaskIsNotStarvedByInteractiveOnes() {
+        try (var executor = new FairExecutor("test", 1)) {
+            var batchTasks = new ArrayList<CompletableFuture<Boolean>>();
+            var stop = new CompletableFuture<Boolean>();
+            for (int index = 0; index < 4; index++) {
+                submitUntilStopped(executor, "analyst " + index, stop);
+            }
+            IntStream.range(0, 3)
+                    .forEach(_ -> batchTasks.add(executor.submit(Priority.BATCH.toQueueKey("nightly"), () -> true)));
+
+            assertThat(batchTasks).allSatisfy(task -> assertThat(task).succeedsWithin(Duration.ofMinutes(2)));
+            stop.complete(true);
+        }
+    }
+
+    /** Each task queues its successor before it ends, so the queue is never empty. */
+    private static void submitUntilStopped(FairExecutor executor, String queueKey, Future<?> stop) {
+        if (!stop.isDone()) {
+            var _ = executor.submit(queueKey, Executors.callable(() -> submitUntilStopped(executor, queueKey, stop)));
         }
     }
 

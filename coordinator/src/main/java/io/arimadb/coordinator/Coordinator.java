@@ -16,6 +16,7 @@ import io.arimadb.coordinator.membership.HeartbeatMembership;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.MembershipService;
 import io.arimadb.coordinator.placement.ReplicaPolicy;
+import io.arimadb.coordinator.series.ShortSearchClient;
 import io.arimadb.coordinator.table.BlockClient;
 import io.arimadb.coordinator.table.ReplicatedTables;
 import io.arimadb.coordinator.table.TableService;
@@ -77,6 +78,7 @@ public final class Coordinator implements AutoCloseable {
                             getMaintenance().getPlans(),
                             getMaintenance().getSortedRanges(),
                             memoryBudget),
+                    new ShortSearchClient(chunkCluster),
                     config.fitWaitTimeout(),
                     new CrashHistory(config.dataDirectory()));
             services.addAll(fits.getRpcServices());

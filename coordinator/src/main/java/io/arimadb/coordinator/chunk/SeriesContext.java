@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.chunk;
 
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Priority;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.scheduler.RetryPolicy;
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
 public final class SeriesContext {
     private final TableSnapshot snapshot;
     private final UserIdentity owner;
+    private final Priority priority;
     private final Duration waitTimeout;
     private final Consumer<SeriesPhase> phaseListener;
     private final LongAdder bytesRedistributed = new LongAdder();
@@ -26,6 +28,16 @@ public final class SeriesContext {
 
     public SeriesContext(
             TableSnapshot snapshot, UserIdentity owner, Duration waitTimeout, Consumer<SeriesPhase> phaseListener) {
+        this(snapshot, owner, Priority.INTERACTIVE, waitTimeout, phaseListener);
+    }
+
+    public SeriesContext(
+            TableSnapshot snapshot,
+            UserIdentity owner,
+            Priority priority,
+            Duration waitTimeout,
+            Consumer<SeriesPhase> phaseListener) {
+        this.priority = priority;
         this.snapshot = snapshot;
         this.owner = owner;
         this.waitTimeout = waitTimeout;
@@ -40,9 +52,13 @@ public final class SeriesContext {
         return owner;
     }
 
+    public Priority getPriority() {
+        return priority;
+    }
+
     /** Returns the unit of fair scheduling on workers. With the table in it, an analyst's short series stays quick. */
     public String getQueueKey() {
-        return snapshot.id() + ":" + owner.name() + ":" + owner.id();
+        return priority.toQueueKey(snapshot.id() + ":" + owner.name() + ":" + owner.id());
     }
 
     public void startPhase(SeriesPhase.Step newPhase) {

@@ -14,6 +14,7 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.option.SearchOptions;
+import io.arimadb.coordinator.series.ShortSearchRunner;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Backtest;
@@ -67,6 +68,7 @@ public final class CatalogFitService implements FitService {
             int coordinatorCount,
             IntFunction<Channel> coordinatorChannels,
             Supplier<SeriesSource> seriesSourceFactory,
+            ShortSearchRunner shortSearches,
             Duration waitTimeout,
             CrashHistory crashHistory) {
         this.catalog = catalog;
@@ -74,7 +76,8 @@ public final class CatalogFitService implements FitService {
         host = new AssignerHost(catalog.getCoordinatorId(), this::startLeadership);
         OutcomeSender sender =
                 new OutcomeSender(catalog.getCoordinatorId(), batch -> driver.commitOutcomes(batch, host));
-        localDriver = new SearchDriver(catalog, driver, seriesSourceFactory, waitTimeout, crashHistory, sender);
+        localDriver = new SearchDriver(
+                catalog, driver, seriesSourceFactory, shortSearches, waitTimeout, crashHistory, sender);
         tableReader =
                 tableName -> catalog.read(state -> state.findTable(tableName)).getTable(tableName);
         fittedTableReader = fit -> tableReader.apply(fit.request().tableName());

@@ -1,11 +1,14 @@
 package io.arimadb.coordinator.fit;
 
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Priority;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
+import io.arimadb.coordinator.option.SearchOptions;
+import io.arimadb.coordinator.series.ShortSearchRunner;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.FitOutcome;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,9 +29,10 @@ final class DrivenSearch {
     private final Search search;
     private final CatalogPosition position;
     private final OutcomeSender sender;
-    private final List<FitGroup> groups = new CopyOnWriteArrayList<>();
+    private final List<FitExecution> groups = new CopyOnWriteArrayList<>();
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private int unfinishedCount;
+    private volatile @Nullable Priority localPriority;
     private volatile boolean isStopped;
 
     /** @param position that of the assignment which starts the search */
@@ -59,20 +64,35 @@ final class DrivenSearch {
         return position;
     }
 
-    /** Does not block. */
-    void startFits(TableSnapshot snapshot, SeriesSource seriesSource, Duration waitTimeout) {
-        SearchRequest request = SearchDefinitions.toRequest(search.definition());
+    /** Returns the priority with which this coordinator computes for the search, or null if it does not. */
+    @Nullable
+    Priority getLocalPriority() {
+        return localPriority;
+    }
+
+    /** Starts the search as one task on a worker. Does not block. */
+    void startTask(SearchRequest request, TableSnapshot snapshot, ShortSearchRunner runner, Duration waitTimeout) {
+        WorkerFits fits = new WorkerFits(search, request);
+        groups.add(fits);
+        threads.add(Thread.startVirtualThread(() -> addOutcomes(fits.runFits(snapshot, runner, waitTimeout))));
+    }
+
+    /** Starts the optimizers on this coordinator. Does not block. */
+    void startFits(SearchRequest request, TableSnapshot snapshot, SeriesSource seriesSource, Duration waitTimeout) {
+        Priority priority = request.options().getValue(SearchOptions.PRIORITY);
+        localPriority = priority;
         RunningFit.groupBySeries(search, search.getRunningFitIds()).forEach((seriesKey, fits) -> {
-            FitGroup group = new FitGroup(fits, request.createFitter(), this::addOutcome);
+            FitGroup group = new FitGroup(fits, request.createFitter(), outcome -> addOutcomes(List.of(outcome)));
             Function<Consumer<SeriesPhase>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
-                    SearchDefinitions.toSeriesRequest(request, snapshot, seriesKey, waitTimeout, phaseListener));
+                    SearchDefinitions.toSeriesRequest(request, snapshot, seriesKey, waitTimeout, phaseListener),
+                    priority);
             groups.add(group);
             threads.add(Thread.startVirtualThread(() -> group.runFits(seriesOpener)));
         });
     }
 
     void failFits(Throwable cause) {
-        createFailures(search, cause).forEach(this::addOutcome);
+        addOutcomes(createFailures(search, cause));
     }
 
     /** Outcomes that have not been sent are discarded, since the interruption itself fails fits. */
@@ -86,7 +106,7 @@ final class DrivenSearch {
     }
 
     boolean isWaitingForWorkers() {
-        return groups.stream().anyMatch(FitGroup::isWaitingForWorkers);
+        return groups.stream().anyMatch(FitExecution::isWaitingForWorkers);
     }
 
     void addProgress(ProgressResponse.Builder response, boolean includePasses) {
@@ -94,7 +114,8 @@ final class DrivenSearch {
     }
 
     /** Holds the lock, so that no outcome is queued after the one that ends the search. */
-    private synchronized void addOutcome(FitOutcome outcome) {
-        sender.addOutcome(this, outcome, --unfinishedCount == 0);
+    private synchronized void addOutcomes(List<FitOutcome> outcomes) {
+        unfinishedCount -= outcomes.size();
+        sender.addOutcomes(this, outcomes, unfinishedCount == 0);
     }
 }

@@ -11,7 +11,6 @@ import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.search.OrderFitter;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -25,19 +24,14 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The fits of a search that have the same row options, and therefore share one series and its scans. */
-final class FitGroup {
+final class FitGroup extends FitExecution {
     static final int MAX_THREAD_COUNT = 32;
-
-    /** A shorter wait for workers is an ordinary retry. */
-    private static final Duration MIN_OUTAGE = Duration.ofSeconds(2);
 
     private final List<RunningFit> fits;
     private final OrderFitter fitter;
     private final Consumer<FitOutcome> outcomeListener;
     private final Queue<RunningFit> unstartedFits;
     private final AtomicInteger unfinishedCount;
-    private volatile SeriesPhase seriesPhase = SeriesPhase.Step.PLANNING;
-    private volatile long outageStartNanos;
     private volatile String durationNotice = "";
 
     FitGroup(List<RunningFit> fits, OrderFitter fitter, Consumer<FitOutcome> outcomeListener) {
@@ -68,24 +62,13 @@ final class FitGroup {
         }
     }
 
-    int getThreadCount() {
+    private int getThreadCount() {
         return Math.min(unfinishedCount.get(), MAX_THREAD_COUNT);
     }
 
-    boolean isWaitingForWorkers() {
-        return seriesPhase instanceof SeriesPhase.WaitingForWorkers
-                && System.nanoTime() - outageStartNanos >= MIN_OUTAGE.toNanos();
-    }
-
-    private void setSeriesPhase(SeriesPhase phase) {
-        if (!(seriesPhase instanceof SeriesPhase.WaitingForWorkers)) {
-            outageStartNanos = System.nanoTime();
-        }
-        seriesPhase = phase;
-    }
-
+    @Override
     void addProgress(ProgressResponse.Builder response, boolean includePasses) {
-        SeriesPhase phase = seriesPhase;
+        SeriesPhase phase = getSeriesPhase();
         for (RunningFit fit : fits) {
             ProgressResponse.Fit.Builder progress = fit.getRecorder().getProgress(includePasses);
             progress.setPhase(

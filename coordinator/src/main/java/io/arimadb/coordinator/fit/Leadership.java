@@ -83,6 +83,7 @@ final class Leadership implements AutoCloseable {
                 catalog.getCoordinatorId(),
                 epoch,
                 localDriver.getRoutes(),
+                localDriver.getShortSearches(),
                 System::nanoTime,
                 driverId -> wakeupsByDriverId.get(driverId).release());
         uncommittedFailures.addAll(assigner.updateSearches(catalog.getLocalState()));

@@ -7,6 +7,7 @@ import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.OutcomeBatch;
 import io.arimadb.rpc.proto.OutcomeReceipt;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -33,8 +34,10 @@ final class OutcomeSender implements AutoCloseable {
         loop = BackgroundLoop.start("outcome-sender", Duration.ZERO, () -> sendBatch(takeBatch()));
     }
 
-    void addOutcome(DrivenSearch search, FitOutcome outcome, boolean endsSearch) {
-        queue.add(new Entry(search, outcome, endsSearch));
+    void addOutcomes(DrivenSearch search, List<FitOutcome> outcomes, boolean endsSearch) {
+        for (int index = 0; index < outcomes.size(); index++) {
+            queue.add(new Entry(search, outcomes.get(index), endsSearch && index == outcomes.size() - 1));
+        }
     }
 
     @Override
@@ -80,7 +83,7 @@ final class OutcomeSender implements AutoCloseable {
                             .contains(search.getSearch().id()))
                     .forEach(DrivenSearch::stopFits);
         } catch (RuntimeException | Error e) {
-            outcomesBySearch.forEach((search, outcome) -> addOutcome(search, outcome, true));
+            outcomesBySearch.forEach((search, outcome) -> addOutcomes(search, List.of(outcome), true));
             throw e;
         }
     }

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** One fit on the leader: runs the estimator, and records its progress for other threads to read. */
+/** One fit on a driver: runs the estimator, and records its progress for other threads to read. */
 final class RunningFit {
     private final long fitId;
     private final Order order;

@@ -5,14 +5,18 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.Priority;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
+import io.arimadb.coordinator.option.SearchOptions;
+import io.arimadb.coordinator.series.ShortSearchRunner;
 import io.arimadb.rpc.proto.DriverAssignment;
 import io.arimadb.rpc.proto.DriverStatus;
 import io.arimadb.rpc.proto.FitOutcome;
@@ -46,6 +50,7 @@ final class SearchAssigner {
     private final int leaderId;
     private final long epoch;
     private final TableRouter router;
+    private final ShortSearchRunner shortSearches;
     private final LongSupplier nanoClock;
     private final IntConsumer changeListener;
     private final SearchQueue queue = new SearchQueue();
@@ -76,10 +81,12 @@ final class SearchAssigner {
             int leaderId,
             long epoch,
             Map<Long, Integer> earlierRoutes,
+            ShortSearchRunner shortSearches,
             LongSupplier nanoClock,
             IntConsumer changeListener) {
         this.leaderId = leaderId;
         this.epoch = epoch;
+        this.shortSearches = shortSearches;
         this.nanoClock = nanoClock;
         this.changeListener = changeListener;
         router = new TableRouter(leaderId, earlierRoutes, nanoClock);
@@ -117,13 +124,19 @@ final class SearchAssigner {
         if (queue.isEmpty()) {
             return;
         }
-        SearchQueue.Load load = new SearchQueue.Load(chunkMemoryBytes.getAsLong());
-        assignedSearches.values().forEach(search -> addLoad(load, search));
-        for (SearchQueue.Entry entry = queue.pollSearch(load); entry != null; entry = queue.pollSearch(load)) {
-            AssignedSearch search = new AssignedSearch(entry, chooseDriver(entry));
-            Metrics.timer("arimadb.search.queue.wait").record(addAssignedSearch(search));
-            addLoad(load, search);
-            changeListener.accept(search.driverId);
+        long memoryBytes = chunkMemoryBytes.getAsLong();
+        for (Priority priority : Priority.values()) {
+            SearchQueue.Load load = createLoad(memoryBytes, priority);
+            SearchQueue.Entry entry;
+            while ((entry = queue.pollSearch(load, priority)) != null) {
+                if (priority == Priority.INTERACTIVE) {
+                    preemptBatchSearches(entry, memoryBytes);
+                }
+                AssignedSearch search = new AssignedSearch(entry, chooseDriver(entry));
+                Metrics.timer("arimadb.search.queue.wait").record(addAssignedSearch(search));
+                addLoad(load, search);
+                changeListener.accept(search.driverId);
+            }
         }
     }
 
@@ -185,10 +198,7 @@ final class SearchAssigner {
                 driverId,
                 lostSearches.size(),
                 reason);
-        for (AssignedSearch search : lostSearches) {
-            assignedSearches.remove(search.entry.searchId());
-            queueSearch(search.entry);
-        }
+        lostSearches.forEach(this::requeueSearch);
     }
 
     /** Returns whether the driver has answered, or has been given up on. */
@@ -246,6 +256,35 @@ final class SearchAssigner {
                 waitingSearchIdsByDriverId.size());
     }
 
+    /** Returns the load that counts against a search with {@code priority}: an interactive one does not wait for batch searches. */
+    private SearchQueue.Load createLoad(long memoryBytes, Priority priority) {
+        SearchQueue.Load load = new SearchQueue.Load(memoryBytes);
+        assignedSearches.values().stream()
+                .filter(search -> search.entry.priority().compareTo(priority) <= 0)
+                .forEach(search -> addLoad(load, search));
+        return load;
+    }
+
+    /** Queues the newest batch searches of its size class again, until the chunks of {@code interactive} fit beside the rest. */
+    private void preemptBatchSearches(SearchQueue.Entry interactive, long memoryBytes) {
+        List<AssignedSearch> candidates = assignedSearches.values().stream()
+                .filter(search -> search.entry.priority() == Priority.BATCH
+                        && search.entry.getSizeClass() == interactive.getSizeClass())
+                .toList();
+        for (AssignedSearch search : candidates.reversed()) {
+            if (createLoad(memoryBytes, Priority.BATCH).hasMemoryFor(interactive)) {
+                return;
+            }
+            requeueSearch(search);
+            changeListener.accept(search.driverId);
+        }
+    }
+
+    private void requeueSearch(AssignedSearch search) {
+        assignedSearches.remove(search.entry.searchId());
+        queueSearch(search.entry);
+    }
+
     private void queueSearch(SearchQueue.Entry entry) {
         queue.addSearch(entry);
         queuedNanosBySearchId.put(entry.searchId(), nanoClock.getAsLong());
@@ -275,20 +314,26 @@ final class SearchAssigner {
         Search search = state.getSearch(assigned.entry.searchId());
         load.addFits(
                 assigned.entry,
-                Math.min(search.getFitCount() - search.outcomesByFitId().size(), FitGroup.MAX_THREAD_COUNT),
+                Ints.min(
+                        assigned.entry.fitCount(),
+                        search.getFitCount() - search.outcomesByFitId().size(),
+                        FitGroup.MAX_THREAD_COUNT),
                 waitingSearchIdsByDriverId
                         .getOrDefault(assigned.driverId, Set.of())
                         .contains(search.id()));
     }
 
-    private static SearchQueue.Entry createEntry(Search search, TableSnapshot table) {
-        SeriesDescriptor series =
-                SearchDefinitions.toRequest(search.definition()).series();
+    private SearchQueue.Entry createEntry(Search search, TableSnapshot table) {
+        SearchRequest request = SearchDefinitions.toRequest(search.definition());
+        SeriesDescriptor series = request.series();
         return new SearchQueue.Entry(
                 search.id(),
                 UserIdentity.ofOwner(search.definition()),
                 table.sumStoredRows(),
                 new ChunkDemand(table, series.valueColumn(), series.timeRange()),
-                search.getRunningFitIds().size());
+                WorkerFits.isOneTask(request, table, shortSearches)
+                        ? 1
+                        : search.getRunningFitIds().size(),
+                request.options().getValue(SearchOptions.PRIORITY));
     }
 }

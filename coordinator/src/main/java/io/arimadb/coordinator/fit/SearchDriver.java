@@ -4,11 +4,14 @@ import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.Priority;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.layout.SeriesSource;
+import io.arimadb.coordinator.option.SearchOptions;
+import io.arimadb.coordinator.series.ShortSearchRunner;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.AssignedAnalysis;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -42,6 +45,7 @@ final class SearchDriver implements AutoCloseable {
     private final Catalog catalog;
     private final DriverClient client;
     private final Supplier<SeriesSource> seriesSourceFactory;
+    private final ShortSearchRunner shortSearches;
     private final Duration waitTimeout;
     private final CrashHistory crashHistory;
     private final OutcomeSender sender;
@@ -68,12 +72,14 @@ final class SearchDriver implements AutoCloseable {
             Catalog catalog,
             DriverClient client,
             Supplier<SeriesSource> seriesSourceFactory,
+            ShortSearchRunner shortSearches,
             Duration waitTimeout,
             CrashHistory crashHistory,
             OutcomeSender sender) {
         this.catalog = catalog;
         this.client = client;
         this.seriesSourceFactory = seriesSourceFactory;
+        this.shortSearches = shortSearches;
         this.waitTimeout = waitTimeout;
         this.crashHistory = crashHistory;
         this.sender = sender;
@@ -125,6 +131,10 @@ final class SearchDriver implements AutoCloseable {
     /** Returns the drivers' ids by table id, as of the last assignment. */
     Map<Long, Integer> getRoutes() {
         return routes;
+    }
+
+    ShortSearchRunner getShortSearches() {
+        return shortSearches;
     }
 
     SeriesSource getSeriesSource() {
@@ -195,29 +205,49 @@ final class SearchDriver implements AutoCloseable {
         crashHistory.retainScores(state.getPinnedSnapshots().keySet().stream().map(state::getSearch));
         for (long searchId : assignment.getSearchIdsList()) {
             TableSnapshot snapshot = state.getPinnedSnapshots().get(searchId);
-            if (snapshot != null && !searchesById.containsKey(searchId) && !isDeferred(state.getSearch(searchId))) {
-                DrivenSearch search = new DrivenSearch(state.getSearch(searchId), assignment.getPosition(), sender);
-                searchesById.put(searchId, search);
-                startSearch(search, snapshot, seriesSource);
+            if (snapshot != null && !searchesById.containsKey(searchId)) {
+                startSearch(
+                        new DrivenSearch(state.getSearch(searchId), assignment.getPosition(), sender),
+                        snapshot,
+                        seriesSource);
             }
         }
     }
 
-    /** Searches that were running at a crash run one at a time, so that the next crash identifies its cause. */
-    private boolean isDeferred(Search search) {
-        return crashHistory.isSuspect(search)
-                && searchesById.values().stream().anyMatch(other -> crashHistory.isSuspect(other.getSearch()));
+    /** A search that is deferred is offered again by the next assignment. */
+    private void startSearch(DrivenSearch driven, TableSnapshot snapshot, SeriesSource seriesSource) {
+        Search search = driven.getSearch();
+        try {
+            SearchRequest request = SearchDefinitions.toRequest(search.definition());
+            if (WorkerFits.isOneTask(request, snapshot, shortSearches)) {
+                driven.startTask(request, snapshot, shortSearches, waitTimeout);
+            } else if (isDeferred(search, request.options().getValue(SearchOptions.PRIORITY))) {
+                return;
+            } else {
+                crashHistory.recordStart(search);
+                driven.startFits(request, snapshot, seriesSource, waitTimeout);
+            }
+        } catch (RuntimeException | Error e) {
+            crashHistory.recordStop(search);
+            driven.failFits(e);
+        }
+        searchesById.put(search.id(), driven);
+        Metrics.counter("arimadb.searches.driven").increment();
     }
 
-    private void startSearch(DrivenSearch search, TableSnapshot snapshot, SeriesSource seriesSource) {
-        try {
-            Metrics.counter("arimadb.searches.driven").increment();
-            crashHistory.recordStart(search.getSearch());
-            search.startFits(snapshot, seriesSource, waitTimeout);
-        } catch (RuntimeException | Error e) {
-            crashHistory.recordStop(search.getSearch());
-            search.failFits(e);
-        }
+    /**
+     * Searches that were running at a crash run one at a time, so that the next crash identifies its cause. So do batch searches
+     * while an interactive one computes here.
+     */
+    private boolean isDeferred(Search search, Priority priority) {
+        return (crashHistory.isSuspect(search)
+                        && searchesById.values().stream().anyMatch(other -> crashHistory.isSuspect(other.getSearch())))
+                || (priority == Priority.BATCH && isComputing(Priority.INTERACTIVE) && isComputing(Priority.BATCH));
+    }
+
+    private boolean isComputing(Priority priority) {
+        return searchesById.values().stream()
+                .anyMatch(search -> search.getLocalPriority() == priority && !search.isWaitingForWorkers());
     }
 
     private void stopSearches(Predicate<DrivenSearch> filter) {
@@ -226,7 +256,9 @@ final class SearchDriver implements AutoCloseable {
         for (DrivenSearch search : stopped) {
             searchesById.remove(search.getSearch().id());
             search.stopFits();
-            crashHistory.recordStop(search.getSearch());
+            if (search.getLocalPriority() != null) {
+                crashHistory.recordStop(search.getSearch());
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
+import io.arimadb.common.Priority;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,12 +48,14 @@ final class SearchQueue {
         LONG
     }
 
-    record Entry(long searchId, UserIdentity owner, long rowCount, ChunkDemand demand, int fitCount) {
+    /** @param fitCount 1 for a search that is one task on a worker */
+    record Entry(
+            long searchId, UserIdentity owner, long rowCount, ChunkDemand demand, int fitCount, Priority priority) {
         long tableId() {
             return demand.getTableId();
         }
 
-        private SizeClass getSizeClass() {
+        SizeClass getSizeClass() {
             if (rowCount <= MAX_SHORT_ROW_COUNT) {
                 return SizeClass.SHORT;
             }
@@ -101,19 +104,21 @@ final class SearchQueue {
                     .filter(other -> other.owner().equals(search.owner()))
                     .mapToInt(Entry::fitCount)
                     .sum();
-            return ownerFitCount + search.fitCount() <= GUARANTEED_FITS_PER_OWNER;
+            return search.priority() == Priority.INTERACTIVE
+                    && ownerFitCount + search.fitCount() <= GUARANTEED_FITS_PER_OWNER;
         }
 
         /**
          * Two kinds of running search do not count, since they could delay {@code search} without limit: those of other
-         * tables that wait for workers, and later ones that the guarantee may have admitted.
+         * tables that wait for workers, and for an interactive search, later ones that the guarantee may have admitted.
          */
-        private boolean hasMemoryFor(Entry search) {
+        boolean hasMemoryFor(Entry search) {
             List<ChunkDemand> demands = searchesBySizeClass.get(search.getSizeClass()).stream()
                     .filter(other -> !other.isWaitingForWorkers || other.entry.tableId() == search.tableId())
                     .map(RunningEntry::entry)
-                    .filter(other ->
-                            other.searchId() < search.searchId() || other.fitCount() > GUARANTEED_FITS_PER_OWNER)
+                    .filter(other -> search.priority() == Priority.BATCH
+                            || other.searchId() < search.searchId()
+                            || other.fitCount() > GUARANTEED_FITS_PER_OWNER)
                     .map(Entry::demand)
                     .collect(Collectors.toCollection(ArrayList::new));
             demands.add(search.demand());
@@ -159,11 +164,11 @@ final class SearchQueue {
         return entriesBySearchId.isEmpty();
     }
 
-    /** Among the searches for which there is capacity, removes the oldest one of the owner with the fewest running fits. */
+    /** Among the searches with {@code priority} for which there is capacity, removes the oldest one of the owner with the fewest running fits. */
     @Nullable
-    Entry pollSearch(Load load) {
+    Entry pollSearch(Load load, Priority priority) {
         List<Entry> candidates = entriesBySearchId.values().stream()
-                .filter(load::hasCapacityFor)
+                .filter(entry -> entry.priority() == priority && load.hasCapacityFor(entry))
                 .sorted(Comparator.comparingInt(load::getOwnerFitCount).thenComparingLong(Entry::searchId))
                 .toList();
         Set<SizeClass> blockedClasses = EnumSet.noneOf(SizeClass.class);

@@ -5,6 +5,7 @@ import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.Memo;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.common.Priority;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
@@ -72,8 +73,8 @@ public final class SeriesProvider implements SeriesSource {
 
     /** Sorts and redistributes whatever part of the series is not laid out yet. A series can be empty. */
     @Override
-    public TableSeries open(SeriesRequest request) {
-        return openWithDemand(request, Demand.NONE);
+    public TableSeries open(SeriesRequest request, Priority priority) {
+        return openWithDemand(request, priority, Demand.NONE);
     }
 
     @Override
@@ -113,16 +114,16 @@ public final class SeriesProvider implements SeriesSource {
         statistics.close();
     }
 
-    private TableSeries openWithDemand(SeriesRequest request, Demand unmetDemand) {
-        SeriesContext context =
-                new SeriesContext(request.snapshot(), request.owner(), request.waitTimeout(), request.phaseListener());
+    private TableSeries openWithDemand(SeriesRequest request, Priority priority, Demand unmetDemand) {
+        SeriesContext context = new SeriesContext(
+                request.snapshot(), request.owner(), priority, request.waitTimeout(), request.phaseListener());
         SeriesMemory memory =
                 new SeriesMemory(ledger, request.owner(), request.waitTimeout(), context::setWaitingForMemory);
         try {
             return openLayout(request, context, memory, unmetDemand);
         } catch (RuntimeException e) {
             memory.close();
-            return openWithDemand(request, memory.findUnmetDemand().orElseThrow(() -> e));
+            return openWithDemand(request, priority, memory.findUnmetDemand().orElseThrow(() -> e));
         }
     }
 
@@ -161,7 +162,8 @@ public final class SeriesProvider implements SeriesSource {
                         closeAction.run();
                         memory.close();
                     },
-                    () -> memory.findUnmetDemand().map(demand -> () -> openWithDemand(request, demand)));
+                    () -> memory.findUnmetDemand()
+                            .map(demand -> () -> openWithDemand(request, context.getPriority(), demand)));
         } catch (RuntimeException e) {
             registry.releaseChunks(chunks);
             closeAction.run();

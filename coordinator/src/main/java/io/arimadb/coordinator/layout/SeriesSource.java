@@ -1,10 +1,16 @@
 package io.arimadb.coordinator.layout;
 
+import io.arimadb.common.Priority;
 import java.util.function.LongPredicate;
 
 /** Opens series for one driver. Thread-safe. */
 public interface SeriesSource extends AutoCloseable {
-    TableSeries open(SeriesRequest request);
+    default TableSeries open(SeriesRequest request) {
+        return open(request, Priority.INTERACTIVE);
+    }
+
+    /** @param priority that of the series' tasks on the workers */
+    TableSeries open(SeriesRequest request, Priority priority);
 
     /** Returns the live workers' memory for chunks. */
     long getChunkMemoryBytes();

@@ -5,6 +5,7 @@ import static io.arimadb.coordinator.option.OptionTypes.createText;
 import static io.arimadb.coordinator.option.OptionTypes.createTime;
 
 import com.google.common.collect.ImmutableList;
+import io.arimadb.common.Priority;
 import io.arimadb.coordinator.option.SearchOption.Scope;
 import io.arimadb.model.FitOptions.InitialValues;
 import io.arimadb.model.FitOptions.Method;
@@ -86,6 +87,14 @@ public final class SearchOptions {
             Scope.TIMES,
             "Any time at which a reading is due. Default: inferred.");
 
+    public static final SearchOption<Priority> PRIORITY = new SearchOption<>(
+                    "priority",
+                    createEnum(Priority.class),
+                    Scope.SEARCH,
+                    "A batch search yields to interactive ones. Default: interactive.")
+            .withDefault(Priority.INTERACTIVE)
+            .withLegacyValue(Priority.INTERACTIVE);
+
     /** Add new options at the end: this is the order of positional arguments and of columns. */
     public static final ImmutableList<SearchOption<?>> ALL = ImmutableList.of(
             INCLUDE_MEAN,
@@ -98,7 +107,8 @@ public final class SearchOptions {
             METHOD,
             TIME_ZONE,
             TIME_INTERVAL,
-            TIME_ORIGIN);
+            TIME_ORIGIN,
+            PRIORITY);
 
     private SearchOptions() {}
 }

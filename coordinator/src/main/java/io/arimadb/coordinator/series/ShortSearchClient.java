@@ -14,7 +14,7 @@ import io.arimadb.storage.TableSchema;
 import java.util.List;
 
 /** Runs the whole search of a short series as one task on a worker. Any coordinator can use it. Thread-safe. */
-public final class ShortSearchClient {
+public final class ShortSearchClient implements ShortSearchRunner {
     /** Longer series gain from the summaries that their chunks cache. */
     private static final int MAX_ROW_COUNT = 1 << 18;
 
@@ -26,7 +26,7 @@ public final class ShortSearchClient {
         workers = new SeriesWorkers(cluster);
     }
 
-    /** Returns whether {@link #runSearch} takes {@code table}. It then is one chunk, so a chunked search gives the same bits. */
+    @Override
     public boolean isShort(TableSnapshot table) {
         return !table.schema().hasSeriesColumn()
                 && table.sumStoredRows()
@@ -34,12 +34,7 @@ public final class ShortSearchClient {
                                 MAX_ROW_COUNT, cluster.catalog().getLocalState().getChunkRows());
     }
 
-    /**
-     * Returns an outcome for each of {@code orderIndexes}, which is its fit id. Interruption cancels the search.
-     *
-     * @param context the caller keeps its snapshot pinned
-     * @throws ArimadbException if no worker has run the search within the wait timeout of {@code context}
-     */
+    @Override
     public List<FitOutcome> runSearch(
             SeriesContext context, SearchSpec spec, int valueColumnIndex, List<Integer> orderIndexes) {
         TableSchema schema = context.getSnapshot().schema();

@@ -28,6 +28,7 @@ final class DriverCluster implements AutoCloseable {
     final List<LocalSeriesSource> sources = IntStream.range(0, COORDINATOR_COUNT)
             .mapToObj(_ -> new LocalSeriesSource())
             .toList();
+    final ScriptedShortSearches shortSearches = new ScriptedShortSearches();
     final List<CatalogFitService> services;
 
     private final RpcChannels channels = new RpcChannels(null);
@@ -71,6 +72,7 @@ final class DriverCluster implements AutoCloseable {
                 catalog,
                 new DriverClient(catalog, new WorkerDirectory(channels).getScheduler(), 1, id -> getChannel(0, id)),
                 LocalSeriesSource::new,
+                shortSearches,
                 Duration.ofMinutes(2),
                 crashHistory,
                 new OutcomeSender(0, _ -> OutcomeReceipt.getDefaultInstance()));
@@ -92,6 +94,7 @@ final class DriverCluster implements AutoCloseable {
                 COORDINATOR_COUNT,
                 targetId -> getChannel(id, targetId),
                 () -> sources.get(id),
+                shortSearches,
                 Duration.ofMinutes(2),
                 new CrashHistory(dataDirectory));
         serversById.put(id, RpcServer.start("127.0.0.1", 0, null, service.getRpcServices()));

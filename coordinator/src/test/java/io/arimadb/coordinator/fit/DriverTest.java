@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.Priority;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.option.OptionContext;
 import io.arimadb.coordinator.option.OptionValues;
+import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
@@ -187,6 +189,56 @@ class DriverTest {
     }
 
     @Test
+    void batchSearchGivesUpItsMemoryAndResumesAfterwards() {
+        cluster.sources.forEach(source -> source.setChunkMemoryBytes(Double.BYTES * ROW_COUNT * 3L / 2));
+        cluster.sources.forEach(source -> source.blockTable("first"));
+        long batchId = submitBatchSearch("first");
+        waitUntilBlocked(batchId);
+
+        long interactiveId = startBlockedSearch("second");
+        waitUntil(() -> cluster.sources.get(1).getOpenCount() == 0);
+        assertThat(cluster.services.getFirst().getAssignerStatus().queuedCount())
+                .isEqualTo(1);
+        cluster.sources.forEach(LocalSeriesSource::unblockTables);
+
+        assertExpectedModel(interactiveId);
+        assertExpectedModel(batchId);
+        assertThat(countOpenings("first")).containsExactly(0, 2, 0);
+    }
+
+    @Test
+    void interactiveSearchOvertakesAFullQueueOfBatchSearches() {
+        cluster.shortSearches.addTable("third");
+        IntStream.range(0, SearchQueue.MAX_FITS_PER_OWNER_OR_TABLE + 5).forEach(_ -> submitBatchSearch("third"));
+        waitUntil(() -> cluster.shortSearches.getQueueKeys().size() == SearchQueue.MAX_FITS_PER_OWNER_OR_TABLE);
+
+        assertExpectedModel(submitSearch("first"));
+
+        assertThat(cluster.services.getFirst().getAssignerStatus().queuedCount())
+                .isEqualTo(5);
+        assertThat(cluster.shortSearches.getQueueKeys())
+                .map(Priority::ofQueueKey)
+                .containsOnly(Priority.BATCH);
+    }
+
+    @Test
+    void shortSearchIsOneTaskAndOneRecord() {
+        cluster.shortSearches.addTable("first");
+        assertExpectedModel(submitSearch("second"));
+        long searchId = submitSearch("first", "(1..3,0,0)");
+        waitUntil(() -> cluster.shortSearches.getQueueKeys().size() == 1);
+        long logIndex = cluster.catalog.read().getLogIndex();
+
+        cluster.shortSearches.finishSearches();
+
+        assertThat(cluster.services.get(2).waitForSearch(searchId, _ -> {}))
+                .extracting(FitRow::error)
+                .containsExactly("order 0", "order 1", "order 2");
+        assertThat(cluster.catalog.read().getLogIndex()).isEqualTo(logIndex + 1);
+        assertThat(countOpenings("first")).containsOnly(0);
+    }
+
+    @Test
     void recoveryRestartsTheRunningSearches() {
         long searchId = startBlockedSearch("first");
 
@@ -227,6 +279,13 @@ class DriverTest {
         return cluster.services
                 .get(2)
                 .submitSearch(new SearchRequest(ADMINISTRATOR, table, "value", orders, createOptions()));
+    }
+
+    private long submitBatchSearch(String table) {
+        return cluster.services
+                .get(2)
+                .submitSearch(new SearchRequest(ADMINISTRATOR, table, "value", "(1,0,1)", createOptions())
+                        .withArgument(SearchOptions.PRIORITY, Priority.BATCH));
     }
 
     private static OptionValues createOptions() {

@@ -74,6 +74,7 @@ class FitServiceTest {
                 1,
                 _ -> channels.getChannel(new NodeAddress("127.0.0.1", server.getPort())),
                 () -> source,
+                new ScriptedShortSearches(),
                 TIMEOUT,
                 new CrashHistory(dataDirectory));
         server = RpcServer.start("127.0.0.1", 0, null, fits.getRpcServices());
@@ -118,6 +119,7 @@ class FitServiceTest {
                 1,
                 _ -> channels.getChannel(new NodeAddress("127.0.0.1", server.getPort())),
                 () -> source,
+                new ScriptedShortSearches(),
                 TIMEOUT,
                 new CrashHistory(dataDirectory));
         SearchRequest request = createRequest(ADMINISTRATOR, "load", "value", "(1,0,0)")

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.Priority;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
@@ -145,7 +146,7 @@ final class LocalSeriesSource implements SeriesSource {
     }
 
     @Override
-    public TableSeries open(SeriesRequest request) {
+    public TableSeries open(SeriesRequest request, Priority priority) {
         long rowCount = request.snapshot().getBlocks().stream()
                 .mapToLong(BlockEntry::rowCount)
                 .sum();

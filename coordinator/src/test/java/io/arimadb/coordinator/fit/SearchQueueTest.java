@@ -2,6 +2,7 @@ package io.arimadb.coordinator.fit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.common.Priority;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.ChangeLog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -68,8 +69,8 @@ class SearchQueueTest {
         IntStream.rangeClosed(1, 4).forEach(id -> addSearch(id, "ann", 1, 20_000_000, 32));
         assertThat(startSearches()).containsExactly(1L, 2L, 3L);
 
-        queue.addSearch(
-                new SearchQueue.Entry(5, new UserIdentity("ann", 3), 20_000_000, createDemand(1, 1, 20_000_000), 12));
+        queue.addSearch(new SearchQueue.Entry(
+                5, new UserIdentity("ann", 3), 20_000_000, createDemand(1, 1, 20_000_000), 12, Priority.INTERACTIVE));
         assertThat(startSearches()).containsExactly(5L);
     }
 
@@ -123,7 +124,8 @@ class SearchQueueTest {
     }
 
     private static SearchQueue.Entry createEntry(long searchId, String owner, ChunkDemand demand, int fitCount) {
-        return new SearchQueue.Entry(searchId, new UserIdentity(owner, 1), demand.getRowCount(), demand, fitCount);
+        return new SearchQueue.Entry(
+                searchId, new UserIdentity(owner, 1), demand.getRowCount(), demand, fitCount, Priority.INTERACTIVE);
     }
 
     /** The keys are the row indexes, in ten blocks. {@code version} has changed {@code changedRanges}. */
@@ -159,7 +161,9 @@ class SearchQueueTest {
 
     private List<Long> startSearches() {
         List<Long> searchIds = new ArrayList<>();
-        for (SearchQueue.Entry entry = queue.pollSearch(load); entry != null; entry = queue.pollSearch(load)) {
+        for (SearchQueue.Entry entry = queue.pollSearch(load, Priority.INTERACTIVE);
+                entry != null;
+                entry = queue.pollSearch(load, Priority.INTERACTIVE)) {
             load.addFits(entry, entry.fitCount(), false);
             searchIds.add(entry.searchId());
         }
