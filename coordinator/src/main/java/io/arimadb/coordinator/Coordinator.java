@@ -10,12 +10,15 @@ import io.arimadb.coordinator.fit.CatalogFitService;
 import io.arimadb.coordinator.fit.CrashHistory;
 import io.arimadb.coordinator.fit.EstimatorWarmUp;
 import io.arimadb.coordinator.fit.FitService;
+import io.arimadb.coordinator.fit.SeriesAnalyses;
+import io.arimadb.coordinator.fit.SeriesSearches;
 import io.arimadb.coordinator.layout.SeriesProvider;
 import io.arimadb.coordinator.maintenance.Maintenance;
 import io.arimadb.coordinator.membership.HeartbeatMembership;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.MembershipService;
 import io.arimadb.coordinator.placement.ReplicaPolicy;
+import io.arimadb.coordinator.series.SeriesBatches;
 import io.arimadb.coordinator.series.ShortSearchClient;
 import io.arimadb.coordinator.table.BlockClient;
 import io.arimadb.coordinator.table.ReplicatedTables;
@@ -43,6 +46,8 @@ public final class Coordinator implements AutoCloseable {
     private final ReplicatedTables tables;
     private final Maintenance maintenance;
     private final CatalogFitService fits;
+    private final SeriesSearches seriesSearches;
+    private final SeriesAnalyses seriesAnalyses;
 
     private Coordinator(CoordinatorConfig config) {
         dataDirectory = config.dataDirectory();
@@ -81,6 +86,9 @@ public final class Coordinator implements AutoCloseable {
                     new ShortSearchClient(chunkCluster),
                     config.fitWaitTimeout(),
                     new CrashHistory(config.dataDirectory()));
+            SeriesBatches batches = new SeriesBatches(chunkCluster, memoryBudget);
+            seriesSearches = new SeriesSearches(batches, config.fitWaitTimeout());
+            seriesAnalyses = new SeriesAnalyses(batches, config.fitWaitTimeout());
             services.addAll(fits.getRpcServices());
             closeActions.push(fits::stopDriver);
             closeActions.push(new ClusterMetrics(catalog, membership, maintenance, fits::getAssignerStatus)::close);
@@ -141,6 +149,14 @@ public final class Coordinator implements AutoCloseable {
 
     public Maintenance getMaintenance() {
         return maintenance;
+    }
+
+    public SeriesSearches getSeriesSearches() {
+        return seriesSearches;
+    }
+
+    public SeriesAnalyses getSeriesAnalyses() {
+        return seriesAnalyses;
     }
 
     public FitService getFits() {

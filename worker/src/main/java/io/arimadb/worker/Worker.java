@@ -98,7 +98,7 @@ public final class Worker implements AutoCloseable {
                                 new NodeAddress(config.bindAddress().host(), config.bulkPort()),
                                 tls,
                                 membership::getWorkerId));
-        seriesService = new SeriesService(chunkService.getReadingsReader(), executor, memoryBudget);
+        seriesService = new SeriesService(chunkService.getReadingsReader(), peers, executor, memoryBudget);
         SearchActivity activity = new SearchActivity();
         List<BindableService> services = List.of(
                 membership.getWitness(),

@@ -1,16 +1,16 @@
 package io.arimadb.coordinator.fit;
 
-import com.google.common.collect.Lists;
 import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Accuracy;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.ForecastStep;
+import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.RecentVariance;
 import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.AnalysisResult;
-import io.arimadb.rpc.search.StoredFits;
+import io.arimadb.rpc.search.AnalysisMessages;
 import io.arimadb.storage.ColumnType;
 import java.util.List;
 
@@ -19,40 +19,16 @@ final class AnalysisResults {
     private AnalysisResults() {}
 
     static AnalysisResponse toResponse(Forecast forecast, RecentVariance recentVariance) {
-        AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
-        AnalysisResult.Forecast.Builder message = response.getResultBuilder()
-                .getForecastBuilder()
-                .setTimeTypeCode(forecast.timeColumnType().getCode())
-                .setLastKey(forecast.lastKey())
-                .setRecentVariance(StoredFits.toMessage(recentVariance))
-                .setGrid(GridMessages.toMessage(forecast.grid()));
-        if (forecast.schedule() != null) {
-            message.setSchedule(GridMessages.toMessage(forecast.schedule()));
-        }
-        for (ForecastStep step : forecast.steps()) {
-            message.addStepsBuilder()
-                    .setStep(step.step())
-                    .setForecast(step.forecast())
-                    .setStandardError(step.standardError())
-                    .setLowerBound(step.lowerBound())
-                    .setUpperBound(step.upperBound());
-        }
-        return response.build();
+        return AnalysisMessages.toResponse(
+                new Forecaster.PooledForecast(forecast.steps(), recentVariance),
+                forecast.timeColumnType(),
+                forecast.lastKey(),
+                forecast.grid(),
+                forecast.schedule());
     }
 
     static AnalysisResponse toResponse(BacktestResult backtest) {
-        AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
-        response.getResultBuilder()
-                .getBacktestBuilder()
-                .setOriginCount(backtest.originCount())
-                .setStepCount(backtest.stepCount())
-                .setReadingCount(backtest.readingCount())
-                .setModel(toMessage(backtest.model()))
-                .setCoverage(backtest.coverage())
-                .setRecentOriginCount(backtest.recentOriginCount())
-                .setNaivePeriod(backtest.naivePeriod())
-                .setNaive(toMessage(backtest.naive()));
-        return response.build();
+        return AnalysisMessages.toResponse(backtest);
     }
 
     static AnalysisResponse toResponse(List<CorrelogramLag> lags) {
@@ -72,13 +48,7 @@ final class AnalysisResults {
     }
 
     static AnalysisResponse toResponse(SeriesDefects defects) {
-        AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
-        response.getResultBuilder()
-                .getDefectsBuilder()
-                .addAllEarliest(Lists.transform(defects.earliest(), GridMessages::toMessage))
-                .setGapCount(defects.gapCount())
-                .setDuplicateCount(defects.duplicateCount());
-        return response.build();
+        return AnalysisMessages.toResponse(defects.earliest(), defects.gapCount(), defects.duplicateCount());
     }
 
     static SeriesDefects toDefects(AnalysisResult.Defects message) {
@@ -127,13 +97,6 @@ final class AnalysisResults {
                         lag.getDegreesOfFreedom(),
                         lag.getPValue()))
                 .toList();
-    }
-
-    private static AnalysisResult.Accuracy.Builder toMessage(Accuracy accuracy) {
-        return AnalysisResult.Accuracy.newBuilder()
-                .setMape(accuracy.mape())
-                .setMae(accuracy.mae())
-                .setRmse(accuracy.rmse());
     }
 
     private static Accuracy toAccuracy(AnalysisResult.Accuracy message) {

@@ -11,7 +11,7 @@ import io.arimadb.rpc.proto.SeriesServiceGrpc;
 import io.arimadb.rpc.scheduler.Attempt;
 import io.arimadb.rpc.scheduler.Job;
 import io.arimadb.rpc.scheduler.JobState;
-import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeyRange;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +30,7 @@ final class SeriesJob<R> implements Job {
 
     private final SeriesWorkers workers;
     private final SeriesContext context;
-    private final KeyRangeSet keys;
+    private final List<KeyRange> keys;
     private final Call<R> call;
     private final Set<Integer> runningWorkerIds = new HashSet<>();
     private @Nullable R result;
@@ -40,7 +40,7 @@ final class SeriesJob<R> implements Job {
         ListenableFuture<R> startCall(SeriesServiceGrpc.SeriesServiceFutureStub stub, RowSource rows);
     }
 
-    SeriesJob(SeriesWorkers workers, SeriesContext context, KeyRangeSet keys, Call<R> call) {
+    SeriesJob(SeriesWorkers workers, SeriesContext context, List<KeyRange> keys, Call<R> call) {
         this.workers = workers;
         this.context = context;
         this.keys = keys;

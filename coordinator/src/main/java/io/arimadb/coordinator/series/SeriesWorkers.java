@@ -21,9 +21,11 @@ import io.arimadb.rpc.proto.ActivityRequest;
 import io.arimadb.rpc.proto.ActivityResponse;
 import io.arimadb.rpc.proto.RowSource;
 import io.arimadb.rpc.proto.SeriesServiceGrpc;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -40,7 +42,7 @@ final class SeriesWorkers {
     }
 
     /** Waits for a task that reads {@code keys}. Interruption cancels it. */
-    <R> R runTask(SeriesContext context, KeyRangeSet keys, SeriesJob.Call<R> call) {
+    <R> R runTask(SeriesContext context, List<KeyRange> keys, SeriesJob.Call<R> call) {
         SeriesJob<R> job = new SeriesJob<>(this, context, keys, call);
         cluster.getScheduler().runJob(job, context.getRetryPolicy());
         return job.getResult();
@@ -48,7 +50,8 @@ final class SeriesWorkers {
 
     /** Returns nothing if all live workers are in {@code runningIds}. Throws {@code UNAVAILABLE} if the rows are unreachable. */
     Optional<RowSource> assignWorker(
-            SeriesContext context, KeyRangeSet keys, Set<Integer> runningIds, Set<Integer> avoidedIds) {
+            SeriesContext context, List<KeyRange> ranges, Set<Integer> runningIds, Set<Integer> avoidedIds) {
+        KeyRangeSet keys = new KeyRangeSet(ranges);
         WorkerSet workers = cluster.getWorkers();
         if (workers.getLiveWorkers().isEmpty()) {
             throw new ArimadbException(ErrorCode.INSUFFICIENT_RESOURCES, "the cluster has 0 live workers");
@@ -71,7 +74,7 @@ final class SeriesWorkers {
                     BlockSources.Selection selection = sources.selectForReader(worker.id(), keys);
                     return RowSource.newBuilder()
                             .setQueueKey(context.getQueueKey())
-                            .addAllRanges(Lists.transform(keys.ranges(), BlockMessages::toMessage))
+                            .addAllRanges(Lists.transform(ranges, BlockMessages::toMessage))
                             .addAllSources(selection.sources())
                             .setTombstones(selection.tombstones())
                             .setWorkerId(worker.id())

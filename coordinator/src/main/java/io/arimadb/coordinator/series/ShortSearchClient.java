@@ -9,7 +9,7 @@ import io.arimadb.model.search.SearchSpec;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ShortSearchRequest;
 import io.arimadb.rpc.search.SeriesMessages;
-import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
 
@@ -50,7 +50,7 @@ public final class ShortSearchClient implements ShortSearchRunner {
         context.startPhase(SeriesPhase.Step.FITTING);
         return workers.runTask(
                         context,
-                        KeyRangeSet.ALL,
+                        List.of(KeyRange.ALL),
                         (stub, rows) -> stub.runSearch(
                                 template.toBuilder().setRows(rows).build()))
                 .getOutcomesList();

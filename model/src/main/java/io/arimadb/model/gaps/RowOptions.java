@@ -21,6 +21,10 @@ public record RowOptions(
         this(firstKey, lastKey, onDuplicate, onGap, GapFill.of(onGap, Order.of(0, 0, 0)));
     }
 
+    public RowOptions withLastKey(long value) {
+        return new RowOptions(firstKey, value, onDuplicate, onGap, fill, grid);
+    }
+
     public RowOptions withGrid(GridOptions value) {
         return new RowOptions(firstKey, lastKey, onDuplicate, onGap, fill, value);
     }

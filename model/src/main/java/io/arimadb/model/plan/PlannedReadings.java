@@ -7,12 +7,20 @@ import io.arimadb.model.grid.KeySample;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.readings.TimeGrid;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The readings of a whole series that its {@code plan} keeps: one for each grid time that has one. */
 public record PlannedReadings(Readings readings, SeriesPlan plan) {
     /** Applies the row options and infers the grid, or throws {@code INVALID_SERIES}. */
     public static PlannedReadings create(Readings readings, RowOptions options, SeriesColumns columns) {
+        return create(readings, options, columns, null);
+    }
+
+    /** @param modelGrid as in {@link SeriesPlan#create} */
+    public static PlannedReadings create(
+            Readings readings, RowOptions options, SeriesColumns columns, @Nullable TimeGrid modelGrid) {
         Readings.Selection selection = readings.select(options.firstKey(), options.lastKey(), options.onDuplicate());
         selection.statistics().check(options.onDuplicate(), columns);
         Readings rows = selection.readings();
@@ -20,12 +28,13 @@ public record PlannedReadings(Readings readings, SeriesPlan plan) {
                 .map(window -> Arrays.copyOfRange(
                         rows.keys(), (int) window.firstIndex(), (int) window.firstIndex() + window.length()))
                 .toList();
-        SeriesPlan plan = SeriesPlan.create(selection.statistics(), keyReader, options, columns, null, (grid, fill) -> {
-            GridSelection onGrid = new GridSelection(grid, null, null);
-            return onGrid.isComplete(selection.statistics())
-                    ? GridStatistics.createComplete(selection.statistics())
-                    : onGrid.describeRows(KeyRuns.of(rows), row -> rows.values()[row], fill);
-        });
+        SeriesPlan plan =
+                SeriesPlan.create(selection.statistics(), keyReader, options, columns, modelGrid, (grid, fill) -> {
+                    GridSelection onGrid = new GridSelection(grid, null, null);
+                    return onGrid.isComplete(selection.statistics())
+                            ? GridStatistics.createComplete(selection.statistics())
+                            : onGrid.describeRows(KeyRuns.of(rows), row -> rows.values()[row], fill);
+                });
         Readings kept = plan.statistics().getOmittedCount() == 0
                 ? rows
                 : new GridSelection(plan.grid(), null, null).selectReadings(rows);

@@ -36,13 +36,18 @@ public final class ShortSearch {
         this.resources = resources;
     }
 
+    /** Bounds the copies of {@code rowCount} readings that a {@link ShortSeries} needs. */
+    public static long estimateBytes(long rowCount) {
+        return BYTES_PER_ROW * rowCount;
+    }
+
     /** Bounds what a search on {@code rowCount} readings and {@code threadCount} threads holds between its steps. */
     public static long estimateBytes(long rowCount, SearchSpec spec, int threadCount) {
         long threadBytes = spec.orders().stream()
                 .mapToLong(Estimator::estimateThreadBytes)
                 .max()
                 .orElse(0);
-        return BYTES_PER_ROW * rowCount
+        return estimateBytes(rowCount)
                 + SeriesSummary.estimateBytes(Math.min(rowCount, SeriesSummary.LEVELS.getLast()))
                 + threadCount * threadBytes;
     }

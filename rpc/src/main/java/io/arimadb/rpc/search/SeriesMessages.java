@@ -69,7 +69,7 @@ public final class SeriesMessages {
                         message.getSeedStates()));
     }
 
-    private static RowOptionsMessage toMessage(RowOptions options) {
+    public static RowOptionsMessage toMessage(RowOptions options) {
         GridOptions grid = options.grid();
         RowOptionsMessage.Builder message = RowOptionsMessage.newBuilder()
                 .setFirstTime(options.firstKey())
@@ -86,7 +86,7 @@ public final class SeriesMessages {
         return message.build();
     }
 
-    private static RowOptions toRowOptions(RowOptionsMessage message, Order order) {
+    public static RowOptions toRowOptions(RowOptionsMessage message, Order order) {
         OnGap onGap = OnGap.valueOf(message.getOnGap());
         return new RowOptions(
                 message.getFirstTime(),

@@ -17,6 +17,7 @@ import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -81,12 +82,7 @@ final class ForecastFunctions {
                     .runBacktest(
                             call.scope().getContext().getUserIdentity(),
                             getFitId(call),
-                            new Backtest(
-                                    call.getArgument("steps", Integer.class),
-                                    call.getArgument("origin_count", Integer.class),
-                                    getLevel(call),
-                                    call.findArgument("naive_period", Integer.class)
-                                            .orElse(0)),
+                            createBacktest(call),
                             getVarianceMode(call),
                             call.scope().getContext()::sendWarning)));
 
@@ -106,19 +102,31 @@ final class ForecastFunctions {
         return scope.getFits().getCompleteFit(fitId).request().series().tableName();
     }
 
-    private static boolean isFromNewestRows(FunctionCall call) {
+    static Backtest createBacktest(FunctionCall call) {
+        return new Backtest(
+                call.getArgument("steps", Integer.class),
+                call.getArgument("origin_count", Integer.class),
+                getLevel(call),
+                call.findArgument("naive_period", Integer.class).orElse(0));
+    }
+
+    static int getStepCount(FunctionCall call) {
+        return call.findArgument("steps", Integer.class).orElse(DEFAULT_STEP_COUNT);
+    }
+
+    static boolean isFromNewestRows(FunctionCall call) {
         return call.findArgument("from_newest_rows", Boolean.class).orElse(false);
     }
 
-    private static double getLevel(FunctionCall call) {
+    static double getLevel(FunctionCall call) {
         return call.findArgument(LEVEL.name(), Double.class).orElse(DEFAULT_LEVEL);
     }
 
-    private static @Nullable VarianceMode getVarianceMode(FunctionCall call) {
+    static @Nullable VarianceMode getVarianceMode(FunctionCall call) {
         return call.findEnum(VARIANCE.name(), VarianceMode.class).orElse(null);
     }
 
-    private static RowType<ForecastRow> createRowType(PgType timeType) {
+    static RowType<ForecastRow> createRowType(PgType timeType) {
         return new RowType<ForecastRow>()
                 .withColumn("step", PgType.INT4, row -> row.step().step())
                 .withColumn("time", timeType, row -> row.converter().castKey(row.key(), timeType))
@@ -167,12 +175,15 @@ final class ForecastFunctions {
         Forecast forecast = computeForecast(
                 call.scope(),
                 getFitId(call),
-                call.findArgument("steps", Integer.class).orElse(DEFAULT_STEP_COUNT),
+                getStepCount(call),
                 getLevel(call),
                 isFromNewestRows(call),
                 getVarianceMode(call));
-        var converter = new TimeConverter(
-                forecast.timeColumnType(), call.scope().getContext().getTimeZone());
+        return listRows(forecast, call.scope().getContext().getTimeZone());
+    }
+
+    static List<ForecastRow> listRows(Forecast forecast, ZoneId timeZone) {
+        var converter = new TimeConverter(forecast.timeColumnType(), timeZone);
         // A time out of range fails the call before any row is returned.
         long[] keys = forecast.steps().stream().mapToLong(forecast::getKey).toArray();
         return Lists.transform(forecast.steps(), step -> new ForecastRow(step, keys[step.step() - 1], converter));

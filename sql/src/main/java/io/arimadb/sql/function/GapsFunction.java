@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.option.SearchOption.Scope;
@@ -19,8 +20,10 @@ import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.TableSchema;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** {@code arima_gaps}, which lists the gaps and the duplicate times of a series. */
 final class GapsFunction {
@@ -37,17 +40,34 @@ final class GapsFunction {
                     SearchArguments.toParameter(SearchOptions.TIME_FROM),
                     SearchArguments.toParameter(SearchOptions.TIME_TO),
                     MAX_ROWS),
-            createRowType(PgType.TEXT),
-            GapsFunction::listRows,
-            new SqlFunction.TimeColumns<>(call -> ColumnTypes.toPgType(getKeyType(call)), GapsFunction::createRowType));
+            createRowType(PgType.TEXT, PgType.TEXT),
+            new SqlFunction.TimeColumns<>(
+                    call -> ColumnTypes.toPgType(getKeyType(call)),
+                    timeType -> createRowType(timeType, PgType.TEXT),
+                    GapsFunction::resolveRowType),
+            call -> getSchema(call).hasSeriesColumn() ? streamSeriesRows(call) : SqlFunction.Rows.of(listRows(call)));
 
-    record Row(Defect defect, TimeConverter converter) {
+    record Row(@Nullable Object seriesId, Defect defect, TimeConverter converter) {
         long getCount(Defect.Kind kind) {
             return defect.kind() == kind ? defect.count() : 0;
         }
     }
 
     private GapsFunction() {}
+
+    /** The id is the last column, and a table of one series has none unless the statement was prepared without its name. */
+    private static RowType<Row> createRowType(PgType timeType, PgType idType) {
+        return SeriesIds.appendColumn(createRowType(timeType), idType, Row::seriesId);
+    }
+
+    private static RowType<Row> resolveRowType(FunctionCall call) {
+        TableSchema schema = getSchema(call);
+        PgType timeType = ColumnTypes.toPgType(getKeyType(call));
+        return schema.hasSeriesColumn()
+                ? createRowType(
+                        timeType, ColumnTypes.toPgType(schema.getSeriesColumn().type()))
+                : createRowType(timeType);
+    }
 
     private static RowType<Row> createRowType(PgType timeType) {
         return new RowType<Row>()
@@ -61,18 +81,18 @@ final class GapsFunction {
                 .withColumn("reading_count", PgType.INT8, row -> row.getCount(Defect.Kind.DUPLICATE));
     }
 
-    private static ColumnType getKeyType(FunctionCall call) {
-        String tableName = SearchArguments.getSourceTableName(call);
+    private static TableSchema getSchema(FunctionCall call) {
         return call.scope()
                 .getTables()
-                .getTable(tableName)
-                .schema()
-                .getTimeColumn()
-                .type();
+                .getTable(SearchArguments.getSourceTableName(call))
+                .schema();
     }
 
-    private static List<Row> listRows(FunctionCall call) {
-        StatementScope scope = call.scope();
+    private static ColumnType getKeyType(FunctionCall call) {
+        return getSchema(call).getTimeColumn().type();
+    }
+
+    private static Optional<Integer> findMaxRows(FunctionCall call) {
         Optional<Integer> maxRows = call.findArgument(MAX_ROWS.name(), Integer.class);
         int maxCount = maxRows.orElse(MAX_ROW_COUNT);
         if (maxCount < 1 || maxCount > MAX_ROW_COUNT) {
@@ -80,6 +100,48 @@ final class GapsFunction {
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     "max_rows is %d, but must be from 1 to %d".formatted(maxCount, MAX_ROW_COUNT));
         }
+        return maxRows;
+    }
+
+    /** The rows are computed as they are read, so only each series has a limit. */
+    private static SqlFunction.Rows<Row> streamSeriesRows(FunctionCall call) {
+        StatementScope scope = call.scope();
+        Optional<Integer> maxRows = findMaxRows(call);
+        SearchRequest request = SearchArguments.createRequest(call, "(0,0,0)");
+        TableSnapshot table = FitEachFunction.pinKeyedTable(scope, request.tableName());
+        var converter = new TimeConverter(getKeyType(call), scope.getContext().getTimeZone());
+        return new SqlFunction.Rows<>(
+                table.series().size(),
+                () -> scope.getCoordinator()
+                        .getSeriesAnalyses()
+                        .listDefects(request, table, maxRows.orElse(MAX_ROW_COUNT))
+                        .flatMap(series -> {
+                            SeriesDefects defects = series.value();
+                            if (defects == null) {
+                                throw new ArimadbException(
+                                        ErrorCode.INVALID_SERIES,
+                                        "series %s: %s".formatted(series.seriesId(), series.error()));
+                            }
+                            if (maxRows.isEmpty() && defects.gapCount() > MAX_ROW_COUNT) {
+                                throw createLimitError(
+                                        "series %s has %d gaps".formatted(series.seriesId(), defects.gapCount()));
+                            }
+                            return defects.earliest().stream()
+                                    .map(defect -> new Row(series.seriesId(), defect, converter));
+                        }));
+    }
+
+    private static ArimadbException createLimitError(String totals) {
+        return new ArimadbException(
+                ErrorCode.LIMIT_EXCEEDED,
+                "%s, but arima_gaps lists at most %d; narrow time_from and time_to, or set max_rows to list the earliest"
+                        .formatted(totals, MAX_ROW_COUNT));
+    }
+
+    private static List<Row> listRows(FunctionCall call) {
+        StatementScope scope = call.scope();
+        Optional<Integer> maxRows = findMaxRows(call);
+        int maxCount = maxRows.orElse(MAX_ROW_COUNT);
         // The times on the grid are the same whichever reading stands for a duplicate time.
         SearchRequest series = SearchArguments.createRequest(call, "(0,0,0)")
                 .withArgument(SearchOptions.ON_DUPLICATE, OnDuplicate.MIN);
@@ -92,13 +154,10 @@ final class GapsFunction {
             String totals = "the series has %d gaps and %d duplicate times"
                     .formatted(defects.gapCount(), defects.duplicateCount());
             if (maxRows.isEmpty()) {
-                throw new ArimadbException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "%s, but arima_gaps lists at most %d; narrow time_from and time_to, or set max_rows to list the earliest"
-                                .formatted(totals, MAX_ROW_COUNT));
+                throw createLimitError(totals);
             }
             scope.getContext().sendNotice("%s; these are the earliest %d".formatted(totals, maxCount));
         }
-        return Lists.transform(defects.earliest(), defect -> new Row(defect, converter));
+        return Lists.transform(defects.earliest(), defect -> new Row(null, defect, converter));
     }
 }

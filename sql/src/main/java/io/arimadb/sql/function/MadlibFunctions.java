@@ -14,26 +14,20 @@ import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
-import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.VarianceMode;
-import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.relation.TableColumns;
-import io.arimadb.storage.Column;
-import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -123,13 +117,8 @@ final class MadlibFunctions {
         return VOID_RESULT;
     }
 
-    /** Checks the name before the fit, which may take long. */
     private static String getOutputName(FunctionCall call, String suffix) {
-        String name = CreatedTable.checkName(MadlibArguments.getIdentifier(call, "output_table") + suffix);
-        if (call.scope().getTables().findTable(name).isPresent()) {
-            throw new ArimadbException(ErrorCode.DUPLICATE_TABLE, "output table \"%s\" already exists".formatted(name));
-        }
-        return name;
+        return CreatedTable.checkNewName(call.scope(), MadlibArguments.getIdentifier(call, "output_table") + suffix);
     }
 
     private static long readFitId(FunctionCall call) {
@@ -201,19 +190,7 @@ final class MadlibFunctions {
 
     private static <T> void writeTable(
             Transaction transaction, String tableName, RowType<T> rowType, String timeColumn, List<T> rows) {
-        List<Column> columns = new ArrayList<>();
-        List<ColumnVector> vectors = new ArrayList<>();
-        for (ResultColumn column : rowType.getColumns()) {
-            Column storedColumn = ColumnTypes.createColumn(column.name(), column.type(), false);
-            ColumnVector vector = new ColumnVector(storedColumn.type());
-            for (T row : rows) {
-                Object value = requireNonNull(rowType.getValue(row, columns.size()));
-                ColumnTypes.appendValue(vector, value);
-            }
-            columns.add(storedColumn);
-            vectors.add(vector);
-        }
-        transaction.createTable(tableName, TableSchema.of(columns, timeColumn));
-        transaction.append(tableName, new RowBatch(vectors, rows.size()));
+        transaction.createTable(tableName, TableSchema.of(rowType.toTableColumns(), timeColumn));
+        transaction.append(tableName, rowType.toBatch(rows));
     }
 }

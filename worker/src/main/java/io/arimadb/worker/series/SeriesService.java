@@ -1,7 +1,5 @@
 package io.arimadb.worker.series;
 
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
@@ -11,10 +9,14 @@ import io.arimadb.model.readings.Readings;
 import io.arimadb.model.search.SearchSpec;
 import io.arimadb.model.search.ShortSearch;
 import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.ActivityRequest;
 import io.arimadb.rpc.proto.ActivityResponse;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.RowSource;
+import io.arimadb.rpc.proto.SeriesBatchRequest;
+import io.arimadb.rpc.proto.SeriesBatchResponse;
 import io.arimadb.rpc.proto.SeriesServiceGrpc;
 import io.arimadb.rpc.proto.ShortSearchRequest;
 import io.arimadb.rpc.proto.ShortSearchResponse;
@@ -28,11 +30,13 @@ import java.util.List;
 /** The worker's side of {@code series_tasks.proto}. */
 public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase implements AutoCloseable {
     private final ReadingsReader reader;
+    private final ChunkClient peers;
     private final TimeSlicer slicer;
     private final MemoryBudget budget;
     private final int coreCount;
 
-    public SeriesService(ReadingsReader reader, FairExecutor executor, MemoryBudget budget) {
+    public SeriesService(ReadingsReader reader, WorkerDirectory directory, FairExecutor executor, MemoryBudget budget) {
+        peers = new ChunkClient(directory);
         this.reader = reader;
         this.budget = budget;
         slicer = new TimeSlicer(executor);
@@ -46,6 +50,12 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
                 () -> ShortSearchResponse.newBuilder()
                         .addAllOutcomes(fitOrders(request))
                         .build());
+    }
+
+    @Override
+    public void runBatch(SeriesBatchRequest request, StreamObserver<SeriesBatchResponse> observer) {
+        RpcCalls.respondInterruptibly(
+                observer, () -> new SeriesBatch(request, reader, slicer, budget).computeResponse(peers));
     }
 
     @Override
@@ -81,18 +91,12 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
         }
     }
 
-    /** Throws what the rows do not determine, so that the task is repeated. */
     private static FitOutcome fitOrder(ShortSearch search, int orderIndex, Order order) {
         FitRecorder recorder = new FitRecorder(orderIndex, order);
         try {
             return recorder.createOutcome(StoredFits.toMessage(search.fitOrder(orderIndex, recorder)));
         } catch (RuntimeException | Error e) {
-            ArimadbException failure = RpcCalls.toException(e);
-            if (failure.isRetryable() || failure.getCode() == ErrorCode.QUERY_CANCELED) {
-                throw new ArimadbException(
-                        ErrorCode.UNAVAILABLE, "the worker has stopped the search: " + failure.getMessage(), e);
-            }
-            return recorder.createFailure(e);
+            return recorder.createFailure(TaskResources.checkFinalFailure(e));
         }
     }
 }

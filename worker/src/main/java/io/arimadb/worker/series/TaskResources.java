@@ -6,6 +6,7 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TimeSlicer;
 import io.arimadb.common.WorkingMemory;
 import io.arimadb.model.search.SearchResources;
+import io.arimadb.rpc.RpcCalls;
 import java.util.function.Supplier;
 
 /** Grants one task on short series its steps from the process's {@link WorkingMemory}, and its turns on the processor. Thread-safe. */
@@ -19,6 +20,16 @@ final class TaskResources implements SearchResources, AutoCloseable {
     TaskResources(MemoryBudget budget, MemoryBudget.Reservation reservation) {
         this.reservation = reservation;
         maxStepBytes = budget.getMaxShareBytes();
+    }
+
+    /** Returns {@code cause} as the result of a series. If the rows do not determine it, this throws, so that the task is repeated. */
+    static ArimadbException checkFinalFailure(Throwable cause) {
+        ArimadbException failure = RpcCalls.toException(cause);
+        if (failure.isRetryable() || failure.getCode() == ErrorCode.QUERY_CANCELED) {
+            throw new ArimadbException(
+                    ErrorCode.UNAVAILABLE, "the worker has stopped the task: " + failure.getMessage(), cause);
+        }
+        return failure;
     }
 
     /** A step inside another is covered by that one's bytes. */

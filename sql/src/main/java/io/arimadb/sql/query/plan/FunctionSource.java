@@ -54,11 +54,7 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
                     .orElse(null);
             rowType = value == null
                     ? rowType
-                    : timeColumns
-                            .rowTypeFactory()
-                            .apply(timeColumns
-                                    .typeResolver()
-                                    .apply(new FunctionCall(scope, Map.of(first.name(), value))));
+                    : timeColumns.rowTypeResolver().apply(new FunctionCall(scope, Map.of(first.name(), value)));
         }
         return new FunctionSource<>(function, rowType, arguments);
     }
@@ -130,12 +126,12 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
         });
         FunctionCall call = new FunctionCall(execution.getScope(), values);
         function.access().checkCall(function.name(), call);
-        List<T> rows = function.body().apply(call);
+        SqlFunction.Rows<T> rows = function.body().apply(call);
         if (function.timeColumns() != null && getTypes().contains(SqlType.TIME_TEXT)) {
             execution.addTimeType(this, function.timeColumns().typeResolver().apply(call));
         }
         call.scope().checkUserExists();
-        return rowType.toScanSource(rows.size(), rows::stream);
+        return rowType.toScanSource(rows.estimatedCount(), rows.opener());
     }
 
     private @Nullable Object castArgument(Parameter parameter, Value value, ZoneId timeZone) {

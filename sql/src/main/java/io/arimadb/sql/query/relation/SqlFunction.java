@@ -3,7 +3,9 @@ package io.arimadb.sql.query.relation;
 import io.arimadb.expression.type.PgType;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +19,39 @@ public record SqlFunction<T>(
         FunctionAccess access,
         List<Parameter> parameters,
         RowType<T> rowType,
-        Function<FunctionCall, List<T>> body,
-        @Nullable TimeColumns<T> timeColumns) {
-    /** @param typeResolver needs only the first argument of the call */
+        @Nullable TimeColumns<T> timeColumns,
+        Function<FunctionCall, Rows<T>> body) {
+
+    /** The result of a call. {@code opener} is called for each scan, on any thread, and may compute the rows as they are read. */
+    public record Rows<T>(long estimatedCount, Supplier<Stream<T>> opener) {
+        public static <T> Rows<T> of(List<T> rows) {
+            return new Rows<>(rows.size(), rows::stream);
+        }
+    }
+
+    /**
+     * Both resolvers need only the first argument of the call.
+     *
+     * @param rowTypeResolver also gives the columns that depend on more than the time type
+     */
     public record TimeColumns<T>(
-            Function<FunctionCall, PgType> typeResolver, Function<PgType, RowType<T>> rowTypeFactory) {}
+            Function<FunctionCall, PgType> typeResolver,
+            Function<PgType, RowType<T>> rowTypeFactory,
+            Function<FunctionCall, RowType<T>> rowTypeResolver) {
+        public TimeColumns(Function<FunctionCall, PgType> typeResolver, Function<PgType, RowType<T>> rowTypeFactory) {
+            this(typeResolver, rowTypeFactory, typeResolver.andThen(rowTypeFactory));
+        }
+    }
+
+    public SqlFunction(
+            String name,
+            FunctionAccess access,
+            List<Parameter> parameters,
+            RowType<T> rowType,
+            Function<FunctionCall, List<T>> body,
+            @Nullable TimeColumns<T> timeColumns) {
+        this(name, access, parameters, rowType, timeColumns, body.andThen(Rows::of));
+    }
 
     public SqlFunction(
             String name,
@@ -29,7 +59,7 @@ public record SqlFunction<T>(
             List<Parameter> parameters,
             RowType<T> rowType,
             Function<FunctionCall, List<T>> body) {
-        this(name, access, parameters, rowType, body, null);
+        this(name, access, parameters, rowType, null, body.andThen(Rows::of));
     }
 
     /** Returns the parameter list as PostgreSQL prints it. */

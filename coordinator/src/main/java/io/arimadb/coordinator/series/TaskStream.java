@@ -1,0 +1,65 @@
+package io.arimadb.coordinator.series;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.ListenableFutureTask;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.arimadb.common.Blocking;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The results of blocking tasks, of which a bounded number run ahead of the consumer. For one thread at a time. */
+final class TaskStream<T> extends AbstractIterator<T> implements AutoCloseable {
+    private final Iterator<Supplier<T>> tasks;
+    private final int concurrency;
+    private final boolean isOrdered;
+    private final Queue<Future<T>> startedTasks = new ArrayDeque<>();
+    private final BlockingQueue<Future<T>> finishedTasks = new LinkedBlockingQueue<>();
+
+    private TaskStream(Iterator<Supplier<T>> tasks, int concurrency, boolean isOrdered) {
+        this.tasks = tasks;
+        this.concurrency = concurrency;
+        this.isOrdered = isOrdered;
+    }
+
+    /** Closing the stream interrupts the running tasks. Unless {@code isOrdered}, a slow task delays no other. */
+    static <T> Stream<T> open(Iterator<Supplier<T>> tasks, int concurrency, boolean isOrdered) {
+        TaskStream<T> results = new TaskStream<>(tasks, concurrency, isOrdered);
+        return Streams.stream(results).onClose(results::close);
+    }
+
+    @Override
+    protected @Nullable T computeNext() {
+        while (startedTasks.size() < concurrency && tasks.hasNext()) {
+            ListenableFutureTask<T> task = ListenableFutureTask.create(tasks.next()::get);
+            if (!isOrdered) {
+                task.addListener(() -> finishedTasks.add(task), MoreExecutors.directExecutor());
+            }
+            startedTasks.add(task);
+            Thread.startVirtualThread(task);
+        }
+        if (startedTasks.isEmpty()) {
+            return endOfData();
+        }
+        try {
+            Future<T> next = isOrdered ? startedTasks.element() : finishedTasks.take();
+            T result = Blocking.await(next);
+            startedTasks.remove(next);
+            return result;
+        } catch (InterruptedException e) {
+            throw Blocking.toCanceled(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        startedTasks.forEach(task -> task.cancel(true));
+    }
+}

@@ -1,0 +1,200 @@
+package io.arimadb.sql.function;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Streams;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.fit.Forecast;
+import io.arimadb.coordinator.fit.SeriesAnalyses;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.PgType;
+import io.arimadb.model.forecast.Backtest;
+import io.arimadb.model.forecast.BacktestResult;
+import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.forecast.VarianceMode;
+import io.arimadb.rpc.proto.SearchDefinition;
+import io.arimadb.rpc.proto.StoredSeriesModel;
+import io.arimadb.sql.query.relation.FunctionAccess;
+import io.arimadb.sql.query.relation.FunctionCall;
+import io.arimadb.sql.query.relation.Parameter;
+import io.arimadb.sql.query.relation.RowType;
+import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.query.relation.StatementScope;
+import io.arimadb.storage.ColumnType;
+import java.time.ZoneId;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that forecast each series of a table. Their rows are computed as they are read. A series that fails is one row with its error. */
+final class ForecastEachFunctions {
+    private static final Parameter MODEL_TABLE = Parameter.createRequired("model_table", PgType.TEXT);
+
+    private static final ImmutableSet<String> SHARED_PARAMETERS =
+            ImmutableSet.of("steps", "origin_count", "level", "from_newest_rows", "naive_period", "variance");
+
+    static final SqlFunction<StepRow> FORECAST_EACH = new SqlFunction<>(
+            "arima_forecast_each",
+            new FunctionAccess(
+                    false, call -> ForecastFunctions.isFromNewestRows(call) ? findSourceName(call) : Optional.empty()),
+            replaceFitId(ForecastFunctions.FORECAST),
+            createForecastType(PgType.TEXT, PgType.TEXT),
+            new SqlFunction.TimeColumns<>(
+                    ForecastEachFunctions::getTimeType,
+                    timeType -> createForecastType(PgType.TEXT, timeType),
+                    call -> createForecastType(openModels(call).getIdType(), getTimeType(call))),
+            ForecastEachFunctions::forecastSeries);
+
+    static final SqlFunction<SeriesAnalyses.Result<BacktestResult>> BACKTEST_EACH = new SqlFunction<>(
+            "arima_backtest_each",
+            new FunctionAccess(false, ForecastEachFunctions::findSourceName),
+            replaceFitId(ForecastFunctions.BACKTEST),
+            createBacktestType(PgType.TEXT),
+            new SqlFunction.TimeColumns<>(
+                    ForecastEachFunctions::getTimeType,
+                    _ -> createBacktestType(PgType.TEXT),
+                    call -> createBacktestType(openModels(call).getIdType())),
+            ForecastEachFunctions::backtestSeries);
+
+    record StepRow(
+            Object seriesId,
+            ForecastFunctions.@Nullable ForecastRow step,
+            @Nullable String error) {}
+
+    private ForecastEachFunctions() {}
+
+    /** Returns the current table and column of the fits in {@code models}, of which {@code first} is one. */
+    static SeriesAnalyses.Source pinSource(StatementScope scope, ModelTable models, StoredSeriesModel first) {
+        SearchDefinition definition = first.getDefinition();
+        if (scope.getTables().getTable(definition.getTableName()).id() != definition.getTableId()) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the source table of model_table \"%s\" was dropped, and \"%s\" is now another table; fit it again"
+                            .formatted(models.table().name(), definition.getTableName()));
+        }
+        return new SeriesAnalyses.Source(
+                scope.getContext().getUserIdentity(),
+                FitEachFunction.pinKeyedTable(scope, definition.getTableName()),
+                definition.getValueColumn());
+    }
+
+    /** Applies {@code analysis} to one scan of {@code models}, which ends when the result is closed. */
+    static <T> Stream<T> analyzeModels(
+            ModelTable models, Function<Iterator<SeriesAnalyses.Model>, Stream<T>> analysis) {
+        Stream<SeriesAnalyses.Model> scan = models.scanModels();
+        try {
+            return analysis.apply(scan.iterator()).onClose(scan::close);
+        } catch (RuntimeException e) {
+            scan.close();
+            throw e;
+        }
+    }
+
+    private static SqlFunction.Rows<StepRow> forecastSeries(FunctionCall call) {
+        StatementScope scope = call.scope();
+        int stepCount = ForecastFunctions.getStepCount(call);
+        double level = ForecastFunctions.getLevel(call);
+        Forecaster.checkArguments(stepCount, level);
+        VarianceMode varianceMode = getVarianceMode(call);
+        ModelTable models = openModels(call);
+        StoredSeriesModel first = models.findFirstModel().orElse(null);
+        if (first == null) {
+            return SqlFunction.Rows.of(List.of());
+        }
+        Function<Iterator<SeriesAnalyses.Model>, Stream<SeriesAnalyses.Result<Forecast>>> analysis;
+        if (ForecastFunctions.isFromNewestRows(call)) {
+            SeriesAnalyses.Source source = pinSource(scope, models, first);
+            analysis = rows -> scope.getCoordinator()
+                    .getSeriesAnalyses()
+                    .forecastFromRows(source, rows, stepCount, level, varianceMode);
+        } else {
+            findChangeWarning(scope.getTables(), first).ifPresent(scope.getContext()::sendWarning);
+            analysis = rows -> Streams.stream(rows)
+                    .map(model -> SeriesAnalyses.forecastFromFit(model, stepCount, level, varianceMode));
+        }
+        ZoneId zone = scope.getContext().getTimeZone();
+        return new SqlFunction.Rows<>(
+                models.table().storedRowCount() * stepCount,
+                () -> analyzeModels(models, analysis).flatMap(result -> listSteps(result, zone)));
+    }
+
+    private static Stream<StepRow> listSteps(SeriesAnalyses.Result<Forecast> result, ZoneId zone) {
+        Forecast forecast = result.value();
+        return forecast == null
+                ? Stream.of(new StepRow(result.seriesId(), null, result.error()))
+                : ForecastFunctions.listRows(forecast, zone).stream()
+                        .map(step -> new StepRow(result.seriesId(), step, null));
+    }
+
+    private static SqlFunction.Rows<SeriesAnalyses.Result<BacktestResult>> backtestSeries(FunctionCall call) {
+        Backtest backtest = ForecastFunctions.createBacktest(call);
+        VarianceMode varianceMode = getVarianceMode(call);
+        ModelTable models = openModels(call);
+        SeriesAnalyses analyses = call.scope().getCoordinator().getSeriesAnalyses();
+        return models.findFirstModel()
+                .map(first -> pinSource(call.scope(), models, first))
+                .map(source -> new SqlFunction.Rows<>(
+                        source.table().series().size(),
+                        () -> analyzeModels(
+                                models, rows -> analyses.runBacktests(source, rows, backtest, varianceMode))))
+                .orElseGet(() -> SqlFunction.Rows.of(List.of()));
+    }
+
+    private static Optional<String> findChangeWarning(ReadView tables, StoredSeriesModel model) {
+        return tables.findUnconfirmedTable(model.getDefinition().getTableName())
+                .filter(table -> table.id() != model.getDefinition().getTableId()
+                        || !table.getRowRangesChangedSince(model.getSnapshotVersion())
+                                .isEmpty())
+                .map(table ->
+                        "table \"%s\" has changed since the fits, and the forecasts continue the rows as they were; set from_newest_rows => true, or fit again"
+                                .formatted(table.name()));
+    }
+
+    private static List<Parameter> replaceFitId(SqlFunction<?> function) {
+        return Stream.concat(
+                        Stream.of(MODEL_TABLE),
+                        function.parameters().stream()
+                                .filter(parameter -> SHARED_PARAMETERS.contains(parameter.name())))
+                .toList();
+    }
+
+    private static ModelTable openModels(FunctionCall call) {
+        return ModelTable.open(call.scope().getTables(), call.getArgument(MODEL_TABLE.name(), String.class));
+    }
+
+    private static Optional<String> findSourceName(FunctionCall call) {
+        return openModels(call)
+                .findFirstModel()
+                .map(model -> model.getDefinition().getTableName());
+    }
+
+    private static PgType getTimeType(FunctionCall call) {
+        return openModels(call)
+                .findFirstModel()
+                .map(model -> ColumnTypes.toPgType(
+                        ColumnType.fromCode(model.getDefinition().getTimeTypeCode())))
+                .orElse(PgType.TEXT);
+    }
+
+    private static VarianceMode getVarianceMode(FunctionCall call) {
+        return Objects.requireNonNullElse(ForecastFunctions.getVarianceMode(call), VarianceMode.RECENT);
+    }
+
+    private static RowType<StepRow> createForecastType(PgType idType, PgType timeType) {
+        return SeriesIds.appendColumn(new RowType<StepRow>(), idType, StepRow::seriesId)
+                .withColumns(ForecastFunctions.createRowType(timeType), _ -> true, StepRow::step)
+                .withColumn("error", PgType.TEXT, StepRow::error);
+    }
+
+    private static RowType<SeriesAnalyses.Result<BacktestResult>> createBacktestType(PgType idType) {
+        return SeriesIds.appendColumn(
+                        new RowType<SeriesAnalyses.Result<BacktestResult>>(), idType, SeriesAnalyses.Result::seriesId)
+                .withColumns(ForecastFunctions.BACKTEST.rowType(), _ -> true, SeriesAnalyses.Result::value)
+                .withColumn("error", PgType.TEXT, SeriesAnalyses.Result::error);
+    }
+}

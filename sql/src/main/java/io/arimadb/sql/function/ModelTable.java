@@ -1,0 +1,111 @@
+package io.arimadb.sql.function;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.fit.SeriesAnalyses;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.ScanRequest;
+import io.arimadb.coordinator.table.TableDescription;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.PgType;
+import io.arimadb.rpc.proto.StoredSeriesModel;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.TableSchema;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A table with a model for each series, as a statement reads it. Its first column is the series' id. The column {@value #STATE_COLUMN} of
+ * one row of each series has all that its forecasts need, so any copy or part of such a table is one too.
+ */
+record ModelTable(ReadView view, TableDescription table) {
+    static final String STATE_COLUMN = "model_state";
+
+    /** The rest is a {@link StoredSeriesModel} and its CRC-32C, in Base64. */
+    private static final String FORMAT_PREFIX = "1:";
+
+    static ModelTable open(ReadView view, String tableName) {
+        TableDescription table = view.getTable(tableName);
+        List<Column> columns = table.schema().columns();
+        ColumnType idType = columns.getFirst().type();
+        if (!(idType.isInteger() || idType == ColumnType.TEXT) || !hasStateColumn(table.schema())) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "model_table \"%s\" is not an output of arima_fit_each: it needs the series' id as its first column, and the column %s"
+                            .formatted(tableName, STATE_COLUMN));
+        }
+        return new ModelTable(view, table);
+    }
+
+    static boolean hasStateColumn(TableSchema schema) {
+        return schema.columns().stream()
+                .anyMatch(column -> column.name().equals(STATE_COLUMN) && column.type() == ColumnType.TEXT);
+    }
+
+    static String encodeState(StoredSeriesModel model) {
+        byte[] message = model.toByteArray();
+        return FORMAT_PREFIX
+                + Base64.getEncoder()
+                        .encodeToString(Bytes.concat(
+                                message, Hashing.crc32c().hashBytes(message).asBytes()));
+    }
+
+    PgType getIdType() {
+        return ColumnTypes.toPgType(table.schema().columns().getFirst().type());
+    }
+
+    Optional<StoredSeriesModel> findFirstModel() {
+        try (Stream<SeriesAnalyses.Model> models = scanModels()) {
+            return models.findFirst().map(SeriesAnalyses.Model::stored);
+        }
+    }
+
+    /** Returns the models in the order of the table's key. The stream must be closed. */
+    Stream<SeriesAnalyses.Model> scanModels() {
+        var cursor = view.scanRows(new ScanRequest(
+                table.name(),
+                List.of(0, table.schema().getColumnIndex(STATE_COLUMN)),
+                KeyRange.ALL,
+                ScanRequest.RowOrder.ASCENDING,
+                ScanRequest.NO_LIMIT));
+        return Stream.generate(() -> Optional.ofNullable(cursor.readBatch()))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::get)
+                .flatMap(rows -> IntStream.range(0, rows.getRowCount())
+                        .filter(index -> !rows.isNull(0, index) && !rows.isNull(1, index))
+                        .mapToObj(
+                                index -> decodeModel(requireNonNull(rows.getValue(0, index)), rows.getText(1, index))))
+                .onClose(cursor::close);
+    }
+
+    private SeriesAnalyses.Model decodeModel(Object seriesId, String state) {
+        try {
+            checkArgument(state.startsWith(FORMAT_PREFIX));
+            byte[] bytes = Base64.getDecoder().decode(state.substring(FORMAT_PREFIX.length()));
+            int length = bytes.length - Integer.BYTES;
+            checkArgument(length > 0
+                    && Arrays.equals(
+                            Hashing.crc32c().hashBytes(bytes, 0, length).asBytes(),
+                            Arrays.copyOfRange(bytes, length, bytes.length)));
+            return new SeriesAnalyses.Model(seriesId, StoredSeriesModel.parser().parseFrom(bytes, 0, length));
+        } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "%s of series %s in model_table \"%s\" is not a value that arima_fit_each has written"
+                            .formatted(STATE_COLUMN, seriesId, table.name()),
+                    e);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package io.arimadb.worker.series;
+
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.forecast.Backtest;
+import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.forecast.VarianceMode;
+import io.arimadb.model.gaps.Defect;
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.plan.PlannedReadings;
+import io.arimadb.model.plan.ScheduleCache;
+import io.arimadb.model.plan.SeriesPlan;
+import io.arimadb.model.readings.KeyRuns;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.search.FitResult;
+import io.arimadb.model.search.SearchResources;
+import io.arimadb.model.search.SearchSpec;
+import io.arimadb.model.search.ShortSearch;
+import io.arimadb.model.search.ShortSeries;
+import io.arimadb.rpc.proto.AnalysisRequest;
+import io.arimadb.rpc.proto.AnalysisResponse;
+import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.RowOptionsMessage;
+import io.arimadb.rpc.proto.SeriesBatchRequest;
+import io.arimadb.rpc.proto.SeriesItem;
+import io.arimadb.rpc.proto.SeriesModel;
+import io.arimadb.rpc.proto.SeriesResult;
+import io.arimadb.rpc.proto.StoredFit;
+import io.arimadb.rpc.search.AnalysisMessages;
+import io.arimadb.rpc.search.FitRecorder;
+import io.arimadb.rpc.search.SeriesMessages;
+import io.arimadb.rpc.search.StoredFits;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.TimeRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The operation of a {@link SeriesBatchRequest}, as a pure function of one series' readings. */
+final class SeriesOperation {
+    private final SeriesBatchRequest request;
+    private final SeriesColumns columns;
+    private final @Nullable SearchSpec spec;
+
+    SeriesOperation(SeriesBatchRequest request) {
+        this.request = request;
+        columns = SeriesMessages.toColumns(request.getColumns());
+        spec = request.hasSearch() ? SeriesMessages.toSpec(request.getSearch()) : null;
+    }
+
+    /** Returns a range that has all times that the operation on {@code item} reads. */
+    TimeRange getTimes(SeriesItem item) {
+        RowOptionsMessage options = request.hasSearch()
+                ? request.getSearch().getRowOptions(0)
+                : getModel(item).getRowOptions();
+        return new TimeRange(options.getFirstTime(), request.hasBacktest() ? Long.MAX_VALUE : options.getLastTime());
+    }
+
+    long estimateBytes(long rowCount) {
+        return spec == null ? ShortSearch.estimateBytes(rowCount) : ShortSearch.estimateBytes(rowCount, spec, 1);
+    }
+
+    SeriesResult.Builder computeResult(SeriesItem item, Readings readings, SearchResources resources) {
+        if (spec != null) {
+            return SeriesResult.newBuilder()
+                    .addAllOutcomes(runSearch(new ShortSearch(readings, columns, spec, resources), spec.orders()));
+        }
+        AnalysisResponse response;
+        try {
+            response = runAnalysis(getModel(item), readings, resources);
+        } catch (RuntimeException e) {
+            response = AnalysisMessages.toResponse(TaskResources.checkFinalFailure(e));
+        }
+        return SeriesResult.newBuilder().setAnalysis(response);
+    }
+
+    private SeriesModel getModel(SeriesItem item) {
+        return item.hasModel() ? item.getModel() : request.getModel();
+    }
+
+    private static List<FitOutcome> runSearch(ShortSearch search, List<Order> orders) {
+        List<@Nullable FitResult> results = new ArrayList<>();
+        List<FitOutcome> outcomes = new ArrayList<>();
+        for (int index = 0; index < orders.size(); index++) {
+            FitResult result = null;
+            FitOutcome outcome = FitOutcome.newBuilder().setFitId(index).build();
+            try {
+                result = search.fitOrder(index, FitListener.NONE);
+            } catch (RuntimeException e) {
+                outcome = new FitRecorder(index, orders.get(index)).createFailure(TaskResources.checkFinalFailure(e));
+            }
+            results.add(result);
+            outcomes.add(outcome);
+        }
+        int[] ranks = FitResult.computeRanks(results);
+        for (int index = 0; index < ranks.length; index++) {
+            if (results.get(index) instanceof FitResult result) {
+                StoredFit fit = StoredFits.toMessage(result);
+                outcomes.set(
+                        index,
+                        outcomes.get(index).toBuilder()
+                                .setResult((ranks[index] == 1 ? fit : dropEndState(fit)).toByteString())
+                                .build());
+            }
+        }
+        return outcomes;
+    }
+
+    /** Drops what only forecasts need, which is most of a seasonal fit's size. */
+    private static StoredFit dropEndState(StoredFit fit) {
+        return fit.toBuilder()
+                .clearLastValues()
+                .clearLastResiduals()
+                .clearStateContributions()
+                .clearGapVariances()
+                .clearRecentVariance()
+                .build();
+    }
+
+    private AnalysisResponse runAnalysis(SeriesModel model, Readings readings, SearchResources resources) {
+        Order order = Order.parse(model.getOrder());
+        RowOptions options = SeriesMessages.toRowOptions(model.getRowOptions(), order);
+        if (request.hasMaxDefectCount()) {
+            return listGaps(readings, options);
+        }
+        FitResult fit = StoredFits.toResult(order, model.getFit());
+        Function<RowOptions, ShortSeries> opener = selection -> new ShortSeries(
+                PlannedReadings.create(
+                        readings,
+                        selection,
+                        columns,
+                        model.getInfersGrid() ? null : fit.rows().grid()),
+                resources);
+        ShortSeries series = opener.apply(options);
+        if (request.hasBacktest()) {
+            return runBacktest(
+                    fit.getForecastModel(),
+                    opener.apply(options.withLastKey(Long.MAX_VALUE)),
+                    series.getPlan(),
+                    options.lastKey());
+        }
+        AnalysisRequest.Horizon horizon = request.getForecast();
+        return AnalysisMessages.toResponse(
+                callWithFilterMemory(
+                        fit.model(),
+                        series,
+                        () -> Forecaster.forecastFromEnd(
+                                fit.getForecastModel(), series, horizon.getStepCount(), horizon.getLevel())),
+                ColumnType.fromCode(request.getColumns().getTimeTypeCode()),
+                series.getPlan().statistics().last().key(),
+                series.getPlan().grid(),
+                ScheduleCache.inferSchedule(series));
+    }
+
+    private AnalysisResponse runBacktest(
+            FittedModel model, ShortSeries series, SeriesPlan fittedRange, long rangeEndKey) {
+        AnalysisRequest.Backtest options = request.getBacktest();
+        Backtest backtest = new Backtest(
+                options.getHorizon().getStepCount(),
+                options.getOriginCount(),
+                options.getHorizon().getLevel(),
+                options.getNaivePeriod());
+        return AnalysisMessages.toResponse(callWithFilterMemory(
+                model,
+                series,
+                () -> backtest.run(
+                        model,
+                        series,
+                        fittedRange.statistics().readingCount(),
+                        OptionalLong.of(rangeEndKey),
+                        VarianceMode.valueOf(options.getVarianceMode()))));
+    }
+
+    private static <T> T callWithFilterMemory(FittedModel model, ShortSeries series, Supplier<T> action) {
+        return series.getValues()
+                .callWithMemory("a Kalman filter", Forecaster.estimateFilterBytes(model, series), action);
+    }
+
+    /** The gaps depend only on the times, so a value that is not finite is no reason to refuse the series. */
+    private AnalysisResponse listGaps(Readings readings, RowOptions options) {
+        PlannedReadings planned = PlannedReadings.create(
+                new Readings(readings.keys(), new double[readings.count()], readings.count()), options, columns);
+        long gapCount = planned.plan().statistics().gaps().count();
+        List<Defect> gaps = gapCount == 0
+                ? List.of()
+                : Defect.listGaps(planned.plan().grid(), KeyRuns.of(planned.readings()), request.getMaxDefectCount());
+        return AnalysisMessages.toResponse(gaps, gapCount, 0);
+    }
+}
