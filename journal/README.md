@@ -62,7 +62,8 @@ of its time, and some name reproduction scripts that are not in the repository. 
 
 - [Block format, codecs and the chunk sort](storage.md)
 - [The sorted form as the stored form](clustering.md)
-- [Keys, times and ranks as separate types](key-codec.md)
+- [Keys, times and ranks as separate types](key-codec.md); its list of code is superseded by the next entry
+- [Tables of many series: keys, uniqueness and corrections](series-keys.md)
 - [Replica placement](placement.md), partly superseded by [replica groups and zones](replica-groups.md)
 - [Repair, garbage collection and compaction](maintenance.md)
 - [Scans of shuffled tables](scans.md)

@@ -23,6 +23,14 @@ public final class ColumnVector {
         this.type = type;
     }
 
+    /** Takes ownership of {@code values}. */
+    public static ColumnVector ofLongs(ColumnType type, long[] values) {
+        ColumnVector vector = new ColumnVector(type);
+        vector.longs = values;
+        vector.size = values.length;
+        return vector;
+    }
+
     public ColumnType getType() {
         return type;
     }
@@ -48,6 +56,11 @@ public final class ColumnVector {
     /** Returns the backing array of a fixed-width column. It is valid up to {@link #size()}, until the next append. */
     public long[] getLongs() {
         return longs;
+    }
+
+    /** Returns a copy of the values of a fixed-width column. */
+    public long[] copyLongs() {
+        return Arrays.copyOf(longs, size);
     }
 
     /** Returns a value of a numeric column as a double. */
@@ -125,13 +138,9 @@ public final class ColumnVector {
 
     /** Returns a vector of {@code resultType} with {@code function} of each value. This vector has no NULL. */
     public ColumnVector mapLongs(ColumnType resultType, LongUnaryOperator function) {
-        ColumnVector result = new ColumnVector(resultType);
-        result.longs = new long[size];
-        result.size = size;
-        for (int index = 0; index < size; index++) {
-            result.longs[index] = function.applyAsLong(longs[index]);
-        }
-        return result;
+        long[] results = new long[size];
+        Arrays.setAll(results, index -> function.applyAsLong(longs[index]));
+        return ofLongs(resultType, results);
     }
 
     /** Removes all rows and keeps the capacity. */

@@ -91,6 +91,20 @@ public record KeyCodec(long timeStep, int offsetBitCount, int ordinalBitCount) {
                 .toList());
     }
 
+    /** Returns the keys of the partitions that one of {@code ranges} encloses. */
+    public KeyRangeSet findWholePartitions(List<TimeRange> ranges) {
+        List<KeyRange> keys = new ArrayList<>();
+        for (KeyRange units : convertToUnits(ranges)) {
+            long firstPartition = Math.ceilDiv(units.firstKey(), 1L << offsetBitCount);
+            long lastPartition = (units.lastKey() - getOffsetMask()) >> offsetBitCount;
+            if (firstPartition <= lastPartition) {
+                keys.add(getPartitionKeys(firstPartition, 0, 0)
+                        .span(getPartitionKeys(lastPartition, 0, getMaxSeriesCount() - 1)));
+            }
+        }
+        return new KeyRangeSet(keys);
+    }
+
     /**
      * Returns exactly the keys in {@code extent} of the series from {@code firstOrdinal} to {@code lastOrdinal} whose time
      * lies in {@code times}. That is one range for each partition, and one for each series in a partly selected partition.

@@ -2,6 +2,7 @@ package io.arimadb.storage;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.ObjectArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,6 +20,15 @@ public final class RowBatch {
         }
         this.columns = columns.toArray(ColumnVector[]::new);
         this.rowCount = rowCount;
+    }
+
+    /** Returns a batch of one bigint column for each of the equally long {@code columns}. */
+    public static RowBatch ofLongs(long[]... columns) {
+        return new RowBatch(
+                Arrays.stream(columns)
+                        .map(values -> ColumnVector.ofLongs(ColumnType.BIGINT, values))
+                        .toList(),
+                columns[0].length);
     }
 
     public static Builder builder(List<ColumnType> columnTypes) {
@@ -98,6 +108,28 @@ public final class RowBatch {
         return selectRows(rowIndexes);
     }
 
+    /** Returns a batch that shares the columns at {@code columnIndexes}. */
+    public RowBatch selectColumns(List<Integer> columnIndexes) {
+        return new RowBatch(columnIndexes.stream().map(this::getColumn).toList(), rowCount);
+    }
+
+    /** Returns a batch that shares the columns from {@code startIndex} to before {@code endIndex}. */
+    public RowBatch sliceColumns(int startIndex, int endIndex) {
+        return new RowBatch(Arrays.asList(columns).subList(startIndex, endIndex), rowCount);
+    }
+
+    /** Returns a batch that shares the columns of this one, followed by those of {@code other}. */
+    public RowBatch appendColumns(RowBatch other) {
+        return new RowBatch(List.of(ObjectArrays.concat(columns, other.columns, ColumnVector.class)), rowCount);
+    }
+
+    /** Returns a batch that has {@code column} at {@code columnIndex}, and shares the others. */
+    public RowBatch replaceColumn(int columnIndex, ColumnVector column) {
+        ColumnVector[] replaced = columns.clone();
+        replaced[columnIndex] = column;
+        return new RowBatch(List.of(replaced), rowCount);
+    }
+
     public RowBatch reverseRows() {
         return selectRows(
                 IntStream.range(0, rowCount).map(index -> rowCount - 1 - index).toArray());
@@ -149,6 +181,11 @@ public final class RowBatch {
 
         public void appendText(int columnIndex, String value) {
             columns[columnIndex].appendText(value);
+        }
+
+        /** Returns the accumulated values of a column, which the caller must not change. */
+        public ColumnVector getColumn(int columnIndex) {
+            return columns[columnIndex];
         }
 
         public void endRow() {

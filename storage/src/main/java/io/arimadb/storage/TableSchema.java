@@ -93,6 +93,10 @@ public record TableSchema(
                 : KeyCodec.IDENTITY;
     }
 
+    public List<Integer> listColumnIndexes() {
+        return IntStream.range(0, columns.size()).boxed().toList();
+    }
+
     public List<ColumnType> getColumnTypes() {
         return columns.stream().map(Column::type).toList();
     }

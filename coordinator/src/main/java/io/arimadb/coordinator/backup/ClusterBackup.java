@@ -3,6 +3,7 @@ package io.arimadb.coordinator.backup;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.CatalogBackup;
+import io.arimadb.coordinator.catalog.CatalogMessages;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
@@ -12,6 +13,7 @@ import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.StoredTable;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,6 +23,8 @@ import java.util.stream.IntStream;
 
 /** Writes one snapshot of all tables, users and searches. It streams the visible rows, and copies no block file. */
 public final class ClusterBackup {
+    private static final int SERIES_PER_RECORD = 1 << 14;
+
     private final ReadView view;
     private final CatalogBackup catalog;
     private final long snapshotMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
@@ -48,11 +52,21 @@ public final class ClusterBackup {
         }
         for (StoredTable table : catalog.exportTables().toList()) {
             writer.writeRecord(BackupRecord.newBuilder().setTable(table));
+            writeSeries(catalog.state().getTable(table.getName()).series(), writer);
             trailer.setTableCount(trailer.getTableCount() + 1)
                     .setRowCount(trailer.getRowCount() + writeRows(table, writer));
         }
         writer.writeRecord(BackupRecord.newBuilder().setTrailer(trailer));
         return trailer.getRowCount();
+    }
+
+    /** The series keep their ordinals, on which the keys in the table's change log depend. */
+    private static void writeSeries(SeriesDictionary series, BackupWriter writer) throws IOException {
+        for (int ordinal = 0; ordinal < series.size(); ordinal += SERIES_PER_RECORD) {
+            writer.writeRecord(BackupRecord.newBuilder()
+                    .setSeries(CatalogMessages.toMessage(
+                            series, ordinal, Math.min(series.size(), ordinal + SERIES_PER_RECORD))));
+        }
     }
 
     private long writeRows(StoredTable table, BackupWriter writer) throws IOException {

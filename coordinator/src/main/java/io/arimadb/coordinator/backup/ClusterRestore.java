@@ -2,6 +2,7 @@ package io.arimadb.coordinator.backup;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogMessages;
 import io.arimadb.coordinator.catalog.CatalogRestore;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.table.ReadView;
@@ -11,11 +12,13 @@ import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.StoredTable;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Loads a backup in one transaction. Its rows are written as any others, so they get new blocks and placements. */
 public final class ClusterRestore {
@@ -106,6 +109,15 @@ public final class ClusterRestore {
         TableSnapshot table = CatalogRestore.createEmptyTable(definition);
         transaction.createRestoredTable(table);
         BackupRecord record = reader.readRecord();
+        for (; record.hasSeries() && table.schema().hasSeriesColumn(); record = reader.readRecord()) {
+            SeriesDictionary series = CatalogMessages.addSeries(SeriesDictionary.EMPTY, record.getSeries());
+            var _ = transaction.addSeries(
+                    table.name(),
+                    IntStream.range(0, series.size())
+                            .mapToObj(ordinal -> series.getId(
+                                    ordinal, table.schema().getSeriesColumn().type()))
+                            .toList());
+        }
         for (; record.hasRows(); record = reader.readRecord()) {
             RowBatch rows = RowBatchCodec.decode(record.getRows().toByteArray());
             reader.checkIntact(

@@ -1,7 +1,8 @@
 package io.arimadb.coordinator.catalog;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
+import com.google.common.primitives.UnsignedBytes;
+import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.SeriesIds;
@@ -16,13 +17,20 @@ import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeResolution;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.pcollections.PSortedSet;
 import org.pcollections.TreePSet;
 
 /** Converts between catalog values and their stored messages. */
 public final class CatalogMessages {
+    private static final int MAX_DECODED_ID_COUNT = 1 << 18;
+
     private CatalogMessages() {}
 
     static StoredSchema toMessage(TableSchema schema) {
@@ -44,15 +52,32 @@ public final class CatalogMessages {
 
     /** Returns the ids of the ordinals from {@code startOrdinal} to before {@code endOrdinal}. */
     public static SeriesIds toMessage(SeriesDictionary series, int startOrdinal, int endOrdinal) {
-        SeriesIds.Builder message = SeriesIds.newBuilder();
-        for (int ordinal = startOrdinal; ordinal < endOrdinal; ordinal++) {
-            message.addIds(ByteString.copyFrom(series.getEncodedId(ordinal)));
-        }
-        return message.build();
+        return toSeriesIds(IntStream.range(startOrdinal, endOrdinal).mapToObj(series::getEncodedId));
     }
 
-    public static List<byte[]> toEncodedIds(SeriesIds message) {
-        return Lists.transform(message.getIdsList(), ByteString::toByteArray);
+    public static SeriesIds toSeriesIds(Stream<byte[]> encodedIds) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        encodedIds.forEachOrdered(id -> {
+            output.write(UnsignedBytes.checkedCast(id.length));
+            output.writeBytes(id);
+        });
+        return SeriesIds.newBuilder()
+                .setIds(UnsafeByteOperations.unsafeWrap(output.toByteArray()))
+                .build();
+    }
+
+    /** Returns {@code series} with the ids of {@code message}. Only a part of them is on the heap as arrays at a time. */
+    public static SeriesDictionary addSeries(SeriesDictionary series, SeriesIds message) {
+        SeriesDictionary extended = series;
+        for (ByteBuffer input = message.getIds().asReadOnlyByteBuffer(); input.hasRemaining(); ) {
+            List<byte[]> ids = new ArrayList<>();
+            while (input.hasRemaining() && ids.size() < MAX_DECODED_ID_COUNT) {
+                ids.add(new byte[Byte.toUnsignedInt(input.get())]);
+                input.get(ids.getLast());
+            }
+            extended = extended.plus(ids);
+        }
+        return extended;
     }
 
     static StoredWorker toMessage(WorkerEntry worker) {

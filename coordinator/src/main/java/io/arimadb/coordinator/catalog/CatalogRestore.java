@@ -2,8 +2,6 @@ package io.arimadb.coordinator.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.CatalogCommand;
@@ -83,18 +81,9 @@ public final class CatalogRestore {
      * backup}. An administrator who already exists stays as it is, and gets what the backup's user of that name owned.
      */
     public static void publishBackup(Catalog catalog, CatalogCommand.CommitTransaction commit, StoredCatalog backup) {
-        ByteString content = StagedRestore.newBuilder()
-                .setCommit(commit)
-                .setCatalog(backup)
-                .build()
-                .toByteString();
-        for (int offset = 0; offset < content.size(); offset += FRAGMENT_BYTES) {
-            catalog.execute(CatalogCommand.newBuilder()
-                    .setStageRestore(CatalogCommand.StageRestore.newBuilder()
-                            .setTransactionId(commit.getTransactionId())
-                            .setFragment(content.substring(offset, Math.min(content.size(), offset + FRAGMENT_BYTES))))
-                    .build());
-        }
+        StagedCommits.stageCommit(
+                catalog,
+                StagedRestore.newBuilder().setCommit(commit).setCatalog(backup).build());
         catalog.execute(CatalogCommand.newBuilder()
                 .setCommitRestore(commit.getTransactionId())
                 .build());
@@ -102,7 +91,7 @@ public final class CatalogRestore {
 
     static void commitRestore(CatalogState previous, StateBuilder next, long transactionId, int formatVersion) {
         OpenTransaction transaction = previous.transactions.getOpenTransaction(transactionId);
-        StagedRestore restore = parseRestore(transaction);
+        StagedRestore restore = StagedCommits.parseCommit(transaction);
         checkRestorable(
                 previous,
                 new UserIdentity(
@@ -162,14 +151,5 @@ public final class CatalogRestore {
                 new ChangeLog(baseVersion, TreePVector.from(TableCodec.decodeChanges(definition))),
                 CatalogMessages.toGrants(definition.getGrantsList()),
                 filled.series()));
-    }
-
-    private static StagedRestore parseRestore(OpenTransaction transaction) {
-        try {
-            return StagedRestore.parseFrom(transaction.stagedRestore());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalArgumentException(
-                    "transaction %d has staged an incomplete restore".formatted(transaction.id()), e);
-        }
     }
 }

@@ -10,6 +10,7 @@ import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.Tombstones;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Refuses new tables and searches once the catalog would take too much of the heap. The check precedes the log, so every log
@@ -21,6 +22,9 @@ final class CatalogSize {
     private static final long BYTES_PER_COLUMN = 96;
     private static final long BYTES_PER_BLOCK = 300;
     private static final long BYTES_PER_CHANGE = 100;
+    /** For the ids of series, at a length of 8 bytes. */
+    private static final long HEAP_BYTES_PER_ID_BYTE = 3;
+
     private static final long BYTES_PER_REFERENCE = 4;
     private static final long BYTES_PER_SEARCH = 2048;
     /** The order, and the objects of the outcome. */
@@ -40,12 +44,19 @@ final class CatalogSize {
         this.maxBytes = maxBytes;
     }
 
-    /** Throws {@code LIMIT_EXCEEDED} if {@code command} adds tables or a search for which {@code state} has no room. */
+    /** Throws {@code LIMIT_EXCEEDED} if {@code command} adds tables, series or a search for which {@code state} has no room. */
     void checkCommand(CatalogState state, CatalogCommand command) {
         long addedBytes = command.getCommitTransaction().getStatementsList().stream()
                 .filter(TableStatement::hasCreate)
                 .mapToLong(statement -> estimateSchemaBytes(CatalogMessages.toSchema(statement.getCreate())))
                 .sum();
+        addedBytes += HEAP_BYTES_PER_ID_BYTE
+                * Stream.concat(
+                                Stream.of(command.getAddSeries()),
+                                command.getCommitTransaction().getStatementsList().stream())
+                        .mapToLong(
+                                statement -> statement.getAddSeries().getIds().size())
+                        .sum();
         SearchDefinition search = command.getSubmitSearch();
         if (command.hasSubmitSearch()
                 && state.findSearchOfRequest(UserIdentity.ofOwner(search), search.getRequestId())
@@ -79,6 +90,7 @@ final class CatalogSize {
         elementCount = 0;
         for (TableSnapshot table : state.getTables()) {
             estimatedBytes += estimateSchemaBytes(table.schema())
+                    + table.series().getHeapBytes()
                     + BYTES_PER_BLOCK * table.getBlocks().size()
                     + BYTES_PER_CHANGE * table.changeLog().entries().size()
                     + Tombstones.BYTES_PER_TOMBSTONE * table.tombstones().size();

@@ -58,6 +58,10 @@ final class CommandExecutor {
                 result = new UndoExecutor(previous, next, command.getUndo(), record.getTimeMicros()).executeCommand();
             case ADD_SERIES -> new TableEditor(previous, next).addSeries(command.getAddSeries());
             case COMMIT_TRANSACTION -> commitTransaction(command.getCommitTransaction());
+            case COMMIT_STAGED ->
+                commitTransaction(
+                        StagedCommits.parseCommit(previous.transactions.getOpenTransaction(command.getCommitStaged()))
+                                .getCommit());
             case ABORT_TRANSACTION ->
                 next.transactions = next.transactions.closeTransaction(command.getAbortTransaction());
             case STAGE_RESTORE -> next.transactions = next.transactions.stageRestore(command.getStageRestore());

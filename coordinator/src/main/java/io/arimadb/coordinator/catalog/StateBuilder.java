@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.catalog;
 
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -45,9 +43,7 @@ final class StateBuilder {
     TableSnapshot getTable(String name, long tableId) {
         TableSnapshot table = tables.get(name);
         if (table == null || table.id() != tableId) {
-            throw new ArimadbException(
-                    ErrorCode.SERIALIZATION_FAILURE,
-                    "table \"%s\" was dropped by a concurrent transaction".formatted(name));
+            throw TableStatements.createDropError(name);
         }
         return table;
     }

@@ -9,6 +9,7 @@ import io.arimadb.rpc.proto.StoredTable;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.Tombstone;
 import io.arimadb.storage.Tombstones;
 import java.util.HashMap;
@@ -39,6 +40,10 @@ public final class TableCodec {
         encodeTombstones(
                 predecessor == null ? Tombstones.EMPTY : predecessor.tombstones(), table.tombstones(), message);
         int knownSeriesCount = predecessor == null ? 0 : predecessor.series().size();
+        if (table.series().size() < knownSeriesCount) {
+            message.setReplacesSeries(true);
+            knownSeriesCount = 0;
+        }
         if (table.series().size() > knownSeriesCount) {
             message.setAddedSeries(CatalogMessages.toMessage(
                     table.series(), knownSeriesCount, table.series().size()));
@@ -91,7 +96,9 @@ public final class TableCodec {
                 inherited.plus(tombstones),
                 changeLog,
                 CatalogMessages.toGrants(message.getGrantsList()),
-                base.series().plus(CatalogMessages.toEncodedIds(message.getAddedSeries())));
+                CatalogMessages.addSeries(
+                        message.getReplacesSeries() ? SeriesDictionary.EMPTY : base.series(),
+                        message.getAddedSeries()));
         predecessorsByTableId.put(table.id(), table);
         return table;
     }

@@ -17,7 +17,6 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
-import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.Tombstone;
 import java.util.HashMap;
 import java.util.List;
@@ -118,15 +117,7 @@ final class TableEditor {
 
     void addSeries(TableStatement statement) {
         TableSnapshot table = next.getTable(statement.getTableName(), statement.getTableId());
-        SeriesDictionary series = table.series().plus(CatalogMessages.toEncodedIds(statement.getAddSeries()));
-        int maxSeriesCount = table.schema().getKeyCodec().getMaxSeriesCount();
-        if (series.size() > maxSeriesCount) {
-            throw new ArimadbException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "table \"%s\" would have had %d series since its creation; the limit at its time_resolution is %d"
-                            .formatted(table.name(), series.size(), maxSeriesCount));
-        }
-        next.putTable(table.withSeries(series));
+        next.putTable(table.withSeries(CatalogMessages.addSeries(table.series(), statement.getAddSeries())));
     }
 
     private void createTable(User owner, TableStatement statement) {
@@ -141,7 +132,9 @@ final class TableEditor {
     private void changeTable(UserIdentity actor, TableStatement statement, int statementIndex) {
         TableSnapshot table = next.getTable(statement.getTableName(), statement.getTableId());
         switch (statement.getKindCase()) {
-            case APPEND -> previous.checkPrivilege(actor, table, Privilege.INSERT);
+            case APPEND ->
+                previous.checkPrivilege(
+                        actor, table, statement.getAppend().getIsRewrite() ? Privilege.DELETE : Privilege.INSERT);
             case DELETE -> previous.checkPrivilege(actor, table, Privilege.DELETE);
             case TRUNCATE -> previous.checkPrivilege(actor, table, Privilege.TRUNCATE);
             default -> previous.checkOwner(actor, table);
@@ -154,7 +147,7 @@ final class TableEditor {
                 : previous.getTable(table.name()).version() + 1;
         CommitOrder order = new CommitOrder(version, statementIndex);
         switch (statement.getKindCase()) {
-            case APPEND -> appendBlocks(table, statement.getAppend().getBlocksList(), order);
+            case APPEND -> appendBlocks(table, statement, order);
             case DELETE -> deleteRange(table, new Tombstone(BlockMessages.fromMessage(statement.getDelete()), order));
             case TRUNCATE -> deleteAllRows(table, order);
             case DROP -> {
@@ -172,17 +165,16 @@ final class TableEditor {
         }
     }
 
-    private void checkRangeIsUnchanged(TableStatement removal) {
+    private void checkRangeIsUnchanged(TableStatement statement) {
         Changes changes = changesByTable.compute(
-                removal.getTableName(),
-                (name, cached) -> cached != null && cached.snapshotVersion() == removal.getSnapshotVersion()
+                statement.getTableName(),
+                (name, cached) -> cached != null && cached.snapshotVersion() == statement.getSnapshotVersion()
                         ? cached
                         : new Changes(
-                                removal.getSnapshotVersion(),
-                                previous.getTable(name).getRangesChangedSince(removal.getSnapshotVersion())));
-        if (changes.keys()
-                .overlaps(removal.hasDelete() ? BlockMessages.fromMessage(removal.getDelete()) : KeyRange.ALL)) {
-            throw TableStatements.createConflictError(removal.getTableName());
+                                statement.getSnapshotVersion(),
+                                previous.getTable(name).getRangesChangedSince(statement.getSnapshotVersion())));
+        if (TableStatements.listChangedRanges(statement).stream().anyMatch(changes.keys()::overlaps)) {
+            throw TableStatements.createConflictError(statement.getTableName());
         }
     }
 
@@ -196,15 +188,9 @@ final class TableEditor {
                 .toList();
     }
 
-    private void appendBlocks(TableSnapshot table, List<WrittenBlock> blocks, CommitOrder order) {
-        List<KeyRange> ranges = blocks.stream()
-                .map(block -> block.getOccupiedRangesCount() > 0
-                        ? block.getOccupiedRangesList()
-                        : List.of(block.getKeyRange()))
-                .flatMap(List::stream)
-                .map(BlockMessages::fromMessage)
-                .toList();
-        next.putTable(addBlocks(table, blocks, order).withChange(order.version(), ranges, KeyRangeSet.ALL));
+    private void appendBlocks(TableSnapshot table, TableStatement append, CommitOrder order) {
+        next.putTable(addBlocks(table, append.getAppend().getBlocksList(), order)
+                .withChange(order.version(), TableStatements.listChangedRanges(append), KeyRangeSet.ALL));
     }
 
     private void deleteRange(TableSnapshot table, Tombstone tombstone) {

@@ -1,6 +1,8 @@
 package io.arimadb.coordinator.catalog;
 
 import com.google.common.collect.Comparators;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
@@ -40,7 +42,7 @@ public record TableSnapshot(
         SeriesDictionary series) {
     public static final long UNCOMMITTED_ID = 0;
 
-    static TableSnapshot createEmpty(long id, String name, String owner, TableSchema schema) {
+    public static TableSnapshot createEmpty(long id, String name, String owner, TableSchema schema) {
         return new TableSnapshot(
                 id,
                 name,
@@ -72,6 +74,12 @@ public record TableSnapshot(
     /** Returns the size of one replica of every block. */
     public long sumStoredBytes() {
         return getBlocks().stream().mapToLong(BlockEntry::byteCount).sum();
+    }
+
+    /** Returns the size of a decoded row. */
+    public long estimateRowBytes() {
+        return Math.max(
+                (long) schema.columns().size() * Long.BYTES, 2 * sumStoredBytes() / Math.max(1, sumStoredRows()));
     }
 
     /** Estimates the fraction of a block's rows that are deleted, as if its keys were evenly spaced. */
@@ -171,7 +179,15 @@ public record TableSnapshot(
                 id, name, owner, schema, version, blocksById, tombstones, changeLog, newGrants, series);
     }
 
+    /** Throws {@code LIMIT_EXCEEDED} if the keys have too few bits for {@code newSeries}. */
     public TableSnapshot withSeries(SeriesDictionary newSeries) {
+        int maxSeriesCount = schema.getKeyCodec().getMaxSeriesCount();
+        if (newSeries.size() > maxSeriesCount) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "table \"%s\" would have had %d series since its creation; the limit at its time_resolution is %d"
+                            .formatted(name, newSeries.size(), maxSeriesCount));
+        }
         return new TableSnapshot(
                 id, name, owner, schema, version, blocksById, tombstones, changeLog, grants, newSeries);
     }

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.SeriesIds;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.KeyRange;
@@ -39,21 +40,53 @@ public final class TableStatements {
                 .build();
     }
 
+    /** Appends the rows that the preceding deletes cover but must keep, which needs no other privilege than they do. */
+    public static TableStatement appendRewrittenBlocks(TableSnapshot table, List<WrittenBlock> blocks) {
+        return startStatement(table)
+                .setAppend(
+                        TableStatement.Append.newBuilder().addAllBlocks(blocks).setIsRewrite(true))
+                .build();
+    }
+
+    public static TableStatement addSeries(TableSnapshot table, SeriesIds ids) {
+        return startStatement(table).setAddSeries(ids).build();
+    }
+
+    /** Returns ranges that cover the keys that an append, delete, truncate or drop changes. */
+    public static List<KeyRange> listChangedRanges(TableStatement statement) {
+        if (!statement.hasAppend()) {
+            return List.of(statement.hasDelete() ? BlockMessages.fromMessage(statement.getDelete()) : KeyRange.ALL);
+        }
+        return statement.getAppend().getBlocksList().stream()
+                .map(block -> block.getOccupiedRangesCount() > 0
+                        ? block.getOccupiedRangesList()
+                        : List.of(block.getKeyRange()))
+                .flatMap(List::stream)
+                .map(BlockMessages::fromMessage)
+                .toList();
+    }
+
     /** Deletes the rows in {@code range} that earlier commits and earlier statements wrote. */
     public static TableStatement deleteRange(TableSnapshot table, KeyRange range) {
         return startStatement(table).setDelete(BlockMessages.toMessage(range)).build();
     }
 
-    /** Makes a delete, truncate or drop fail if the change log has one of its keys after {@code snapshotVersion}. */
-    public static TableStatement withSnapshotVersion(TableStatement removal, long snapshotVersion) {
-        return removal.toBuilder().setSnapshotVersion(snapshotVersion).build();
+    /** Makes an append, delete, truncate or drop fail if the change log has one of its keys after {@code snapshotVersion}. */
+    public static TableStatement withSnapshotVersion(TableStatement statement, long snapshotVersion) {
+        return statement.toBuilder().setSnapshotVersion(snapshotVersion).build();
     }
 
     public static ArimadbException createConflictError(String tableName) {
         return new ArimadbException(
                 ErrorCode.SERIALIZATION_FAILURE,
-                "a concurrent transaction wrote to table \"%s\" in a time range that this one deletes; nothing was changed, so retry"
+                "a concurrent transaction wrote to table \"%s\" in a time range that this one deletes or changes; nothing was changed, so retry"
                         .formatted(tableName));
+    }
+
+    public static ArimadbException createDropError(String tableName) {
+        return new ArimadbException(
+                ErrorCode.SERIALIZATION_FAILURE,
+                "table \"%s\" was dropped by a concurrent transaction".formatted(tableName));
     }
 
     /** Only the table's owner and administrators may change its grants. A grant to the owner has no effect. */

@@ -32,7 +32,7 @@ final class ChunkDemand {
     ChunkDemand(TableSnapshot snapshot, String valueColumn, TimeRange timeRange) {
         this.snapshot = snapshot;
         this.valueColumn = valueColumn;
-        selectedKeys = snapshot.schema().getKeyCodec().encodeRange(timeRange);
+        selectedKeys = snapshot.schema().getKeyCodec().coverTimes(List.of(timeRange));
         rowCount = countRows(_ -> true);
     }
 

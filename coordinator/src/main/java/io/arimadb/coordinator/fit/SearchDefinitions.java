@@ -28,6 +28,7 @@ final class SearchDefinitions {
 
     /** Validates {@code request} against {@code table}, and resolves its defaults. */
     static SearchDefinition createDefinition(SearchRequest request, TableSnapshot table) {
+        SeriesRequest.checkSingleSeries(table);
         checkValueColumn(table, request.valueColumn());
         return encodeRequest(request)
                 .addAllResolvedOnGap(Lists.transform(

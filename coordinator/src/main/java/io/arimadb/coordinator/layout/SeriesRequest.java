@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.layout;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
@@ -28,6 +30,22 @@ public record SeriesRequest(
         UserIdentity owner,
         Duration waitTimeout,
         Consumer<SeriesPhase> phaseListener) {
+
+    public SeriesRequest {
+        checkSingleSeries(snapshot);
+    }
+
+    /** Throws if the rows of {@code table} are not one series. */
+    public static void checkSingleSeries(TableSnapshot table) {
+        if (table.schema().hasSeriesColumn()) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "table \"%1$s\" has a series for each value of \"%2$s\", and this function reads one; copy it with CREATE TABLE ... AS SELECT ... WHERE %2$s = ..."
+                            .formatted(
+                                    table.name(),
+                                    table.schema().getSeriesColumn().name()));
+        }
+    }
 
     public int valueColumnIndex() {
         return snapshot.schema().getColumnIndex(key.valueColumn());

@@ -77,15 +77,8 @@ final class ClusteringPlanner {
 
     /** Returns the most rows of a clustered block: those of a chunk, or fewer if the rows are wide. */
     static int chooseBlockRows(TableSnapshot table, int chunkRows) {
-        long maxRows = Long.highestOneBit(Math.max(1, BlockEncoder.TARGET_BYTE_SIZE / estimateRowBytes(table)));
+        long maxRows = Long.highestOneBit(Math.max(1, BlockEncoder.TARGET_BYTE_SIZE / table.estimateRowBytes()));
         return (int) Math.min(Math.min(chunkRows, BlockEncoder.MAX_ROW_COUNT), maxRows);
-    }
-
-    /** Returns the size of a decoded row. */
-    static long estimateRowBytes(TableSnapshot table) {
-        return Math.max(
-                (long) table.schema().columns().size() * Long.BYTES,
-                2 * table.sumStoredBytes() / Math.max(1, table.sumStoredRows()));
     }
 
     /** Returns the number of added rows that justifies a rewrite.  */

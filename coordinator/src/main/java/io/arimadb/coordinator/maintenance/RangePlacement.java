@@ -18,6 +18,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +30,8 @@ import java.util.stream.Stream;
 
 /**
  * Chooses the worker that sorts each range, which becomes the first replica of its block. A placed range stays where it
- * is. The others go in consecutive runs to the workers with the smallest share of the table.
+ * is. The others go in consecutive runs to the workers with the smallest share of the table. In a table of many series,
+ * each worker has a range of ordinals instead, so that a series has the same replicas in old and new partitions.
  */
 record RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPolicy policy, TableSnapshot table) {
     /** The search for workers with room drops this share of them in each step. */
@@ -111,10 +114,21 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPol
         Map<Integer, List<TableRange>> assigned = new TreeMap<>();
         Set<TableRange> chosenSet = Set.copyOf(chosen.subList(0, Math.min(chosen.size(), MAX_RANGE_COUNT)));
         Deque<TableRange> unplaced = new ArrayDeque<>();
-        for (TableRange range : allRanges) {
+        // Tables start at different workers, or those with few ranges would all be on the first ones.
+        List<Integer> workerIds = Stream.concat(policy.getGroups().listMembers().stream(), rowCounts.keySet().stream())
+                .filter(rowCounts::containsKey)
+                .distinct()
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.rotate(workerIds, Hashing.consistentHash(table.id(), workerIds.size()));
+        List<TableRange> orderedRanges =
+                TableRange.sortBySeries(allRanges, table.schema().getKeyCodec());
+        Map<TableRange, Integer> ownerIds =
+                table.schema().hasSeriesColumn() ? findOrdinalOwners(orderedRanges, workerIds) : Map.of();
+        for (TableRange range : orderedRanges) {
             Optional<Integer> workerId = range.getWorkerIds(state).stream()
                     .filter(rowCounts::containsKey)
-                    .findFirst();
+                    .findFirst()
+                    .or(() -> Optional.ofNullable(range.isMoved() ? null : ownerIds.get(range)));
             workerId.ifPresent(id -> rowCounts.merge(id, range.rowCount(), Long::sum));
             if (chosenSet.contains(range)) {
                 workerId.<Collection<TableRange>>map(id -> assigned.computeIfAbsent(id, _ -> new ArrayList<>()))
@@ -124,12 +138,6 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPol
         }
         long totalRowCount = allRanges.stream().mapToLong(TableRange::rowCount).sum();
         Map<Integer, Double> shares = computeShares();
-        // Tables start at different workers, or those with few ranges would all be on the first ones.
-        List<Integer> workerIds = Stream.concat(policy.getGroups().listMembers().stream(), rowCounts.keySet().stream())
-                .filter(rowCounts::containsKey)
-                .distinct()
-                .collect(Collectors.toCollection(ArrayList::new));
-        Collections.rotate(workerIds, Hashing.consistentHash(table.id(), workerIds.size()));
         workerIds.sort(Comparator.comparing(rowCounts::get));
         double missingRowCount = 0;
         for (int workerId : workerIds) {
@@ -145,6 +153,26 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPol
                 .forEach(ranges -> ranges.sort(
                         Comparator.comparingLong(range -> range.keys().firstKey())));
         return assigned;
+    }
+
+    /** Divides {@code orderedRanges} among the workers by their shares, wherever the ranges are now. */
+    private Map<TableRange, Integer> findOrdinalOwners(List<TableRange> orderedRanges, List<Integer> workerIds) {
+        Map<Integer, Double> shares = computeShares();
+        long totalRowCount =
+                orderedRanges.stream().mapToLong(TableRange::rowCount).sum();
+        Map<TableRange, Integer> ownerIds = new HashMap<>();
+        Iterator<Integer> nextIds = workerIds.iterator();
+        int workerId = workerIds.getFirst();
+        double missingRowCount = 0;
+        for (TableRange range : orderedRanges) {
+            while (2 * missingRowCount < range.rowCount() && nextIds.hasNext()) {
+                workerId = nextIds.next();
+                missingRowCount += totalRowCount * requireNonNull(shares.get(workerId));
+            }
+            ownerIds.put(range, workerId);
+            missingRowCount -= range.rowCount();
+        }
+        return ownerIds;
     }
 
     private Map<Integer, List<TableRange>> selectFittingRanges(Map<Integer, List<TableRange>> assigned) {

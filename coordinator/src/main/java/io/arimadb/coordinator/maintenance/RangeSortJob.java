@@ -80,7 +80,7 @@ final class RangeSortJob implements Job {
         cluster = context.getChunkCluster();
         table = targets.table();
         this.transactionId = transactionId;
-        rowBytes = ClusteringPlanner.estimateRowBytes(table);
+        rowBytes = table.estimateRowBytes();
         rangesByWorker.forEach((workerId, assigned) -> {
             ranges.addAll(assigned);
             plannedWorkerIds.addAll(Collections.nCopies(assigned.size(), workerId));

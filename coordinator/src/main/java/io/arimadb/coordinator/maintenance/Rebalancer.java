@@ -2,6 +2,7 @@ package io.arimadb.coordinator.maintenance;
 
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.storage.KeyCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,14 +25,15 @@ record Rebalancer(CatalogState state, List<WorkerStatus> workers, Map<Integer, D
     private static final int MAX_RUNS_PER_WORKER = 4;
 
     /** Returns {@code ranges}, with those that should move marked. */
-    List<TableRange> markMovedRanges(List<TableRange> ranges) {
-        List<TableRange> placed = ranges.stream()
+    List<TableRange> markMovedRanges(List<TableRange> ranges, KeyCodec codec) {
+        List<TableRange> placed = TableRange.sortBySeries(ranges, codec).stream()
                 .filter(range -> range.rowCount() > 0 && range.isPlaced())
                 .toList();
         if (placed.size() < MIN_RANGES_PER_WORKER * workers.size()) {
             return ranges;
         }
-        Set<TableRange> moved = Set.copyOf(isFragmented(placed) ? placed : chooseSurplusRanges(placed));
+        Set<TableRange> moved =
+                Set.copyOf(!codec.isPacked() && isFragmented(placed) ? placed : chooseSurplusRanges(placed));
         return ranges.stream()
                 .map(range -> moved.contains(range) ? range.markAsMoved() : range)
                 .toList();
@@ -39,7 +41,7 @@ record Rebalancer(CatalogState state, List<WorkerStatus> workers, Map<Integer, D
 
     /**
      * The first chunk of each run needs the values before it from another worker. A load in time order leaves runs of one
-     * if its blocks happen to match the ranges.
+     * if its blocks happen to match the ranges. The blocks of a table with many series are no chunks.
      */
     private boolean isFragmented(List<TableRange> placed) {
         long runCount = IntStream.range(1, placed.size())

@@ -280,7 +280,7 @@ record TableClusterer(MaintenanceContext context, PlanCache plans, SortedRanges 
 
     private static Map<Integer, List<TableRange>> assignMovedRanges(RangePlacement targets, ClusteringPlanner planner) {
         List<TableRange> ranges = new Rebalancer(targets.state(), targets.workers(), targets.computeShares())
-                .markMovedRanges(planner.getRanges());
+                .markMovedRanges(planner.getRanges(), targets.table().schema().getKeyCodec());
         List<TableRange> moved = ranges.stream().filter(TableRange::isMoved).toList();
         // Repair would move a range that needs a substitute back to another replica set, and this move would start
         // again.

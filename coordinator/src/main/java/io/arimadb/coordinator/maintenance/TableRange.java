@@ -1,8 +1,11 @@
 package io.arimadb.coordinator.maintenance;
 
+import com.google.common.collect.ImmutableList;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,12 @@ record TableRange(KeyRange keys, long rowCount, @Nullable BlockEntry baseBlock, 
     /** Returns the replicas of the base block, or none if the range is not placed. */
     List<Integer> getWorkerIds(CatalogState state) {
         return baseBlock != null && isPlaced() ? state.getReplicas(baseBlock.id()) : List.of();
+    }
+
+    /** Returns {@code ranges}, which are in key order, in the order of their first series. That keeps the partitions of a series together. */
+    static List<TableRange> sortBySeries(List<TableRange> ranges, KeyCodec codec) {
+        return ImmutableList.sortedCopyOf(
+                Comparator.comparingInt(range -> codec.decodeOrdinal(range.keys.firstKey())), ranges);
     }
 
     TableRange markAsMoved() {

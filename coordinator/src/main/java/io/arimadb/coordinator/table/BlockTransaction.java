@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.arimadb.common.IdleMemoryReclaimer;
 import io.arimadb.coordinator.catalog.Catalog;
@@ -19,17 +21,22 @@ import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects statements and the blocks that they write, and commits them as one catalog record. */
 final class BlockTransaction implements Transaction {
@@ -50,6 +57,8 @@ final class BlockTransaction implements Transaction {
     private final IdleMemoryReclaimer.Timer idleTimer;
     private final Removals removals;
     private final TransactionMemory memory;
+    private final WriteContext context;
+    private final UniqueKeys uniqueKeys;
 
     private int viewCount;
     /** Whether the keys of a removal may depend on rows, so that it is valid only for the state that it has read. */
@@ -65,11 +74,13 @@ final class BlockTransaction implements Transaction {
         idleTimer = tables.getReclaimer().createTimer(this::writeIdleBuffers);
         memory = new TransactionMemory(tables.getBudget(), user);
         transaction = new CatalogTransaction(catalog, () -> new ReplicaVerifier(catalog, client, policy));
-        buffers = new WriteBuffers(tables, user, transaction, statements::add);
+        context = new WriteContext(catalog, client, policy, tables, user, transaction);
+        buffers = new WriteBuffers(context, statements::add, this::checkUnusedKeys);
         savepoints = new Savepoints(statements, buffers, memory);
         reader = new TransactionReader(catalog, client, tables, user);
         removals = new Removals(tables.getPins(), reader::hasSameRows);
-        committer = new TransactionCommitter(catalog, transaction, user, reader, removals);
+        uniqueKeys = new UniqueKeys(context, reader);
+        committer = new TransactionCommitter(catalog, transaction, user, reader, removals, uniqueKeys);
     }
 
     @Override
@@ -105,14 +116,44 @@ final class BlockTransaction implements Transaction {
     }
 
     @Override
-    public synchronized void append(String tableName, RowBatch rows) {
-        idleTimer.stop();
-        PendingRows pending = getPendingRows(tableName, Privilege.INSERT);
-        try {
-            pending.append(rows);
-        } finally {
-            idleTimer.start();
-        }
+    public void append(String tableName, RowBatch rows) {
+        // The threads of a COPY compute keys at the same time.
+        appendStoredRows(tableName, createEncoder(tableName, Privilege.INSERT).encodeRows(rows));
+    }
+
+    @Override
+    public synchronized void checkKeys(String tableName) {
+        runWithoutIdleWrites(() -> buffers.findRows(tableName).ifPresent(PendingRows::checkKeys));
+    }
+
+    @Override
+    public SeriesDictionary addSeries(String tableName, List<?> ids) {
+        KeyEncoder encoder = createEncoder(tableName, Privilege.INSERT);
+        return encoder.seriesAdder()
+                .apply(ids.stream().distinct().map(encoder::encodeNewId).toList());
+    }
+
+    @Override
+    public synchronized RowEditor startUpdate(String tableName, boolean addsRows) {
+        var _ = getPendingRows(tableName, addsRows ? Privilege.INSERT : Privilege.DELETE);
+        return new UpdateEditor(new EditTarget(tableName, Privilege.DELETE), addsRows);
+    }
+
+    @Override
+    public synchronized RowEditor startUpsert(String tableName, @Nullable ConflictAction action) {
+        var _ = getPendingRows(tableName, action == null ? Privilege.INSERT : Privilege.DELETE);
+        uniqueKeys.markUpsert();
+        return new UpsertEditor(new EditTarget(tableName, Privilege.INSERT), action);
+    }
+
+    @Override
+    public synchronized long deleteTimes(String tableName, List<TimeRange> times) {
+        KeyCodec codec = getWritableSchema(tableName, Privilege.DELETE).getKeyCodec();
+        KeyRangeSet cover = codec.coverTimes(times);
+        return !codec.isPacked() || cover.equals(codec.findWholePartitions(times))
+                ? deleteRanges(tableName, cover)
+                : runOnOneSnapshot(() -> new EditTarget(tableName, Privilege.DELETE)
+                        .applyEdit(Optional.empty(), edit -> edit.deleteTimes(times)));
     }
 
     /** Buffered rows are deleted in memory and follow the tombstone, so a series of corrections shares one block. */
@@ -122,27 +163,24 @@ final class BlockTransaction implements Transaction {
         if (keys.isEmpty()) {
             return 0;
         }
+        pending.checkKeys();
         pending.awaitWrites();
-        // Replaying deletions of other ranges would make a long series of corrections cubic in its length.
-        List<TableStatement> relevantStatements = statements.stream()
-                .filter(statement ->
-                        !statement.hasDelete() || keys.overlaps(BlockMessages.fromMessage(statement.getDelete())))
-                .toList();
         CatalogState state = readSnapshot();
-        try (SnapshotView view = reader.createView(state.previewStatements(user, relevantStatements))) {
+        try (SnapshotView view = reader.createView(previewKeys(state, keys))) {
             long storedRowCount = DeletionCounter.countRows(view.openReader(tableName, keys));
-            addRemoval(
-                    state,
-                    pending.getTable(),
-                    keys,
-                    Lists.transform(keys.ranges(), range -> TableStatements.deleteRange(pending.getTable(), range)));
+            addDeletion(state, pending.getTable(), keys);
             return storedRowCount + pending.deleteBufferedRows(keys);
         }
     }
 
     @Override
     public void generateTable(String tableName, SeriesSpecMessage series, LongConsumer progressListener) {
-        createTable(tableName, TableGenerator.SCHEMA);
+        createTable(tableName, TableGenerator.createSchema(series));
+        if (series.getSeriesCount() > 0) {
+            for (List<Long> ids : Iterables.partition(ContiguousSet.closed(1L, series.getSeriesCount()), 1 << 16)) {
+                var _ = addSeries(tableName, ids);
+            }
+        }
         new TableGenerator(
                         client,
                         series,
@@ -150,6 +188,7 @@ final class BlockTransaction implements Transaction {
                         block -> tables.getRegistrar().addBlock(tableName, block))
                 .generateBlocks(progressListener)
                 .forEach(block -> addBlock(tableName, block));
+        getPendingRows(tableName, Privilege.INSERT).markKeysChecked();
     }
 
     @Override
@@ -305,6 +344,73 @@ final class BlockTransaction implements Transaction {
         }
     }
 
+    private synchronized void appendStoredRows(String tableName, RowBatch rows) {
+        runWithoutIdleWrites(() -> getPendingRows(tableName, Privilege.INSERT).append(rows));
+    }
+
+    /** The timer's thread serves all transactions, and would wait for this one's lock. */
+    private void runWithoutIdleWrites(Runnable action) {
+        idleTimer.stop();
+        try {
+            action.run();
+        } finally {
+            idleTimer.start();
+        }
+    }
+
+    private synchronized KeyEncoder createEncoder(String tableName, Privilege privilege) {
+        PendingRows pending = getPendingRows(tableName, privilege);
+        return new KeyEncoder(pending.getTable(), ids -> registerSeries(pending, ids));
+    }
+
+    private synchronized SeriesDictionary registerSeries(PendingRows pending, List<byte[]> encodedIds) {
+        SeriesDictionary series = pending.addSeries(encodedIds);
+        if (pending.getTable().id() == TableSnapshot.UNCOMMITTED_ID) {
+            memory.reserveSeries(buffers.getAllRows().stream()
+                    .map(PendingRows::getTable)
+                    .filter(table -> table.id() == TableSnapshot.UNCOMMITTED_ID)
+                    .mapToLong(table -> table.series().getHeapBytes())
+                    .sum());
+        }
+        return series;
+    }
+
+    private void checkUnusedKeys(TableSnapshot table, long[] keys) {
+        try (SnapshotView view = openKeyView(readSnapshot(), table, KeyCounts.getSpan(keys))) {
+            UniqueKeys.checkKeys(view, table, keys);
+        }
+    }
+
+    /** Returns a view in which a statement looks for {@code keys} of {@code table}, which must still exist. */
+    private SnapshotView openKeyView(CatalogState committed, TableSnapshot table, KeyRangeSet keys) {
+        CatalogState preview = previewKeys(committed, keys);
+        if (preview.findTable(table.name())
+                .filter(current -> current.id() == table.id())
+                .isEmpty()) {
+            throw TableStatements.createDropError(table.name());
+        }
+        if (table.id() != TableSnapshot.UNCOMMITTED_ID) {
+            uniqueKeys.addCheckedTable(committed.getTable(table.name()));
+        }
+        return reader.createView(preview);
+    }
+
+    /** Replaying deletions of other ranges would make a long series of corrections cubic in its length. */
+    private CatalogState previewKeys(CatalogState committed, KeyRangeSet keys) {
+        return committed.previewStatements(
+                user,
+                statements.stream()
+                        .filter(statement -> statement.hasDelete()
+                                ? keys.overlaps(BlockMessages.fromMessage(statement.getDelete()))
+                                : !statement.hasAddSeries())
+                        .toList());
+    }
+
+    private void addDeletion(CatalogState state, TableSnapshot table, KeyRangeSet keys) {
+        addRemoval(
+                state, table, keys, Lists.transform(keys.ranges(), range -> TableStatements.deleteRange(table, range)));
+    }
+
     private synchronized void writeIdleBuffers() {
         if (!transaction.isClosed()) {
             buffers.writeLargestBuffers(MAX_IDLE_BUFFER_BYTES);
@@ -387,5 +493,67 @@ final class BlockTransaction implements Transaction {
 
     private synchronized BlockId createBlockId() {
         return transaction.createBlockId();
+    }
+
+    /** The table of an UPDATE, DELETE or upsert. */
+    private final class EditTarget implements SpooledEditor.Target {
+        private final String tableName;
+        private final Privilege privilege;
+
+        EditTarget(String tableName, Privilege privilege) {
+            this.tableName = tableName;
+            this.privilege = privilege;
+        }
+
+        @Override
+        public WriteContext getContext() {
+            return context;
+        }
+
+        @Override
+        public KeyEncoder getEncoder() {
+            return createEncoder(tableName, privilege);
+        }
+
+        /** Buffered rows with other keys follow the tombstones, so a series of upserts shares one block. */
+        @Override
+        public long applyEdit(Optional<long[]> keys, Consumer<TableEdit> action) {
+            synchronized (BlockTransaction.this) {
+                idleTimer.stop();
+                hasDependentRemoval = true;
+                PendingRows pending = getPendingRows(tableName, privilege);
+                TableSnapshot table = pending.getTable();
+                pending.checkKeys();
+                if (!table.schema().hasPrimaryKey()
+                        || keys.isEmpty()
+                        || pending.findBufferedKey(keys.get()).isPresent()) {
+                    pending.cutBlock();
+                }
+                pending.awaitWrites();
+                CatalogState state = readSnapshot();
+                try (TableEdit edit = new TableEdit(
+                        context,
+                        openKeyView(state, table, keys.map(KeyCounts::getSpan).orElse(KeyRangeSet.ALL)),
+                        getEncoder())) {
+                    int statementCount = statements.size();
+                    action.accept(edit);
+                    // A subquery of the action may have flushed the buffer, whose rows the edit has not seen.
+                    List<TableStatement> flushed = List.copyOf(statements.subList(statementCount, statements.size()));
+                    statements.subList(statementCount, statements.size()).clear();
+                    List<WrittenBlock> keptBlocks = edit.getRewriter().finishBlocks();
+                    KeyRangeSet deletedKeys = edit.getRewriter().getDeletedKeys();
+                    if (!deletedKeys.isEmpty()) {
+                        addDeletion(state, table, deletedKeys);
+                    }
+                    if (!keptBlocks.isEmpty()) {
+                        statements.add(TableStatements.appendRewrittenBlocks(table, keptBlocks));
+                    }
+                    statements.addAll(flushed);
+                    edit.moveNewRows(pending);
+                    idleTimer.start();
+                    return edit.getChangedRowCount();
+                }
+            }
+        }
     }
 }

@@ -31,7 +31,7 @@ final class CatalogTransaction {
     }
 
     /** Begins the transaction in the catalog if it has not begun. */
-    long getId() {
+    synchronized long getId() {
         checkOpen();
         if (id == null) {
             id = LoggedTransactions.begin(catalog, CatalogCommands.beginTransaction());
@@ -44,7 +44,8 @@ final class CatalogTransaction {
         return Optional.ofNullable(id);
     }
 
-    BlockId createBlockId() {
+    /** Unlike the other methods, this may be called from several threads. */
+    synchronized BlockId createBlockId() {
         if (verifier == null) {
             verifier = verifierFactory.get();
         }

@@ -3,20 +3,21 @@ package io.arimadb.coordinator.table;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.block.BlockCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the sorted blocks by time. A block joins the merge only when the merge reaches its first key, and the blocks
+ * Merges the sorted blocks by key. A block joins the merge only when the merge reaches its first key, and the blocks
  * in the merge share one memory budget. A rank is a key, complemented in a descending scan, so ranks always ascend.
  */
 final class OrderedScan implements PagedScan {
@@ -29,7 +30,7 @@ final class OrderedScan implements PagedScan {
 
     private final KeyRange range;
     private final boolean isDescending;
-    /** Pages have the requested columns, then the time column unless it is one of them. */
+    /** Pages have the requested columns, then the keys unless one of them has those. */
     private final int requestedColumnCount;
 
     private final int keyColumnIndex;
@@ -44,17 +45,22 @@ final class OrderedScan implements PagedScan {
     private long remainingLimit;
 
     OrderedScan(TableReader reader, ScanRequest request, BlockScan.Permits permits) {
-        range = request.range();
+        range = reader.getRange();
         isDescending = request.order() == ScanRequest.RowOrder.DESCENDING;
         requestedColumnCount = request.columnIndexes().size();
         remainingLimit = request.limit();
         TableSchema schema = reader.getTable().schema();
         List<Integer> columnIndexes = new ArrayList<>(request.columnIndexes());
-        if (!columnIndexes.contains(schema.timeColumnIndex())) {
-            columnIndexes.add(schema.timeColumnIndex());
+        int sortColumnIndex = !schema.hasSeriesColumn() && columnIndexes.contains(schema.timeColumnIndex())
+                ? schema.timeColumnIndex()
+                : BlockCursor.KEY_COLUMN;
+        if (!columnIndexes.contains(sortColumnIndex)) {
+            columnIndexes.add(sortColumnIndex);
         }
-        keyColumnIndex = columnIndexes.indexOf(schema.timeColumnIndex());
-        output = RowBatch.builder(Lists.transform(columnIndexes, schema.getColumnTypes()::get));
+        keyColumnIndex = columnIndexes.indexOf(sortColumnIndex);
+        List<ColumnType> storedTypes = schema.getColumnTypes();
+        output = RowBatch.builder(
+                Lists.transform(columnIndexes, index -> BlockCursor.getColumnType(storedTypes, index)));
         var pageRequest = new ScanRequest(
                 request.tableName(), columnIndexes, range, request.filters(), request.order(), request.limit());
         unreachedBlocks = new BlockQueue(
@@ -83,13 +89,7 @@ final class OrderedScan implements PagedScan {
             copyRun(heads.remove());
         }
         RowBatch rows = output.build();
-        return rows.getRowCount() == 0
-                ? null
-                : new RowBatch(
-                        IntStream.range(0, requestedColumnCount)
-                                .mapToObj(rows::getColumn)
-                                .toList(),
-                        rows.getRowCount());
+        return rows.getRowCount() == 0 ? null : rows.sliceColumns(0, requestedColumnCount);
     }
 
     @Override

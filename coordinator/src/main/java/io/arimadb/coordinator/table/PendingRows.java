@@ -10,12 +10,15 @@ import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.block.BlockEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -30,20 +33,29 @@ final class PendingRows {
     /** A string's two objects, apart from its characters. */
     private static final long TEXT_OVERHEAD_BYTES = 40;
 
+    /** Each statement compares its keys with all those in the buffer. */
+    private static final int MAX_CHECKED_ROW_COUNT = 1 << 14;
+
     private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
 
     private final WriteBuffers owner;
-    private final TableSnapshot table;
+    private final SeriesRegistrar series;
+    private final boolean hasPrimaryKey;
     private final RowBatch.Builder buffer;
     private final long rowOverheadBytes;
     private final Set<Privilege> checkedPrivileges = EnumSet.noneOf(Privilege.class);
     private final List<Future<WrittenBlock>> writes = new ArrayList<>();
     private MemoryBudget.Reservation reservation;
     private Future<?> lastAdmission = Futures.immediateVoidFuture();
+    /** The leading rows of the buffer whose keys are known to be unique. */
+    private int checkedRowCount;
+
+    private boolean hasUncheckedWrites;
 
     PendingRows(WriteBuffers owner, TableSnapshot table) {
         this.owner = owner;
-        this.table = table;
+        series = new SeriesRegistrar(owner.getContext().catalog(), table);
+        hasPrimaryKey = table.schema().hasPrimaryKey();
         reservation = owner.openReservation();
         this.buffer = RowBatch.builder(table.schema().getColumnTypes());
         rowOverheadBytes = TEXT_OVERHEAD_BYTES
@@ -52,8 +64,14 @@ final class PendingRows {
                         .count();
     }
 
+    /** Returns the table with the series of all rows. */
     TableSnapshot getTable() {
-        return table;
+        return series.getTable();
+    }
+
+    /** See {@link SeriesRegistrar#addSeries}. */
+    SeriesDictionary addSeries(List<byte[]> encodedIds) {
+        return series.addSeries(encodedIds);
     }
 
     long getBufferedBytes() {
@@ -70,6 +88,7 @@ final class PendingRows {
 
     void addWrittenBlock(WrittenBlock block) {
         writes.add(Futures.immediateFuture(block));
+        hasUncheckedWrites = hasPrimaryKey;
     }
 
     /** Returns empty if no row is buffered. */
@@ -82,6 +101,7 @@ final class PendingRows {
         return Optional.of(rows);
     }
 
+    /** {@code rows} are as a block stores them. */
     void append(RowBatch rows) {
         long sliceRowCount = Math.max(1, (long) rows.getRowCount() * SLICE_BYTES / (rows.getByteSize() + 1));
         for (int offset = 0; offset < rows.getRowCount(); ) {
@@ -102,25 +122,80 @@ final class PendingRows {
     TableSnapshot flush() {
         cutBlock();
         awaitWrites();
-        return table;
+        return getTable();
     }
 
-    /** Makes a statement of the blocks that have been cut, and leaves the buffer as it is. */
+    /** Makes a statement of the blocks that have been cut, once their keys are checked. The buffer stays unless they were not. */
     void awaitWrites() {
+        series.takeStatement().ifPresent(owner::addStatement);
+        if (hasUncheckedWrites) {
+            startWrite();
+        }
         if (!writes.isEmpty()) {
-            owner.addStatement(TableStatements.appendBlocks(
-                    table, writes.stream().map(Blocking::await).toList()));
+            List<WrittenBlock> blocks = writes.stream().map(Blocking::await).toList();
+            if (hasUncheckedWrites) {
+                WriteContext context = owner.getContext();
+                context.readKeys(
+                        context.openBlocks(getTable(), blocks), List.of(), keys -> owner.checkKeys(getTable(), keys));
+                hasUncheckedWrites = false;
+            }
+            owner.addStatement(TableStatements.appendBlocks(getTable(), blocks));
             writes.clear();
         }
     }
 
+    /** Throws {@code UNIQUE_VIOLATION} if the rows violate the table's primary key. No row becomes a statement without this check. */
+    void checkKeys() {
+        if (!hasPrimaryKey) {
+            return;
+        }
+        awaitWrites();
+        if (checkedRowCount < buffer.getRowCount()) {
+            long[] keys = sortBufferedKeys(checkedRowCount);
+            findBufferedKey(keys).ifPresent(key -> {
+                throw UniqueKeys.createViolation(getTable(), key);
+            });
+            owner.checkKeys(getTable(), keys);
+            markKeysChecked();
+        }
+        if (checkedRowCount > MAX_CHECKED_ROW_COUNT) {
+            cutBlock();
+        }
+    }
+
+    /** Call it if the rows since the last {@link #checkKeys} are known to have unique keys. */
+    void markKeysChecked() {
+        checkedRowCount = buffer.getRowCount();
+        hasUncheckedWrites = false;
+    }
+
+    /** Returns one of {@code sortedKeys} that a buffered row has whose key is checked. */
+    OptionalLong findBufferedKey(long[] sortedKeys) {
+        return Arrays.stream(getBufferedKeys(), 0, checkedRowCount)
+                .filter(key -> Arrays.binarySearch(sortedKeys, key) >= 0)
+                .findFirst();
+    }
+
+    /** Returns the keys of the buffered rows from {@code startIndex}, in ascending order. */
+    long[] sortBufferedKeys(int startIndex) {
+        long[] keys = Arrays.copyOfRange(getBufferedKeys(), startIndex, buffer.getRowCount());
+        Arrays.sort(keys);
+        return keys;
+    }
+
+    private long[] getBufferedKeys() {
+        return buffer.getColumn(getTable().schema().timeColumnIndex()).getLongs();
+    }
+
+    /** Call {@link #checkKeys} first. */
     int deleteBufferedRows(KeyRangeSet deletedKeys) {
+        long[] keys = getBufferedKeys();
         RowBatch rows = buffer.build();
-        long[] keys = rows.getColumn(table.schema().timeColumnIndex()).getLongs();
         RowBatch retained = rows.selectRows(IntStream.range(0, rows.getRowCount())
                 .filter(index -> !deletedKeys.contains(keys[index]))
                 .toArray());
         buffer.appendRows(retained, 0, retained.getRowCount());
+        checkedRowCount = retained.getRowCount();
         return rows.getRowCount() - retained.getRowCount();
     }
 
@@ -171,7 +246,9 @@ final class PendingRows {
 
     void startWrite() {
         if (buffer.getRowCount() > 0) {
-            var write = owner.startWrite(buffer.build(), table, reservation);
+            hasUncheckedWrites |= hasPrimaryKey && checkedRowCount < buffer.getRowCount();
+            checkedRowCount = 0;
+            var write = owner.startWrite(buffer.build(), getTable(), reservation);
             writes.add(write.result());
             lastAdmission = write.admission();
             reservation = owner.openReservation();

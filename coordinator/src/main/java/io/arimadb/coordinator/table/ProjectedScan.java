@@ -26,7 +26,7 @@ record ProjectedScan(RowCursor source, List<Integer> vectorIndexes) implements R
         RowCursor source = opener.apply(new ScanRequest(
                 request.tableName(),
                 columnIndexes,
-                request.range(),
+                request.keys(),
                 request.filters(),
                 request.order(),
                 request.limit()));

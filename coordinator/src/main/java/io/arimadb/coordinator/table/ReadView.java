@@ -4,6 +4,8 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.SeriesDictionary;
 import java.util.List;
 import java.util.Optional;
 
@@ -32,6 +34,11 @@ public interface ReadView extends AutoCloseable {
      */
     TableDescription getTable(String tableName);
 
+    /** Returns a dictionary with the series of all rows of the table, including those that the view's transaction has added. */
+    default SeriesDictionary getSeries(String tableName) {
+        return getCatalogState().getTable(tableName).series();
+    }
+
     /** Keeps the blocks of all tables until this view is closed, for a statement that learns their names later. */
     void pinAllTables();
 
@@ -39,10 +46,16 @@ public interface ReadView extends AutoCloseable {
     RowCursor scanRows(ScanRequest request);
 
     /**
-     * Aggregates, on the workers, the rows in {@code range} that pass all {@code filters}. With no
+     * Aggregates, on the workers, the rows with {@code keys}, which is not empty, that pass all {@code filters}. With no
      * {@code columnIndexes}, it only counts them.
      */
-    Aggregates aggregateRows(String tableName, KeyRange range, List<ColumnFilter> filters, List<Integer> columnIndexes);
+    Aggregates aggregateRows(
+            String tableName, KeyRangeSet keys, List<ColumnFilter> filters, List<Integer> columnIndexes);
+
+    default Aggregates aggregateRows(
+            String tableName, KeyRange range, List<ColumnFilter> filters, List<Integer> columnIndexes) {
+        return aggregateRows(tableName, KeyRangeSet.of(range), filters, columnIndexes);
+    }
 
     default Aggregates aggregateRows(String tableName, KeyRange range, List<Integer> columnIndexes) {
         return aggregateRows(tableName, range, List.of(), columnIndexes);

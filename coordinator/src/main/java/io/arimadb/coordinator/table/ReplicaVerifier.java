@@ -96,7 +96,7 @@ final class ReplicaVerifier {
                     MAX_CONCURRENT_COPIES,
                     block -> addSecondZone(restoreBlock(block, suspectIds)));
             return statement.toBuilder()
-                    .setAppend(TableStatement.Append.newBuilder().addAllBlocks(blocks))
+                    .setAppend(statement.getAppend().toBuilder().clearBlocks().addAllBlocks(blocks))
                     .build();
         } catch (ArimadbException e) {
             throw e.isRetryable()

@@ -5,8 +5,8 @@ import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.ColumnFilter;
-import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.SeriesDictionary;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -69,19 +69,24 @@ final class SnapshotView implements ReadView {
     }
 
     @Override
+    public SeriesDictionary getSeries(String tableName) {
+        return SeriesRegistrar.findLatestSeries(catalog, pinTable(tableName));
+    }
+
+    @Override
     public void pinAllTables() {
         state.getTables().forEach(table -> pins.addTable(table.id()));
     }
 
     @Override
     public RowCursor scanRows(ScanRequest request) {
-        return scanFactory.apply(openReader(request.tableName(), KeyRangeSet.of(request.range())), request);
+        return scanFactory.apply(openReader(request.tableName(), request.keys()), request);
     }
 
     @Override
     public Aggregates aggregateRows(
-            String tableName, KeyRange range, List<ColumnFilter> filters, List<Integer> columnIndexes) {
-        TableReader reader = openReader(tableName, KeyRangeSet.of(range));
+            String tableName, KeyRangeSet keys, List<ColumnFilter> filters, List<Integer> columnIndexes) {
+        TableReader reader = openReader(tableName, keys);
         return TableAggregator.aggregateRows(reader, reader.listBlocks(), filters, columnIndexes);
     }
 

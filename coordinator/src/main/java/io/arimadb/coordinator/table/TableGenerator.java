@@ -6,7 +6,9 @@ import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.generator.SeriesCollection;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.block.GeneratedSchemas;
 import io.arimadb.rpc.proto.BlockIdMessage;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.GenerateBlocksRequest;
@@ -16,8 +18,6 @@ import io.arimadb.rpc.scheduler.Attempt;
 import io.arimadb.rpc.scheduler.Job;
 import io.arimadb.rpc.scheduler.JobState;
 import io.arimadb.rpc.scheduler.RetryPolicy;
-import io.arimadb.storage.Column;
-import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
 import java.time.Duration;
 import java.util.Collections;
@@ -37,8 +37,6 @@ import java.util.function.Supplier;
  * block counts; any other is never committed.
  */
 final class TableGenerator implements Job {
-    static final TableSchema SCHEMA = new TableSchema(
-            List.of(new Column("ts", ColumnType.BIGINT), new Column("value", ColumnType.DOUBLE_PRECISION)), 0);
 
     private static final int MAX_ATTEMPT_COUNT = 5;
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
@@ -73,7 +71,14 @@ final class TableGenerator implements Job {
         this.series = series;
         this.targetSupplier = targetSupplier;
         this.blockListener = blockListener;
-        this.attemptCounts = new int[BlockMessages.toSeriesSpec(series).getBlockCount()];
+        this.attemptCounts = new int
+                [BlockMessages.toSeriesCollection(series)
+                        .map(SeriesCollection::getBlockCount)
+                        .orElseGet(BlockMessages.toSeriesSpec(series)::getBlockCount)];
+    }
+
+    static TableSchema createSchema(SeriesSpecMessage series) {
+        return series.getSeriesCount() > 0 ? GeneratedSchemas.MANY_SERIES : GeneratedSchemas.SINGLE_SERIES;
     }
 
     /** Calls {@code progressListener} on the calling thread, with the number of rows written. */

@@ -10,12 +10,15 @@ import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sequence of writes that take effect together, in statement order, at the commit. Reads are READ COMMITTED until
@@ -50,13 +53,39 @@ public interface Transaction extends AutoCloseable {
     void append(String tableName, RowBatch rows);
 
     /**
+     * Ends a statement that has appended rows, and throws {@code UNIQUE_VIOLATION} if they violate the table's primary key.
+     * Without this call, the next read of the table or the commit does so.
+     */
+    void checkKeys(String tableName);
+
+    /** Returns the table's dictionary with {@code ids}, each a Long or a String, for the keys of blocks that workers write. */
+    SeriesDictionary addSeries(String tableName, List<?> ids);
+
+    /**
+     * Starts a DELETE or, if {@code addsRows}, an UPDATE, within {@link #runOnOneSnapshot}. A row of the editor identifies a
+     * selected row by its primary key, or without one by all its columns. For an UPDATE, all columns of the new row follow.
+     */
+    RowEditor startUpdate(String tableName, boolean addsRows);
+
+    /**
+     * Starts an INSERT ... ON CONFLICT into a table with a primary key, within {@link #runOnOneSnapshot}. The editor's rows
+     * have all columns of the table.
+     *
+     * @param action null for DO NOTHING
+     */
+    RowEditor startUpsert(String tableName, @Nullable ConflictAction action);
+
+    /** As {@link #deleteRanges}, for the rows of all series whose time lies in one of the disjoint {@code times}. */
+    long deleteTimes(String tableName, List<TimeRange> times);
+
+    /**
      * Deletes the rows that have one of {@code keys}, and returns their count. It also works on blocks that are lost;
      * see {@link DeletionCounter}.
      */
     long deleteRanges(String tableName, KeyRangeSet keys);
 
     /**
-     * Creates the table {@code (ts bigint, value double precision)} and has the workers fill it.
+     * Creates a table for {@code series} and has the workers fill it.
      *
      * @param progressListener receives the number of rows written so far, on the calling thread
      */
@@ -86,7 +115,8 @@ public interface Transaction extends AutoCloseable {
     /**
      * Returns once all rows are durable on {@code replication_factor} live workers and the commit record is durable on a
      * majority of coordinators. After a failure other than {@code OUTCOME_UNKNOWN}, nothing was committed. It fails with
-     * {@code SERIALIZATION_FAILURE} if a delete, truncate or drop would remove other rows than it has read.
+     * {@code SERIALIZATION_FAILURE} if a delete, truncate or drop would remove other rows than it has read, and
+     * with {@code UNIQUE_VIOLATION} if another transaction has committed an appended key.
      */
     void commit();
 

@@ -5,6 +5,8 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogRestore;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.StagedCommits;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.StoredCatalog;
@@ -12,26 +14,32 @@ import io.arimadb.rpc.proto.TableStatement;
 import java.util.List;
 import java.util.OptionalLong;
 
-/** Sends the commit record of a transaction whose blocks are durable, and resolves the conflicts of its removals. */
+/** Sends the commit record of a transaction whose blocks are durable, and resolves the conflicts of its removals and unique keys. */
 record TransactionCommitter(
         Catalog catalog,
         CatalogTransaction transaction,
         UserIdentity user,
         TransactionReader reader,
-        Removals removals) {
+        Removals removals,
+        UniqueKeys uniqueKeys) {
     /** A commit is sent again while nearby writes conflict with it in the change log, but not in their rows. */
-    private static final int MAX_COMMIT_ATTEMPT_COUNT = 20;
+    private static final int MAX_COMMIT_ATTEMPT_COUNT = 100;
 
-    /** Commits unless a removal conflicts with a concurrent write. A refused commit leaves the transaction open. */
+    /** Commits unless a removal or a unique key conflicts with a concurrent write. A refused commit leaves the transaction open. */
     void commitCheckedStatements(List<TableStatement> statements) {
         for (int attempt = 1; ; attempt++) {
+            CatalogCommand command =
+                    createCommand(uniqueKeys.addSnapshotVersions(removals.addSnapshotVersions(statements)));
+            boolean isStaged = command.getSerializedSize() > CatalogRestore.FRAGMENT_BYTES
+                    && statements.stream().anyMatch(TableStatement::hasAddSeries);
             try {
-                catalog.execute(createCommand(removals.addSnapshotVersions(statements)));
+                executeCommit(command, isStaged);
                 return;
             } catch (ArimadbException e) {
                 if (e.getCode() != ErrorCode.SERIALIZATION_FAILURE
                         || attempt == MAX_COMMIT_ATTEMPT_COUNT
-                        || !removals.advanceRemovals(catalog.getLocalState())) {
+                        || isStaged
+                        || !advanceChecks(catalog.getLocalState(), statements)) {
                     throw e;
                 }
             }
@@ -69,6 +77,20 @@ record TransactionCommitter(
                     "the DELETE has committed, but its row count is unknown: " + e.getMessage(),
                     e);
         }
+    }
+
+    private void executeCommit(CatalogCommand command, boolean isStaged) {
+        if (isStaged) {
+            StagedCommits.executeCommit(catalog, command.getCommitTransaction());
+        } else {
+            catalog.execute(command);
+        }
+    }
+
+    /** Returns whether the change log of {@code state} explains the refusal of the commit. */
+    private boolean advanceChecks(CatalogState state, List<TableStatement> statements) {
+        boolean hasRemovalConflict = removals.advanceRemovals(state);
+        return uniqueKeys.advanceChecks(state, statements) || hasRemovalConflict;
     }
 
     private CatalogCommand createCommand(List<TableStatement> statements) {

@@ -22,10 +22,12 @@ final class TransactionMemory implements AutoCloseable {
 
     private final MemoryBudget.Reservation statementBytes;
     private final MemoryBudget.Reservation copyBytes;
+    private final MemoryBudget.Reservation seriesBytes;
     private long copiedBytes;
 
     TransactionMemory(MemoryBudget budget, UserIdentity user) {
         statementBytes = budget.openReservation(user, "the statements of a transaction");
+        seriesBytes = budget.openReservation(user, "the series of new tables");
         copyBytes = budget.openReservation(user, "the rows of savepoints");
     }
 
@@ -40,6 +42,13 @@ final class TransactionMemory implements AutoCloseable {
         }
         if (recordBytes > MAX_UNRESERVED_BYTES) {
             statementBytes.resize(HEAP_BYTES_PER_RECORD_BYTE * recordBytes, MEMORY_TIMEOUT);
+        }
+    }
+
+    /** Reserves for the dictionaries of the tables that the transaction creates, and their copies in its statements and previews. */
+    void reserveSeries(long dictionaryBytes) {
+        if (dictionaryBytes > MAX_UNRESERVED_BYTES) {
+            seriesBytes.resize(3 * dictionaryBytes, MEMORY_TIMEOUT);
         }
     }
 
@@ -63,6 +72,7 @@ final class TransactionMemory implements AutoCloseable {
     public void close() {
         statementBytes.close();
         copyBytes.close();
+        seriesBytes.close();
     }
 
     /** A copy's arrays can be twice as large as its rows. */
@@ -70,10 +80,11 @@ final class TransactionMemory implements AutoCloseable {
         return bufferBytes > MAX_UNRESERVED_BYTES ? 2 * bufferBytes : 0;
     }
 
+    /** A commit with many series is logged in fragments, so those do not count. */
     private static long sumRecordBytes(Iterable<TableStatement> statements) {
         long byteCount = 0;
         for (TableStatement statement : statements) {
-            byteCount += statement.getSerializedSize();
+            byteCount += statement.hasAddSeries() ? 0 : statement.getSerializedSize();
         }
         return byteCount;
     }

@@ -7,7 +7,6 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.storage.KeyRangeSet;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the committed state that a transaction reads, and opens views of its tables. Not thread-safe. */
@@ -82,7 +81,7 @@ final class TransactionReader implements AutoCloseable {
         TableSnapshot table = reader.getTable();
         ScanRequest request = new ScanRequest(
                 table.name(),
-                IntStream.range(0, table.schema().columns().size()).boxed().toList(),
+                table.schema().listColumnIndexes(),
                 reader.getRange(),
                 ScanRequest.RowOrder.UNORDERED,
                 ScanRequest.NO_LIMIT);

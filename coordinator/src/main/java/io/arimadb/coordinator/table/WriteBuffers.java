@@ -3,7 +3,6 @@ package io.arimadb.coordinator.table;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.RowBatch;
 import java.util.Collection;
@@ -16,26 +15,25 @@ import java.util.function.Consumer;
 
 /** The {@link PendingRows} of each table that a transaction writes. Not thread-safe. */
 final class WriteBuffers {
-    private final ReplicatedTables tables;
-    private final UserIdentity user;
-    private final CatalogTransaction transaction;
+    private final WriteContext context;
+    private final KeyChecker keyChecker;
     private final Consumer<TableStatement> statementListener;
     private final Map<String, PendingRows> pendingByTable = new LinkedHashMap<>();
 
-    /** {@code statementListener} receives the statements that append durable blocks. */
-    WriteBuffers(
-            ReplicatedTables tables,
-            UserIdentity user,
-            CatalogTransaction transaction,
-            Consumer<TableStatement> statementListener) {
-        this.tables = tables;
-        this.user = user;
-        this.transaction = transaction;
+    /** Throws {@code UNIQUE_VIOLATION} unless the ascending keys are distinct, and absent from the table as the statements have left it. */
+    interface KeyChecker {
+        void checkKeys(TableSnapshot table, long[] keys);
+    }
+
+    /** {@code statementListener} receives the statements that add series and append durable blocks. */
+    WriteBuffers(WriteContext context, Consumer<TableStatement> statementListener, KeyChecker keyChecker) {
+        this.context = context;
+        this.keyChecker = keyChecker;
         this.statementListener = statementListener;
     }
 
     PendingRows openRows(TableSnapshot table) {
-        transaction.checkOpen();
+        context.transaction().checkOpen();
         return pendingByTable.computeIfAbsent(table.name(), _ -> new PendingRows(this, table));
     }
 
@@ -57,12 +55,14 @@ final class WriteBuffers {
         pendingByTable.clear();
     }
 
-    /** Returns the only rows that the transaction has appended, if they are all buffered and few enough for {@link GroupCommitter}. */
+    /** Returns the only rows that the transaction has appended, if they are all buffered and few enough for {@link GroupCommitter}. A
+     * primary key could refuse one transaction of a batch. */
     Optional<PendingRows> findSmallAppend() {
         List<PendingRows> appends =
                 pendingByTable.values().stream().filter(rows -> !rows.isEmpty()).toList();
         return appends.size() == 1
                         && !appends.getFirst().hasWrites()
+                        && !appends.getFirst().getTable().schema().hasPrimaryKey()
                         && appends.getFirst().getBufferedBytes() <= GroupCommitter.MAX_TRANSACTION_BYTES
                 ? Optional.of(appends.getFirst())
                 : Optional.empty();
@@ -89,15 +89,23 @@ final class WriteBuffers {
     }
 
     MemoryBudget.Reservation openReservation() {
-        return tables.getBudget().openReservation(user, "a write buffer");
+        return context.tables().getBudget().openReservation(context.user(), "a write buffer");
     }
 
     void appendRows(RowBatch.Builder buffer, RowBatch rows, int offset, int count) {
-        tables.appendRows(user, buffer, rows, offset, count);
+        context.tables().appendRows(context.user(), buffer, rows, offset, count);
     }
 
     ReplicatedTables.BlockWrite startWrite(RowBatch rows, TableSnapshot table, MemoryBudget.Reservation reservation) {
-        return tables.startWrite(transaction.createBlockId(), rows, table, reservation);
+        return context.tables().startWrite(context.transaction().createBlockId(), rows, table, reservation);
+    }
+
+    WriteContext getContext() {
+        return context;
+    }
+
+    void checkKeys(TableSnapshot table, long[] keys) {
+        keyChecker.checkKeys(table, keys);
     }
 
     void addStatement(TableStatement statement) {

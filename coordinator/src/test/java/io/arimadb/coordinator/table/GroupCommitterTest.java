@@ -15,6 +15,7 @@ import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.rpc.block.GeneratedSchemas;
 import io.arimadb.storage.RowBatch;
 import java.time.Duration;
 import java.util.List;
@@ -145,7 +146,7 @@ class GroupCommitterTest {
     private static TableSnapshot createTable(String name) {
         long transactionId = CATALOG.execute(CatalogCommands.beginTransaction());
         CATALOG.execute(CatalogCommands.commitTransaction(
-                transactionId, USER, List.of(TableStatements.createTable(name, TableGenerator.SCHEMA))));
+                transactionId, USER, List.of(TableStatements.createTable(name, GeneratedSchemas.SINGLE_SERIES))));
         return CATALOG.read().getTable(name);
     }
 

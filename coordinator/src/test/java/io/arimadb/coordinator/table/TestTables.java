@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.rpc.block.GeneratedSchemas;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
@@ -22,7 +23,7 @@ final class TestTables {
     private TestTables() {}
 
     static RowBatch createRows(LongStream keys, double value) {
-        RowBatch.Builder rows = RowBatch.builder(TableGenerator.SCHEMA.getColumnTypes());
+        RowBatch.Builder rows = RowBatch.builder(GeneratedSchemas.SINGLE_SERIES.getColumnTypes());
         keys.forEach(key -> {
             rows.appendLong(0, key);
             rows.appendDouble(1, value);
@@ -34,7 +35,7 @@ final class TestTables {
     /** Creates a table with one commit for each batch, and returns its unique name. */
     static String createTable(InProcessCluster cluster, RowBatch... batches) {
         String tableName = "t" + cluster.catalog.read().getLogIndex();
-        runTransaction(cluster, transaction -> transaction.createTable(tableName, TableGenerator.SCHEMA));
+        runTransaction(cluster, transaction -> transaction.createTable(tableName, GeneratedSchemas.SINGLE_SERIES));
         for (RowBatch rows : batches) {
             runTransaction(cluster, transaction -> transaction.append(tableName, rows));
         }

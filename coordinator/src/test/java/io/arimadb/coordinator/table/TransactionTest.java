@@ -24,6 +24,7 @@ import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.Grant;
 import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.rpc.block.GeneratedSchemas;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
@@ -375,7 +376,7 @@ class TransactionTest {
             assertThat(writer.hasWritten(table)).isTrue();
             runTransaction(cluster, transaction -> {
                 transaction.dropTable(table);
-                transaction.createTable(table, TableGenerator.SCHEMA);
+                transaction.createTable(table, GeneratedSchemas.SINGLE_SERIES);
                 transaction.append(table, createRows(LongStream.of(2), 2));
             });
             assertFailure(ErrorCode.SERIALIZATION_FAILURE, writer::commit);

@@ -58,6 +58,11 @@ public final class TokenCursor {
         return tokens.get(position++);
     }
 
+    /** Returns whether the last consumed token is {@code word}. */
+    public boolean followsWord(String word) {
+        return position > 0 && tokens.get(position - 1).isWord(word);
+    }
+
     public boolean isAtAnyWord(String... words) {
         return peekToken().kind() == Kind.WORD
                 && Arrays.asList(words).contains(peekToken().value());

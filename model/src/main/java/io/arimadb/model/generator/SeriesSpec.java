@@ -100,7 +100,7 @@ public record SeriesSpec(
         checkParameter(coefficients.stream().allMatch(Double::isFinite), name, "finite", coefficients);
     }
 
-    private static void checkParameter(boolean isValid, String name, String requirement, Object value) {
+    static void checkParameter(boolean isValid, String name, String requirement, Object value) {
         if (!isValid) {
             throw new ArimadbException(
                     ErrorCode.INVALID_PARAMETER_VALUE, "%s must be %s, got %s".formatted(name, requirement, value));

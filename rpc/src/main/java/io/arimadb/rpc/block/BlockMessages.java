@@ -1,6 +1,7 @@
 package io.arimadb.rpc.block;
 
 import com.google.common.collect.Lists;
+import io.arimadb.model.generator.SeriesCollection;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.rpc.proto.BlockIdMessage;
 import io.arimadb.rpc.proto.ColumnFilterMessage;
@@ -24,6 +25,7 @@ import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.EncodedBlock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Converts between storage types and their messages. */
 public final class BlockMessages {
@@ -93,6 +95,13 @@ public final class BlockMessages {
                 message.getSeed(),
                 message.getShuffle(),
                 SeriesSpec.Shape.valueOf(message.getShape().name()));
+    }
+
+    /** Returns empty for a single series. */
+    public static Optional<SeriesCollection> toSeriesCollection(SeriesSpecMessage message) {
+        return message.getSeriesCount() == 0
+                ? Optional.empty()
+                : Optional.of(new SeriesCollection(toSeriesSpec(message), message.getSeriesCount()));
     }
 
     public static CommitOrderMessage toMessage(CommitOrder order) {

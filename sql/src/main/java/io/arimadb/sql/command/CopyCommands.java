@@ -41,9 +41,10 @@ public record CopyCommands(
                     executor,
                     reservation,
                     rows -> transaction.append(copy.tableName(), rows));
-            return "COPY "
-                    + loader.loadRows(channel.startCopyIn(
-                            copy.options().isBinary(), selection.columnIndexes().size()));
+            long rowCount = loader.loadRows(channel.startCopyIn(
+                    copy.options().isBinary(), selection.columnIndexes().size()));
+            transaction.checkKeys(copy.tableName());
+            return "COPY " + rowCount;
         }
     }
 

@@ -15,10 +15,25 @@ import io.arimadb.sql.statement.Statement;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
+import java.util.Set;
 
-/** Plans and runs DELETE by reducing its condition to ranges of keys. */
+/** Plans and runs DELETE by reducing its condition to ranges of times. */
 public record DeleteCommand(QueryEngine engine, QueryContext context) {
+    /** Any condition other than comparisons of the time column with constants runs as a query. */
     public Plan planDelete(Statement.Delete delete, List<PgType> declaredTypes) {
+        try {
+            return planTimeRanges(delete, declaredTypes);
+        } catch (ArimadbException e) {
+            // A bound that refers to the row cannot be prepared on its own.
+            if (!Set.of(ErrorCode.FEATURE_NOT_SUPPORTED, ErrorCode.UNDEFINED_COLUMN, ErrorCode.UNDEFINED_TABLE)
+                    .contains(e.getCode())) {
+                throw e;
+            }
+            return new UpdateCommand(engine, context).planUpdate(delete.general(), declaredTypes);
+        }
+    }
+
+    private Plan planTimeRanges(Statement.Delete delete, List<PgType> declaredTypes) {
         PgType timeType =
                 resolveTimeColumn(delete, getWritableSchema(delete)).type().pgType();
         List<ExpressionEvaluator.Operand> bounds = delete.condition()
@@ -50,10 +65,8 @@ public record DeleteCommand(QueryEngine engine, QueryContext context) {
             if (schema.getColumnIndex(comparison.columnName()) != schema.timeColumnIndex()) {
                 throw new ArimadbException(
                         ErrorCode.FEATURE_NOT_SUPPORTED,
-                        "DELETE with a condition on column \"%s\" is not supported; use the time column \"%s\""
-                                .formatted(
-                                        comparison.columnName(),
-                                        schema.getTimeColumn().name()));
+                        "column \"%s\" is not the time column of table \"%s\""
+                                .formatted(comparison.columnName(), delete.tableName()));
             }
         });
         Column column = schema.getTimeColumn();
@@ -67,7 +80,6 @@ public record DeleteCommand(QueryEngine engine, QueryContext context) {
         RankSet times = ColumnCondition.analyzePredicate(binder.bindCondition(delete.condition()), timeColumn)
                 .orElseThrow()
                 .findRanks(binder::evaluateParameter, context.getTimeZone());
-        return context.getTransaction()
-                .deleteRanges(delete.tableName(), schema.getKeyCodec().encodeRanges(times.getTimeRanges()));
+        return context.getTransaction().deleteTimes(delete.tableName(), times.getTimeRanges());
     }
 }

@@ -104,6 +104,10 @@ final class ExpressionEvaluator {
             }
         }
 
+        List<@Nullable Object> getParameters() {
+            return parameters;
+        }
+
         boolean isUntypedParameter(Expression expression) {
             return expression instanceof Expression.Parameter(int index)
                     && (index >= declaredTypes.size() || declaredTypes.get(index) == PgType.UNKNOWN);

@@ -5,7 +5,6 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.expression.copy.ColumnSelection;
-import io.arimadb.expression.copy.RowAssembler;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.PreparedQuery;
@@ -16,15 +15,26 @@ import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.statement.Expression;
 import io.arimadb.sql.statement.Statement;
 import io.arimadb.storage.Column;
+import io.arimadb.storage.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Plans and runs INSERT. */
 public record InsertCommands(QueryEngine engine, QueryContext context) {
-    /** A batch is outside the memory budget until it is appended, so its size must not depend on the width of a row. */
-    private static final int BATCH_BYTES = 64 << 10;
+    /** Where the rows of an INSERT go. */
+    interface Destination {
+        /** Runs {@code source}, which passes its rows to the given consumer and returns their count. Returns the count of the tag. */
+        long writeRows(List<@Nullable Object> parameters, ToLongFunction<Consumer<RowBatch>> source);
+    }
 
     public Plan planInsertValues(Statement.InsertValues insert, List<PgType> declaredTypes) {
+        return planInsertValues(insert, declaredTypes, (_, source) -> appendRows(insert.tableName(), source));
+    }
+
+    Plan planInsertValues(Statement.InsertValues insert, List<PgType> declaredTypes, Destination destination) {
         int fieldCount = insert.rows().getFirst().size();
         List<Column> columns = selectColumns(insert.tableName(), insert.columnNames(), fieldCount)
                 .getColumns();
@@ -36,27 +46,35 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
             }
         }
         return new ExpressionEvaluator(engine, context, operands, declaredTypes)
-                .createPlan(insert, values -> insertValues(insert, values));
+                .createPlan(
+                        insert,
+                        values -> formatTag(destination.writeRows(
+                                values.getParameters(), consumer -> writeValues(insert, values, consumer))));
     }
 
-    private String insertValues(Statement.InsertValues insert, ExpressionEvaluator.Values values) {
+    private long writeValues(
+            Statement.InsertValues insert, ExpressionEvaluator.Values values, Consumer<RowBatch> consumer) {
         // The table may have been replaced since the statement was planned.
         ColumnSelection selection = selectColumns(
                 insert.tableName(),
                 insert.columnNames(),
                 insert.rows().getFirst().size());
-        RowAssembler assembler = new RowAssembler(selection, context.getTimeZone());
+        RowWriter writer = new RowWriter(selection, context.getTimeZone(), consumer);
         for (List<Expression> row : insert.rows()) {
             for (int index = 0; index < row.size(); index++) {
-                assembler.appendValue(index, values.getValue(row.get(index)), values.getType(row.get(index)));
+                writer.appendValue(index, values.getValue(row.get(index)), values.getType(row.get(index)));
             }
-            endRow(assembler, insert.tableName());
+            writer.endRow();
         }
-        context.getTransaction().append(insert.tableName(), assembler.buildBatch());
-        return formatTag(insert.rows().size());
+        writer.flushRows();
+        return insert.rows().size();
     }
 
     public Plan planInsertQuery(Statement.InsertQuery insert, List<PgType> declaredTypes) {
+        return planInsertQuery(insert, declaredTypes, (_, source) -> appendRows(insert.tableName(), source));
+    }
+
+    Plan planInsertQuery(Statement.InsertQuery insert, List<PgType> declaredTypes, Destination destination) {
         PreparedQuery query = engine.prepare(insert.query().sql(), declaredTypes, context);
         return new Plan(query.getParameterTypes(), null, parameters -> {
             query.refreshPlan(context);
@@ -68,34 +86,26 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
                     Lists.transform(selection.getColumns(), ColumnTypes::getDeclaredType),
                     engine,
                     context);
-            try (RowCursor cursor = source.execute(parameters, context)) {
-                return Result.ofTag(
-                        formatTag(insertQueryRows(insert.tableName(), selection, source.getColumns(), cursor)));
-            }
+            return Result.ofTag(formatTag(destination.writeRows(parameters, consumer -> {
+                try (RowCursor cursor = source.execute(parameters, context)) {
+                    return new RowWriter(selection, context.getTimeZone(), consumer)
+                            .writeRows(source.getColumns(), cursor);
+                }
+            })));
         });
     }
 
     /** Appends the rows of {@code cursor}, which have {@code columns}, and returns their count. */
     long insertQueryRows(String tableName, ColumnSelection selection, List<ResultColumn> columns, RowCursor cursor) {
-        RowAssembler assembler = new RowAssembler(selection, context.getTimeZone());
-        long rowCount = 0;
-        while (cursor.next()) {
-            for (int index = 0; index < columns.size(); index++) {
-                assembler.appendValue(
-                        index, cursor.getValue(index), columns.get(index).getValueType());
-            }
-            endRow(assembler, tableName);
-            rowCount++;
-        }
-        context.getTransaction().append(tableName, assembler.buildBatch());
-        return rowCount;
+        return appendRows(
+                tableName,
+                consumer -> new RowWriter(selection, context.getTimeZone(), consumer).writeRows(columns, cursor));
     }
 
-    private void endRow(RowAssembler assembler, String tableName) {
-        assembler.endRow();
-        if (assembler.getByteSize() >= BATCH_BYTES) {
-            context.getTransaction().append(tableName, assembler.buildBatch());
-        }
+    private long appendRows(String tableName, ToLongFunction<Consumer<RowBatch>> source) {
+        long rowCount = source.applyAsLong(rows -> context.getTransaction().append(tableName, rows));
+        context.getTransaction().checkKeys(tableName);
+        return rowCount;
     }
 
     /** Without {@code columnNames}, the fields fill the leading columns. */

@@ -64,9 +64,11 @@ final class ForecastWarnings {
     }
 
     private static long countNulls(ReadView tables, TableSnapshot table, FitRow fit, TimeRange times) {
-        return table.schema().getKeyCodec().encodeRange(times).ranges().stream()
-                .mapToLong(keys -> countNullsInKeyRange(tables, table, fit, keys))
-                .sum();
+        return table.schema().hasSeriesColumn()
+                ? 0
+                : table.schema().getKeyCodec().encodeRange(times).ranges().stream()
+                        .mapToLong(keys -> countNullsInKeyRange(tables, table, fit, keys))
+                        .sum();
     }
 
     /** Asks the workers only if a block reaches into {@code range}. */

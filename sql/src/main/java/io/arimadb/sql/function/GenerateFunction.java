@@ -4,6 +4,7 @@ import static io.arimadb.sql.query.relation.Parameter.createOptional;
 import static io.arimadb.sql.query.relation.Parameter.createRequired;
 
 import io.arimadb.expression.type.PgType;
+import io.arimadb.model.generator.SeriesCollection;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.generator.SeriesSpec.Shape;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
@@ -12,7 +13,7 @@ import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.SqlFunction;
 import java.util.List;
 
-/** The function that creates a table with a synthetic series. */
+/** The function that creates a table with one or many synthetic series. */
 final class GenerateFunction {
     static final SqlFunction<CreatedTable> GENERATE = new SqlFunction<>(
             "arima_generate",
@@ -27,7 +28,8 @@ final class GenerateFunction {
                     createOptional("shuffle", PgType.BOOL),
                     createOptional("shape", PgType.TEXT),
                     createOptional("mean", PgType.FLOAT8),
-                    createOptional("noise_scale", PgType.FLOAT8)),
+                    createOptional("noise_scale", PgType.FLOAT8),
+                    createOptional("series_count", PgType.INT4)),
             CreatedTable.ROW_TYPE,
             GenerateFunction::generateTable);
 
@@ -45,18 +47,21 @@ final class GenerateFunction {
                 call.findArgument("seed", Long.class).orElse(1L),
                 call.findArgument("shuffle", Boolean.class).orElse(false),
                 call.findEnum("shape", Shape.class).orElse(Shape.ARIMA));
+        int seriesCount = call.findArgument("series_count", Integer.class)
+                .map(count -> new SeriesCollection(series, count).seriesCount())
+                .orElse(0);
         ProgressNotices notices = new ProgressNotices(call.scope().getContext());
         call.scope()
                 .getTransaction()
                 .generateTable(
                         tableName,
-                        toMessage(series),
+                        toMessage(series).setSeriesCount(seriesCount).build(),
                         rowCount -> notices.reportProgress(
                                 "%s: %d of %d rows written".formatted(tableName, rowCount, series.rowCount())));
         return List.of(new CreatedTable(tableName, series.rowCount()));
     }
 
-    private static SeriesSpecMessage toMessage(SeriesSpec series) {
+    private static SeriesSpecMessage.Builder toMessage(SeriesSpec series) {
         return SeriesSpecMessage.newBuilder()
                 .setRowCount(series.rowCount())
                 .addAllAr(series.ar())
@@ -66,7 +71,6 @@ final class GenerateFunction {
                 .setNoiseScale(series.noiseScale())
                 .setSeed(series.seed())
                 .setShuffle(series.shuffle())
-                .setShape(SeriesSpecMessage.Shape.valueOf(series.shape().name()))
-                .build();
+                .setShape(SeriesSpecMessage.Shape.valueOf(series.shape().name()));
     }
 }

@@ -41,6 +41,11 @@ public interface QueryContext {
         return Map.of();
     }
 
+    /** Returns the relations, by name, that the running statement gives to its own queries. The statement changes the map. */
+    default Map<String, InputRows> getInputRows() {
+        return Map.of();
+    }
+
     SessionControl getSessionControl();
 
     /** Records a change that took effect outside the transaction, which a later error must not deny. */

@@ -10,6 +10,8 @@ import io.arimadb.sql.command.InsertCommands;
 import io.arimadb.sql.command.Plan;
 import io.arimadb.sql.command.Result;
 import io.arimadb.sql.command.TableCommands;
+import io.arimadb.sql.command.UpdateCommand;
+import io.arimadb.sql.command.UpsertCommand;
 import io.arimadb.sql.command.UserCommands;
 import io.arimadb.sql.protocol.ClientChannel;
 import io.arimadb.sql.query.PreparedQuery;
@@ -39,6 +41,8 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
             case Statement.InsertValues insert -> inserts.planInsertValues(insert, declaredTypes);
             case Statement.InsertQuery insert -> inserts.planInsertQuery(insert, declaredTypes);
             case Statement.Delete delete -> new DeleteCommand(engine, session).planDelete(delete, declaredTypes);
+            case Statement.Update update -> new UpdateCommand(engine, session).planUpdate(update, declaredTypes);
+            case Statement.Upsert upsert -> new UpsertCommand(engine, session, upsert).planUpsert(declaredTypes);
             case Statement.CopyIn copy -> Plan.ofCommand(() -> copies.copyIn(copy));
             case Statement.CopyTableOut copy -> Plan.ofCommand(() -> copies.copyTableOut(copy));
             case Statement.CopyQueryOut copy -> Plan.ofCommand(() -> copies.copyQueryOut(copy));

@@ -15,11 +15,13 @@ import io.arimadb.sql.command.Plan;
 import io.arimadb.sql.command.Result;
 import io.arimadb.sql.protocol.ClientChannel;
 import io.arimadb.sql.protocol.Severity;
+import io.arimadb.sql.query.InputRows;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.SessionControl;
 import io.arimadb.sql.statement.Statement;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -58,6 +60,7 @@ public final class Session implements QueryContext, AutoCloseable {
     private final ScanAdmission scanAdmission;
     private final NamedObjects<StoredStatement> preparedStatements;
     private final NamedObjects<Portal> portals;
+    private final Map<String, InputRows> inputRowsByName = new HashMap<>();
     private TransactionStatus status = TransactionStatus.IDLE;
     private @Nullable Transaction transaction;
     private @Nullable Savepoints savepoints;
@@ -186,7 +189,7 @@ public final class Session implements QueryContext, AutoCloseable {
                 : executePortal(portal, maxRowCount);
     }
 
-    /** Runs and commits a removal as one step. One whose bounds read a table can conflict, and is then run again. */
+    /** Runs and commits a removal as one step. One that reads a table can conflict, and is then run again. */
     private Result commitSingleRemoval(Portal portal) {
         for (int attempt = 1; ; attempt++) {
             try {
@@ -439,6 +442,11 @@ public final class Session implements QueryContext, AutoCloseable {
     @Override
     public Map<String, String> getCursorQueries() {
         return Maps.transformValues(portals.getNamedValues(), Portal::getDisplayText);
+    }
+
+    @Override
+    public Map<String, InputRows> getInputRows() {
+        return inputRowsByName;
     }
 
     @Override

@@ -10,14 +10,17 @@ import io.arimadb.expression.token.TypeName;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.storage.Column;
-import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /** Parses CREATE TABLE and CREATE TABLE AS. */
 final class CreateTableParser {
+    private static final String TIME_COLUMN = "time_column";
+    private static final String TIME_RESOLUTION = "time_resolution";
+
     /** PostgreSQL's and Greenplum's options for physical storage, which never change a result. */
     private static final ImmutableSet<String> IGNORED_OPTIONS = ImmutableSet.of(
             "appendonly",
@@ -30,8 +33,6 @@ final class CreateTableParser {
             "fillfactor");
 
     private static final ImmutableMap<String, String> CONSTRAINTS_BY_FIRST_WORD = ImmutableMap.of(
-            "primary",
-            "PRIMARY KEY",
             "unique",
             "UNIQUE",
             "check",
@@ -49,6 +50,8 @@ final class CreateTableParser {
 
     private final TokenCursor cursor;
     private final List<String> notices = new ArrayList<>();
+    private final Map<String, String> options = new HashMap<>();
+    private List<String> keyColumnNames = List.of();
 
     CreateTableParser(TokenCursor cursor) {
         this.cursor = cursor;
@@ -63,23 +66,34 @@ final class CreateTableParser {
         if (!hasColumnDefinitions) {
             return parseCreateTableAs(tableName, ifNotExists);
         }
-        List<Column> columns = cursor.readParenthesizedList(this::readColumn);
-        String timeColumnName = readTimeColumnOption();
+        List<Column> columns = cursor.readParenthesizedList(this::readElement).stream()
+                .flatMap(Optional::stream)
+                .toList();
+        readOptions();
         skipDistribution();
         if (cursor.acceptWords("partition", "by")) {
             throw TokenCursor.createUnsupportedError("PARTITION BY", "remove it, since every table is indexed by time");
         }
-        return new Statement.CreateTable(tableName, ifNotExists, TableSchema.of(columns, timeColumnName), notices);
+        return new Statement.CreateTable(
+                tableName,
+                ifNotExists,
+                new TableDefinition(columns, keyColumnNames, options.get(TIME_COLUMN), options.get(TIME_RESOLUTION))
+                        .createSchema(),
+                notices);
     }
 
     private Statement parseCreateTableAs(String tableName, boolean ifNotExists) {
         List<String> columnNames = cursor.readOptionalColumnNames();
-        String timeColumnName = readTimeColumnOption();
+        readOptions();
+        if (options.containsKey(TIME_RESOLUTION)) {
+            throw TableDefinition.createResolutionError();
+        }
         cursor.expectWords("as");
         Statement.Query query = new Statement.Query(cursor.readQueryText(this::isEndOfQuery));
         boolean withData = cursor.acceptWords("with", "data") || !cursor.acceptWords("with", "no", "data");
         skipDistribution();
-        return new Statement.CreateTableAs(tableName, ifNotExists, columnNames, timeColumnName, query, withData);
+        return new Statement.CreateTableAs(
+                tableName, ifNotExists, columnNames, options.get(TIME_COLUMN), query, withData);
     }
 
     private boolean isEndOfQuery(Token token) {
@@ -92,15 +106,23 @@ final class CreateTableParser {
         return token.isWord("with") && (second.isWord("no") || second.isWord("data")) && !isCommonTableExpression;
     }
 
+    /** Returns empty for a table constraint. */
+    private Optional<Column> readElement() {
+        if (!acceptPrimaryKey()) {
+            return Optional.of(readColumn());
+        }
+        keyColumnNames = cursor.readParenthesizedList(cursor::readIdentifier);
+        return Optional.empty();
+    }
+
     private Column readColumn() {
-        refuseConstraint();
         String name = cursor.readIdentifier();
         TypeName typeName = TypeName.readTypeName(cursor);
         PgType type = PgType.findByName(typeName.name())
                 .orElseThrow(() -> TokenCursor.createUnsupportedError(
                         "type \"%s\" of column \"%s\"".formatted(typeName.name(), name),
                         "use an integer, floating-point, numeric, timestamp, date, boolean or text type"));
-        Column column = ColumnTypes.createColumn(name, type, readNotNull());
+        Column column = ColumnTypes.createColumn(name, type, readConstraints(name));
         if (column.declaredNumeric() || typeName.hasModifiers()) {
             notices.add("column \"%s\" is stored as %s%s"
                     .formatted(
@@ -111,7 +133,8 @@ final class CreateTableParser {
         return column;
     }
 
-    private boolean readNotNull() {
+    /** Returns whether the column is NOT NULL. */
+    private boolean readConstraints(String columnName) {
         boolean notNull = false;
         while (true) {
             if (cursor.acceptWords("null") || cursor.acceptWords("default", "null")) {
@@ -120,7 +143,10 @@ final class CreateTableParser {
             if (cursor.acceptWords("generated")) {
                 throw TokenCursor.createUnsupportedError("GENERATED");
             }
-            refuseConstraint();
+            if (acceptPrimaryKey()) {
+                keyColumnNames = List.of(columnName);
+                continue;
+            }
             if (!cursor.acceptWords("not", "null")) {
                 return notNull;
             }
@@ -128,32 +154,39 @@ final class CreateTableParser {
         }
     }
 
-    private void refuseConstraint() {
+    /** Refuses any other constraint than NOT NULL. The name of a constraint is not kept. */
+    private boolean acceptPrimaryKey() {
         if (cursor.acceptWords("constraint")) {
             var _ = cursor.readIdentifier();
+        }
+        if (cursor.acceptWords("primary", "key")) {
+            if (!keyColumnNames.isEmpty()) {
+                throw new ArimadbException(ErrorCode.INVALID_TABLE_DEFINITION, "multiple primary keys are not allowed");
+            }
+            return true;
         }
         String constraint = CONSTRAINTS_BY_FIRST_WORD.get(cursor.peekToken().value());
         if (constraint != null && cursor.peekToken().kind() == Token.Kind.WORD) {
             throw TokenCursor.createUnsupportedError(
-                    constraint + " in CREATE TABLE", "the only constraint is NOT NULL");
+                    constraint + " in CREATE TABLE", "the only constraints are NOT NULL and PRIMARY KEY");
         }
+        return false;
     }
 
-    private @Nullable String readTimeColumnOption() {
+    private void readOptions() {
         if (!cursor.acceptWords("with")) {
-            return null;
+            return;
         }
-        String timeColumnName = null;
         for (Map.Entry<String, String> option : cursor.readParenthesizedList(this::readOption)) {
-            if (option.getKey().equals("time_column")) {
-                timeColumnName = option.getValue();
+            if (option.getKey().equals(TIME_COLUMN) || option.getKey().equals(TIME_RESOLUTION)) {
+                options.put(option.getKey(), option.getValue());
             } else if (!IGNORED_OPTIONS.contains(option.getKey())) {
                 throw new ArimadbException(
                         ErrorCode.INVALID_PARAMETER_VALUE,
-                        "unrecognized table option \"%s\"; expected time_column".formatted(option.getKey()));
+                        "unrecognized table option \"%s\"; expected time_column or time_resolution"
+                                .formatted(option.getKey()));
             }
         }
-        return timeColumnName;
     }
 
     private Map.Entry<String, String> readOption() {

@@ -10,9 +10,10 @@ import io.arimadb.expression.type.ComparisonOperator;
 import io.arimadb.sql.statement.Condition.Comparison;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Parses DELETE, whose condition compares a column with constant expressions. */
+/** Parses DELETE, and recognizes a condition that only compares columns with expressions, which may need no scan. */
 final class DeleteParser {
     private static final int MAX_NESTING_DEPTH = 100;
     private static final ImmutableSet<String> TERMINATOR_WORDS =
@@ -30,15 +31,31 @@ final class DeleteParser {
     static Statement parseDelete(TokenCursor cursor) {
         cursor.expectWords("from");
         String tableName = cursor.readTableName();
-        boolean hasAlias = cursor.acceptWords("as")
-                || (cursor.peekToken().isIdentifier() && cursor.peekToken(1).isWord("where"));
-        DeleteParser parser = new DeleteParser(cursor, hasAlias ? cursor.readIdentifier() : tableName);
-        if (cursor.acceptWords("using")) {
-            throw TokenCursor.createUnsupportedError("DELETE ... USING");
+        String alias = UpdateParser.readAlias(cursor, tableName, "using", "where", "returning");
+        String otherTables = UpdateParser.readOtherTables(cursor, "using");
+        Optional<TokenCursor> tokens = UpdateParser.readCondition(cursor);
+        var general =
+                new Statement.Update(tableName, alias, List.of(), otherTables, UpdateParser.getConditionText(tokens));
+        if (otherTables != null) {
+            return general;
         }
-        Condition condition = cursor.acceptWords("where") ? parser.readDisjunction(0) : new Condition.And(List.of());
-        parser.checkEndOfPredicate();
-        return new Statement.Delete(tableName, condition, parser.expressions.getComputedQuery());
+        return tokens.map(condition -> new DeleteParser(condition, alias).parseComparisons(general))
+                .orElseGet(() -> new Statement.Delete(general, new Condition.And(List.of()), null));
+    }
+
+    /** Returns {@code general} for any other condition, whose errors the query engine reports. */
+    private Statement parseComparisons(Statement.Update general) {
+        try {
+            Condition condition = readDisjunction(0);
+            return cursor.isAtEnd()
+                    ? new Statement.Delete(general, condition, expressions.getComputedQuery())
+                    : general;
+        } catch (ArimadbException e) {
+            if (e.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+                throw e;
+            }
+            return general;
+        }
     }
 
     private Condition readDisjunction(int depth) {
@@ -58,7 +75,6 @@ final class DeleteParser {
     private Condition readPredicate(int depth) {
         if (cursor.acceptSymbol("(")) {
             Condition condition = readDisjunction(depth + 1);
-            checkEndOfPredicate();
             cursor.expectSymbol(")");
             return condition;
         }
@@ -68,7 +84,7 @@ final class DeleteParser {
         Expression bound = readBound();
         ComparisonOperator operator = readOperator().swapOperands();
         if (!isAtColumn()) {
-            throw createConditionError();
+            throw cursor.createSyntaxError();
         }
         return new Comparison(readColumnName(), operator, bound);
     }
@@ -82,7 +98,7 @@ final class DeleteParser {
         }
         if (cursor.acceptWords("in")) {
             if (cursor.isAtQuery()) {
-                throw createConditionError();
+                throw cursor.createSyntaxError();
             }
             List<Comparison> equalities = cursor.readParenthesizedList(
                     () -> new Comparison(columnName, ComparisonOperator.EQUAL, readBound()));
@@ -103,30 +119,20 @@ final class DeleteParser {
         if (!cursor.acceptSymbol(".")) {
             return name;
         }
-        if (!name.equals(qualifier)) {
-            throw new ArimadbException(
-                    ErrorCode.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + name + '"');
-        }
+        cursor.checkSyntax(name.equals(qualifier));
         return cursor.readIdentifier();
     }
 
     private ComparisonOperator readOperator() {
         if (!isOperator(cursor.peekToken())) {
-            throw createConditionError();
+            throw cursor.createSyntaxError();
         }
         return ComparisonOperator.findBySymbol(cursor.readToken().value()).orElseThrow();
     }
 
-    /** A predicate cannot be the operand of another, as in {@code ts > 0 IS FALSE}. */
-    private void checkEndOfPredicate() {
-        if (isTerminator(cursor.peekToken()) && !cursor.isAtAnyWord("returning")) {
-            throw createConditionError();
-        }
-    }
-
     private Expression readBound() {
         if (cursor.isAtAnyWord("not", "any", "all", "some", "symmetric", "asymmetric")) {
-            throw createConditionError();
+            throw cursor.createSyntaxError();
         }
         return expressions.parseExpression(cursor.readUntil(DeleteParser::isTerminator));
     }
@@ -142,11 +148,5 @@ final class DeleteParser {
         return isOperator(token)
                 || token.isSymbol(",")
                 || (token.kind() == Token.Kind.WORD && TERMINATOR_WORDS.contains(token.value()));
-    }
-
-    private static ArimadbException createConditionError() {
-        return TokenCursor.createUnsupportedError(
-                "this DELETE condition",
-                "compare the time column with constants using =, <, <=, >, >=, BETWEEN, IN, AND and OR");
     }
 }

@@ -45,6 +45,9 @@ final class GrantParser {
         String name = Ascii.toUpperCase(cursor.readIdentifier());
         switch (name) {
             case "INSERT", "DELETE", "TRUNCATE" -> privileges.add(Privilege.valueOf(name));
+            case "UPDATE" ->
+                throw TokenCursor.createUnsupportedError(
+                        "privilege UPDATE", "UPDATE needs the privileges INSERT and DELETE");
             case "ALL" -> {
                 cursor.acceptWords("privileges");
                 privileges.addAll(EnumSet.allOf(Privilege.class));

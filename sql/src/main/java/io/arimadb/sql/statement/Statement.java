@@ -13,9 +13,13 @@ public sealed interface Statement {
         return this instanceof WriteStatement;
     }
 
-    /** Returns whether this is DELETE, TRUNCATE or DROP TABLE. */
+    /** Returns whether this removes or replaces rows, and so can conflict with a concurrent write. */
     default boolean isRemoval() {
-        return this instanceof Delete || this instanceof Truncate || this instanceof DropTables;
+        return this instanceof Delete
+                || this instanceof Update
+                || this instanceof Upsert
+                || this instanceof Truncate
+                || this instanceof DropTables;
     }
 
     /** A command that names the table {@code tableName} without a schema, and so depends on the search path. */
@@ -138,9 +142,39 @@ public sealed interface Statement {
     /** INSERT ... SELECT. */
     record InsertQuery(String tableName, List<String> columnNames, Query query) implements WriteStatement {}
 
-    /** DELETE. */
+    /**
+     * INSERT ... ON CONFLICT.
+     *
+     * @param insert an {@link InsertValues} or an {@link InsertQuery}
+     * @param target the table and the assignments and condition of DO UPDATE; DO NOTHING has no assignments
+     * @param columnNames those of the conflict target; empty if it is omitted or names the constraint
+     */
+    record Upsert(WriteStatement insert, Update target, List<String> columnNames) implements WriteStatement {}
+
+    /**
+     * UPDATE, or without {@code assignments} a DELETE with any condition. The query engine parses its parts.
+     *
+     * @param otherTables the text of FROM or USING
+     */
+    record Update(
+            String tableName,
+            String alias,
+            List<Assignment> assignments,
+            @Nullable String otherTables,
+            String condition)
+            implements WriteStatement {}
+
+    /** One item of SET, with the text of its value. */
+    record Assignment(String columnName, String sql) {}
+
+    /** A DELETE that compares columns with constants. {@code general} is the same statement, in case one is not the time column. */
     record Delete(
-            String tableName, Condition condition, @Nullable String computedQuery) implements ExpressionStatement {}
+            Update general, Condition condition, @Nullable String computedQuery) implements ExpressionStatement {
+        @Override
+        public String tableName() {
+            return general.tableName();
+        }
+    }
 
     /** COPY FROM STDIN. */
     record CopyIn(String tableName, List<String> columnNames, CopyOptions options) implements WriteStatement {}

@@ -15,9 +15,6 @@ import java.util.regex.Pattern;
 
 /** Parses SQL text into statements. A query is only delimited here. */
 public final class StatementParser {
-    static final String CORRECTION_HINT =
-            "to correct rows, DELETE their time range and INSERT all of its rows again in one transaction. DELETE removes the rows of every series in that range, so to correct one series use arimadb load --replace --series-columns";
-
     private static final String[] UNSUPPORTED_COMMANDS = {
         "call",
         "checkpoint",
@@ -156,7 +153,7 @@ public final class StatementParser {
                 yield new Statement.Restore();
             }
             case "analyze", "vacuum" -> MaintenanceParser.parseMaintenance(cursor, command);
-            case "update" -> throw TokenCursor.createUnsupportedError("UPDATE", CORRECTION_HINT);
+            case "update" -> UpdateParser.parseUpdate(cursor);
             default ->
                 throw new ArimadbException(
                         ErrorCode.SYNTAX_ERROR, "syntax error at or near " + TextValues.quoteForMessage(command));

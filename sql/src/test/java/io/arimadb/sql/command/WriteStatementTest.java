@@ -200,9 +200,19 @@ class WriteStatementTest extends SqlTestBase {
         assertSqlError("23502", () -> execute("INSERT INTO t VALUES (2)")).hasMessageContaining("\"ts\"");
         assertSqlError("22003", () -> execute("INSERT INTO t VALUES (2, 2), (40000, 3)"))
                 .hasMessageContainingAll("\"id\"", "40000");
-        assertSqlError("0A000", () -> execute("DELETE FROM t WHERE ts = 1 AND id = 2"));
+        assertSqlError("0A000", () -> execute("DELETE FROM t WHERE ts > 0 RETURNING ts"));
         assertSqlError("0A000", () -> execute("INSERT INTO t VALUES (1, unnest(ARRAY[2, 3]))"));
+        assertThat(queryRows("TABLE t")).containsExactly("1|1");
+    }
+
+    /** Each condition starts like a range of times, and is not one. */
+    @Test
+    void deletesTheRowsThatSelectReturns() throws SQLException {
+        execute(
+                "CREATE TABLE t (id smallint, ts bigint) WITH (time_column = 'ts'); INSERT INTO t VALUES (1, 0), (1, 1), (2, 1), (2, 2)");
+
         for (String condition : List.of(
+                "ts = 1 AND id = 2",
                 "ts > 0 IS FALSE",
                 "ts > 0 ISNULL",
                 "ts BETWEEN 0 AND 1 IS TRUE",
@@ -211,11 +221,16 @@ class WriteStatementTest extends SqlTestBase {
                 "0 < ts IS NOT TRUE",
                 "ts = ANY (ARRAY[1])",
                 "ts NOT IN (2)",
-                "ts BETWEEN SYMMETRIC 2 AND 1",
-                "NOT 0 < ts",
-                "ts > 0 RETURNING ts")) {
-            assertSqlError("0A000", () -> execute("DELETE FROM t WHERE " + condition));
+                "ts < id",
+                "NOT 0 < ts")) {
+            List<String> expectedRows = queryRows("SELECT * FROM t WHERE (%s) IS NOT TRUE".formatted(condition));
+            execute("BEGIN");
+
+            assertThat(execute("DELETE FROM t WHERE " + condition))
+                    .as(condition)
+                    .isEqualTo(4 - expectedRows.size());
+            assertThat(queryRows("TABLE t")).as(condition).containsExactlyInAnyOrderElementsOf(expectedRows);
+            execute("ROLLBACK");
         }
-        assertThat(queryRows("TABLE t")).containsExactly("1|1");
     }
 }

@@ -2,6 +2,7 @@ package io.arimadb.sql.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import io.arimadb.common.MemoryBudget;
@@ -18,6 +19,7 @@ import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RankRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
@@ -176,7 +178,7 @@ class PushdownTest {
             requests.add("scan %s %s %s %s%s"
                     .formatted(
                             request.columnIndexes(),
-                            formatRange(request.range()),
+                            formatRange(Iterables.getOnlyElement(request.keys().ranges())),
                             request.order(),
                             formatBound(request.limit()),
                             formatFilters(request.filters())));
@@ -186,8 +188,12 @@ class PushdownTest {
 
         @Override
         public Aggregates aggregateRows(
-                String tableName, KeyRange range, List<ColumnFilter> filters, List<Integer> columnIndexes) {
-            requests.add("aggregate %s %s%s".formatted(columnIndexes, formatRange(range), formatFilters(filters)));
+                String tableName, KeyRangeSet keys, List<ColumnFilter> filters, List<Integer> columnIndexes) {
+            requests.add("aggregate %s %s%s"
+                    .formatted(
+                            columnIndexes,
+                            formatRange(Iterables.getOnlyElement(keys.ranges())),
+                            formatFilters(filters)));
             return new Aggregates(
                     100, Collections.nCopies(columnIndexes.size(), new ColumnAggregates(100, 100.0, 100L, 100L)));
         }

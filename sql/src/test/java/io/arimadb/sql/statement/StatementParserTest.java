@@ -56,12 +56,12 @@ class StatementParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            UPDATE t SET a = 1                                 | UPDATE
+            UPDATE t SET a = 1 RETURNING a                     | RETURNING
             LISTEN a                                           | LISTEN
             BEGIN ISOLATION LEVEL SERIALIZABLE                 | isolation level
             COPY t FROM 'input.csv'                            | server file
             COPY t TO PROGRAM 'cat'                            | program
-            CREATE TABLE t (a int PRIMARY KEY)                 | PRIMARY KEY
+            CREATE TABLE t (a int UNIQUE)                      | UNIQUE
             CREATE TABLE t (a int NOT NULL DEFAULT 1)          | DEFAULT
             CREATE TABLE t (a int, CONSTRAINT c CHECK (a > 0)) | CHECK
             CREATE TABLE t (a serial)                          | serial
@@ -69,14 +69,8 @@ class StatementParserTest {
             CREATE TEMP TABLE t (a int)                        | CREATE TEMP
             CREATE UNIQUE INDEX i ON t (a)                     | CREATE UNIQUE
             ALTER TABLE t ADD b int                            | ALTER TABLE
-            INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING    | ON CONFLICT
             WITH x AS (SELECT 1) INSERT INTO t TABLE x         | WITH before INSERT
             INSERT INTO t SELECT 1 RETURNING a                 | RETURNING
-            DELETE FROM t WHERE a % 2 = 0                      | DELETE condition
-            DELETE FROM t WHERE NOT a = 1                      | DELETE condition
-            DELETE FROM t WHERE a NOT BETWEEN 1 AND 2          | DELETE condition
-            DELETE FROM t WHERE a <> 1                         | DELETE condition
-            DELETE FROM t WHERE a IS NULL                      | DELETE condition
             """)
     void namesUnsupportedFeatures(String sql, String expectedText) {
         assertSqlError("0A000", () -> parseStatements(sql)).hasMessageContaining(expectedText);

@@ -251,11 +251,7 @@ class ProtocolTest extends SqlTestBase {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "UPDATE t SET ts = 1, 0A000",
-        "INSERT INTO t VALUES (1e400), 22003",
-        "INSERT INTO t DEFAULT VALUES, 42601"
-    })
+    @CsvSource({"LOCK t, 0A000", "INSERT INTO t VALUES (1e400), 22003", "INSERT INTO t DEFAULT VALUES, 42601"})
     void runsTheSavepointBeforeARefusedStatement(String sql, String expectedSqlState) throws Exception {
         runQuery("BEGIN; CREATE TABLE t (ts bigint); SAVEPOINT a; INSERT INTO t VALUES (1)");
 

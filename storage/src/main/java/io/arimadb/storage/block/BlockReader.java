@@ -77,7 +77,7 @@ public final class BlockReader {
         return rowRanges;
     }
 
-    private int countRowsUpTo(Block block, long key) {
+    int countRowsUpTo(Block block, long key) {
         return key == Long.MAX_VALUE ? block.getRowCount() : countRowsBelow(block, key + 1);
     }
 
@@ -136,7 +136,7 @@ public final class BlockReader {
         return pageCodec.takeDecodedTextBytes();
     }
 
-    private int countRowsBelow(Block block, long key) {
+    int countRowsBelow(Block block, long key) {
         if (key > block.getKeyRange().lastKey()) {
             return block.getRowCount();
         }

@@ -110,6 +110,19 @@ final class ServerPair implements AutoCloseable {
         }
     }
 
+    /** Compares the outcome of a statement that returns no rows. Its only row is the update count. */
+    Comparison compareUpdate(String sql) {
+        return new Comparison(sql, runUpdate(arimadb, sql), runUpdate(postgres, sql));
+    }
+
+    private static Outcome runUpdate(Connection connection, String sql) {
+        try (var statement = connection.createStatement()) {
+            return new Outcome(SUCCESS, List.of(), List.of(List.of(statement.executeUpdate(sql))), "");
+        } catch (SQLException e) {
+            return new Outcome(e.getSQLState(), List.of(), List.of(), e.getMessage());
+        }
+    }
+
     Comparison compareQuery(String sql) {
         return new Comparison(sql, runQuery(arimadb, sql), runQuery(postgres, sql));
     }

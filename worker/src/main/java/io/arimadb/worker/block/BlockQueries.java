@@ -5,21 +5,25 @@ import io.arimadb.common.WorkingMemory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.AggregateBlocksRequest;
 import io.arimadb.rpc.proto.BlockAggregate;
+import io.arimadb.rpc.proto.ProbeBlockRequest;
+import io.arimadb.rpc.proto.ProbeBlockResponse;
 import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.storage.ColumnFilter;
+import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockCursor;
+import io.arimadb.storage.block.KeyProber;
 import io.arimadb.storage.codec.PageCodec;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Evaluates scans and aggregates on one block. */
+/** Evaluates scans, probes and aggregates on one block. */
 final class BlockQueries {
     private static final int TARGET_RESPONSE_BYTE_SIZE = 2 << 20;
     private static final long PAGE_COPY_COUNT = 4;
@@ -38,6 +42,20 @@ final class BlockQueries {
                 estimatePageBytes(
                         block, request.getColumnIndexesList(), BlockMessages.toFilters(request.getFiltersList())),
                 () -> computeAggregate(block, deletedKeys, request));
+    }
+
+    static ProbeBlockResponse probeBlock(Block block, ProbeBlockRequest request) {
+        ColumnVector keys =
+                RowBatchCodec.decode(request.getKeys().toByteArray()).getColumn(0);
+        KeyRangeSet deletedKeys = BlockMessages.getDeletedKeys(
+                block, request.getBlock(), BlockMessages.fromMessage(request.getTombstones()));
+        // The copy of the keys, two counts for each, and the response.
+        return WorkingMemory.PROCESS.callWithBytes(
+                4 * keys.getByteSize(),
+                () -> ProbeBlockResponse.newBuilder()
+                        .setCounts(UnsafeByteOperations.unsafeWrap(
+                                RowBatchCodec.encode(KeyProber.countRows(block, deletedKeys, keys.copyLongs()))))
+                        .build());
     }
 
     /** Covers one page of each column that is read: its buffer, its values and their copy in the response. */

@@ -26,6 +26,8 @@ import io.arimadb.rpc.proto.CompactBlocksRequest;
 import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.rpc.proto.GenerateBlocksRequest;
 import io.arimadb.rpc.proto.ListBlocksRequest;
+import io.arimadb.rpc.proto.ProbeBlockRequest;
+import io.arimadb.rpc.proto.ProbeBlockResponse;
 import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.rpc.proto.VisibleBlock;
@@ -169,6 +171,14 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
                 () -> AggregateBlocksResponse.newBuilder()
                         .addAllBlocks(executor.callAll(observer, tasks))
                         .build());
+    }
+
+    @Override
+    public void probeBlock(ProbeBlockRequest request, StreamObserver<ProbeBlockResponse> observer) {
+        RpcCalls.respondInterruptibly(
+                observer,
+                () -> executor.call(
+                        SCAN_QUEUE_KEY, () -> BlockQueries.probeBlock(openBlock(request.getBlock()), request)));
     }
 
     @Override

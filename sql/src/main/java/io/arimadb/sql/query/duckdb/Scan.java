@@ -4,13 +4,11 @@ import com.google.common.collect.Iterators;
 import io.arimadb.common.Blocking;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.sql.query.RowCursor;
-import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,25 +22,12 @@ public abstract class Scan {
         return new RowScan(rows);
     }
 
-    /** Returns a scan of the stored rows of each range in turn.  */
-    public static Scan ofBatches(
-            List<KeyRange> ranges, Function<KeyRange, io.arimadb.coordinator.table.RowCursor> opener) {
-        Stream<RowBatch> batches = Stream.empty();
-        try {
-            for (KeyRange range : ranges) {
-                var cursor = opener.apply(range);
-                batches = Stream.concat(
-                        batches,
-                        Stream.generate(() -> Optional.ofNullable(cursor.readBatch()))
-                                .takeWhile(Optional::isPresent)
-                                .map(Optional::get)
-                                .onClose(cursor::close));
-            }
-        } catch (RuntimeException e) {
-            batches.close();
-            throw e;
-        }
-        return new BatchScan(batches);
+    /** Returns a scan of stored rows, which closes {@code cursor}. */
+    public static Scan ofBatches(io.arimadb.coordinator.table.RowCursor cursor) {
+        return new BatchScan(Stream.generate(() -> Optional.ofNullable(cursor.readBatch()))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::get)
+                .onClose(cursor::close));
     }
 
     public static Scan ofBatches(Stream<RowBatch> batches) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Ordering;
 import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.coordinator.table.ReadView;
@@ -17,17 +16,11 @@ import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.RowType;
-import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
-import io.arimadb.storage.KeyRange;
-import java.math.BigInteger;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.DoubleBinaryOperator;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,51 +108,12 @@ record AggregateSource(TableSource input, List<Aggregate> aggregates) implements
     public ScanSource open(Execution execution) {
         ReadView tables = execution.getScope().getTables();
         List<Integer> columnIndexes = getColumnIndexes();
-        List<KeyRange> ranges = input.evaluateKeyRanges(execution);
-        List<ColumnFilter> filters = input.evaluateFilters(execution);
-        Supplier<Aggregates> result = Suppliers.memoize(() -> ranges.stream()
-                .map(range -> tables.aggregateRows(input.tableName(), range, filters, columnIndexes))
-                .reduce(this::mergeRanges)
-                .orElse(new Aggregates(
-                        0, Collections.nCopies(columnIndexes.size(), new ColumnAggregates(0, null, null, null)))));
+        KeySelection selection = input.evaluateSelection(execution);
+        Supplier<Aggregates> result = Suppliers.memoize(() -> selection.keys().isEmpty()
+                ? new Aggregates(
+                        0, Collections.nCopies(columnIndexes.size(), new ColumnAggregates(0, null, null, null)))
+                : tables.aggregateRows(input.tableName(), selection.keys(), selection.filters(), columnIndexes));
         return createRowType().toScanSource(1, () -> Stream.of(result.get()));
-    }
-
-    private Aggregates mergeRanges(Aggregates first, Aggregates second) {
-        return new Aggregates(
-                first.rowCount() + second.rowCount(),
-                IntStream.range(0, first.columns().size())
-                        .mapToObj(index -> mergeColumns(
-                                getColumnIndexes().get(index),
-                                first.columns().get(index),
-                                second.columns().get(index)))
-                        .toList());
-    }
-
-    private ColumnAggregates mergeColumns(int columnIndex, ColumnAggregates first, ColumnAggregates second) {
-        long valueCount = first.valueCount() + second.valueCount();
-        if (first.sum() == null || second.sum() == null) {
-            ColumnAggregates present = first.sum() == null ? second : first;
-            return new ColumnAggregates(valueCount, present.sum(), present.min(), present.max());
-        }
-        DoubleBinaryOperator adder = aggregates.stream()
-                        .anyMatch(aggregate -> aggregate.readsColumn()
-                                && aggregate.columnIndex() == columnIndex
-                                && aggregate.isDeclaredNumeric())
-                ? DecimalArithmetic::addDecimals
-                : Double::sum;
-        Ordering<Number> order = Ordering.from(
-                first.sum() instanceof Double
-                        ? Comparator.comparingDouble(Number::doubleValue)
-                        : Comparator.comparingLong(Number::longValue));
-        return new ColumnAggregates(
-                valueCount,
-                first.sum() instanceof BigInteger sum
-                        ? sum.add((BigInteger) second.sum())
-                        : adder.applyAsDouble(
-                                first.sum().doubleValue(), second.sum().doubleValue()),
-                order.min(requireNonNull(first.min()), requireNonNull(second.min())),
-                order.max(requireNonNull(first.max()), requireNonNull(second.max())));
     }
 
     private List<Integer> getColumnIndexes() {

@@ -5,6 +5,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.sql.function.Functions;
 import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.query.InputRows;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.View;
 import io.arimadb.sql.query.syntax.ColumnNames;
@@ -164,10 +165,13 @@ final class Analyzer {
         setDefaultAlias(table, name);
         Optional<String> catalogView = PgCatalog.findView(schema, name);
         Optional<View<?>> view = Views.findView(name);
+        InputRows input = compiler.getScope().getContext().getInputRows().get(name);
         if (table.hasValue("catalog_name")) {
             throw createUnsupportedError("a database name in a table reference");
         } else if (schema.isEmpty() && commonTableNames.contains(name)) {
             table.setField("table_name", encodeCommonTableName(name));
+        } else if (input != null) {
+            compiler.replaceTable(table, new InputSource(name, input.schema()));
         } else if (catalogView.isPresent()) {
             table.setField("table_name", catalogView.get());
         } else if (!schema.isEmpty() && !schema.equals("public")) {

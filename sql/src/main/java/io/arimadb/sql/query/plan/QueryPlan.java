@@ -81,8 +81,9 @@ public final class QueryPlan {
     public boolean isPermanent() {
         return !readsTables()
                 && sources.values().stream()
-                        .noneMatch(source -> source instanceof FunctionSource<?> call
-                                && call.function().timeColumns() != null);
+                        .noneMatch(source -> source instanceof InputSource
+                                || (source instanceof FunctionSource<?> call
+                                        && call.function().timeColumns() != null));
     }
 
     /** Returns whether each table still has the schema that the plan was compiled for. */

@@ -86,13 +86,13 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
      * Returns what {@code translator} makes of the terms that AND joins in WHERE. A single-table query loses the terms
      * for which that is not empty.
      */
-    List<ScanCondition> extractConjuncts(Function<Node, Optional<ScanCondition>> translator) {
-        List<ScanCondition> translations = new ArrayList<>();
+    <T> List<T> extractConjuncts(Function<Node, Optional<T>> translator) {
+        List<T> translations = new ArrayList<>();
         List<Node> remaining = new ArrayList<>();
         for (Node conjunct : select.findNode("where_clause").stream()
                 .flatMap(SelectBlock::getConjuncts)
                 .toList()) {
-            Optional<ScanCondition> found = translator.apply(conjunct);
+            Optional<T> found = translator.apply(conjunct);
             found.ifPresent(translations::add);
             if (found.isEmpty() || !isSingleTable()) {
                 remaining.add(conjunct);

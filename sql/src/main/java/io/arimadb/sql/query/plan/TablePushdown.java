@@ -32,7 +32,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Moves time ranges, value filters, ordering by time, limits and simple aggregates from a SELECT into the scan of its table. */
+/** Moves time ranges, conditions on the series, value filters, ordering by time, limits and simple aggregates from a SELECT into the scan of its table. */
 final class TablePushdown {
     /** A scan holds and sends the filters once for each block. */
     private static final int MAX_FILTER_COUNT = 32;
@@ -57,11 +57,16 @@ final class TablePushdown {
         Column timeColumn = table.schema().getTimeColumn();
         KeyCondition condition =
                 block.extractCondition(new ResultColumn(timeColumn.name(), ColumnTypes.toPgType(timeColumn.type())));
+        SeriesCondition seriesCondition = table.schema().hasSeriesColumn()
+                ? SeriesCondition.extractCondition(table.schema().getSeriesColumn(), block)
+                : SeriesCondition.NONE;
         List<ScanCondition> valueConditions = pushdown.extractFilters();
         boolean mapsRows = pushdown.mapsRowsInOrder();
-        RowOrder order = mapsRows ? pushdown.extractOrder() : RowOrder.UNORDERED;
+        boolean isKeyOrderByTime = !table.schema().hasSeriesColumn() || seriesCondition.isSingleSeries();
+        RowOrder order = mapsRows && isKeyOrderByTime ? pushdown.extractOrder() : RowOrder.UNORDERED;
         List<Constant> limitTerms = mapsRows && block.isUnfiltered() ? pushdown.findLimitTerms() : List.of();
-        TableSource scan = new TableSource(table.name(), table.schema(), condition, valueConditions, order, limitTerms);
+        TableSource scan = new TableSource(
+                table.name(), table.schema(), condition, seriesCondition, valueConditions, order, limitTerms);
         List<Aggregate> aggregates = pushdown.extractAggregates();
         return aggregates.isEmpty() ? scan : new AggregateSource(scan, aggregates);
     }

@@ -1,5 +1,7 @@
 package io.arimadb.sql.query.plan;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
@@ -13,8 +15,8 @@ import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnFilter;
-import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
 import java.util.List;
 
 /**
@@ -26,6 +28,7 @@ record TableSource(
         String tableName,
         TableSchema schema,
         KeyCondition condition,
+        SeriesCondition seriesCondition,
         List<ScanCondition> valueConditions,
         RowOrder order,
         List<Constant> limitTerms)
@@ -45,36 +48,47 @@ record TableSource(
     @Override
     public ScanSource open(Execution execution) {
         ReadView tables = execution.getScope().getTables();
-        List<KeyRange> ranges = evaluateKeyRanges(execution);
-        List<ColumnFilter> filters = evaluateFilters(execution);
+        KeySelection selection = evaluateSelection(execution);
         long limit = limitTerms.stream()
                 .mapToLong(term -> evaluateLimitTerm(term, execution))
                 .reduce(LongMath::saturatedAdd)
                 .orElse(ScanRequest.NO_LIMIT);
-        if (ranges.isEmpty() || limit == 0) {
+        if (selection.keys().isEmpty() || limit == 0) {
             return ScanSource.createEmpty(getColumns());
         }
         return new ScanSource(
                 getColumns(),
                 Math.min(limit, tables.getTable(tableName).storedRowCount()),
-                columnIndexes -> Scan.ofBatches(
-                        order == RowOrder.DESCENDING ? ranges.reversed() : ranges,
-                        range -> execution
-                                .getScope()
-                                .getContext()
-                                .scanRows(
-                                        tables,
-                                        new ScanRequest(tableName, columnIndexes, range, filters, order, limit))));
+                columnIndexes -> Scan.ofBatches(execution
+                        .getScope()
+                        .getContext()
+                        .scanRows(
+                                tables,
+                                new ScanRequest(
+                                        tableName,
+                                        columnIndexes,
+                                        selection.keys(),
+                                        selection.filters(),
+                                        order,
+                                        limit))));
     }
 
-    /** Returns the keys of the rows that satisfy {@code condition}, as disjoint ranges in ascending order. */
-    List<KeyRange> evaluateKeyRanges(Execution execution) {
-        return schema.getKeyCodec()
-                .encodeRanges(condition.evaluate(execution).getTimeRanges())
-                .ranges();
+    /** Returns the rows that satisfy all conditions. */
+    KeySelection evaluateSelection(Execution execution) {
+        ReadView tables = execution.getScope().getTables();
+        List<TimeRange> times = condition.evaluate(execution).getTimeRanges();
+        KeySelection selection = seriesCondition.terms().isEmpty()
+                ? KeySelection.selectTimes(schema, times)
+                : KeySelection.selectSeries(
+                        tables.findUnconfirmedTable(tableName).orElseThrow(),
+                        seriesCondition.findOrdinals(tables.getSeries(tableName), execution),
+                        times);
+        return new KeySelection(
+                selection.keys(),
+                ImmutableList.copyOf(Iterables.concat(selection.filters(), evaluateFilters(execution))));
     }
 
-    List<ColumnFilter> evaluateFilters(Execution execution) {
+    private List<ColumnFilter> evaluateFilters(Execution execution) {
         return valueConditions.stream()
                 .map(term -> new ColumnFilter(
                         schema.getColumnIndex(term.condition().getColumn().name()),

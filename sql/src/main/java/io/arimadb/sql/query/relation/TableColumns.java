@@ -6,6 +6,7 @@ import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The columns of a table as queries see them. */
 public final class TableColumns {
@@ -26,6 +27,13 @@ public final class TableColumns {
                 && keyIndex == columns.size() - 1
                 && schema.getTimeColumn().name().equals(HIDDEN_KEY);
         return isHidden ? columns.subList(0, keyIndex) : columns;
+    }
+
+    /** Returns the constraint of a table that has a primary key, as CREATE TABLE declares it. */
+    public static String formatPrimaryKey(TableSchema schema) {
+        return schema.getKeyColumnIndexes().stream()
+                .map(index -> schema.columns().get(index).name())
+                .collect(Collectors.joining(", ", "PRIMARY KEY (", ")"));
     }
 
     public static List<ResultColumn> getResultColumns(TableSchema schema) {

@@ -5,14 +5,17 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
+import io.arimadb.model.generator.SeriesCollection;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.GenerateBlocksRequest;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
 import io.arimadb.storage.block.EncodedBlock;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -45,6 +48,41 @@ public final class BlockGenerator {
 
     /** Calls {@code listener} on the calling thread for each block, once it is durable. */
     public void generateBlocks(GenerateBlocksRequest request, Consumer<WrittenBlock> listener) {
+        BlockMessages.toSeriesCollection(request.getSeries())
+                .ifPresentOrElse(
+                        collection -> generateCollection(collection, request, listener),
+                        () -> generateSeries(request, listener));
+    }
+
+    private void generateCollection(
+            SeriesCollection collection, GenerateBlocksRequest request, Consumer<WrittenBlock> listener) {
+        Iterator<Map.Entry<Integer, BlockTarget>> targets =
+                request.getTargetsMap().entrySet().iterator();
+        try (TaskGroup<WrittenBlock> writes = new TaskGroup<>()) {
+            while (targets.hasNext() || writes.getPendingCount() > 0) {
+                if (!targets.hasNext() || writes.getPendingCount() > executor.getThreadCount()) {
+                    listener.accept(Blocking.await(writes.takeFinished()));
+                } else {
+                    Map.Entry<Integer, BlockTarget> entry = targets.next();
+                    writes.start(() -> writeCollectionBlock(collection, entry.getKey(), entry.getValue()));
+                }
+            }
+        }
+    }
+
+    private WrittenBlock writeCollectionBlock(SeriesCollection collection, int blockIndex, BlockTarget target) {
+        try (var _ = budget.reserveBytes(
+                USER,
+                "generating blocks",
+                Math.min(CollectionBlocks.MAX_HEAP_BYTES, budget.getMaxStepBytes()),
+                QUEUE_TIMEOUT)) {
+            BlockId id = BlockMessages.fromMessage(target.getId());
+            return writer.write(
+                    executor.call(USER, () -> CollectionBlocks.encodeBlock(collection, blockIndex, id)), target);
+        }
+    }
+
+    private void generateSeries(GenerateBlocksRequest request, Consumer<WrittenBlock> listener) {
         SeriesSpec spec = BlockMessages.toSeriesSpec(request.getSeries());
         SeriesPartitioner partitioner = new SeriesPartitioner(spec, executor);
         List<Integer> remaining =

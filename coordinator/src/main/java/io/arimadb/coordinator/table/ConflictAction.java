@@ -1,0 +1,16 @@
+package io.arimadb.coordinator.table;
+
+import io.arimadb.storage.RowBatch;
+import java.util.List;
+
+/** What an upsert does with the proposed rows whose keys exist. */
+public interface ConflictAction {
+    /** Returns the columns of the existing rows that {@link #updateRows} needs. */
+    List<Integer> getExistingColumnIndexes();
+
+    /** {@code existing} and {@code proposed} have a row for each key. {@code proposed} has all columns of the table. */
+    Updates updateRows(RowBatch existing, RowBatch proposed);
+
+    /** The new {@code rows}, each with the index of the row that it replaces. The other rows stay as they are. */
+    record Updates(List<Integer> rowIndexes, RowBatch rows) {}
+}

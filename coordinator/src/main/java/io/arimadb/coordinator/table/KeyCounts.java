@@ -1,0 +1,105 @@
+package io.arimadb.coordinator.table;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.UnsafeByteOperations;
+import io.arimadb.common.TaskGroup;
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.rpc.proto.ProbeBlockRequest;
+import io.arimadb.rpc.proto.ProbeBlockResponse;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.codec.RowBatchCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * The visible rows of a table at and between some keys, which the workers count.
+ *
+ * @param keys ascending and distinct
+ * @param matchCounts the rows that have each key
+ * @param gapCounts an upper bound of the rows between each key and its predecessor
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record KeyCounts(long[] keys, long[] matchCounts, long[] gapCounts) {
+    private static final int MAX_CONCURRENT_PROBES = 16;
+
+    /** The range of {@code reader} encloses {@code keys}. */
+    static KeyCounts probeKeys(TableReader reader, long[] keys) {
+        KeyCounts counts = new KeyCounts(keys, new long[keys.length], new long[keys.length]);
+        List<BlockEntry> probedBlocks = new ArrayList<>();
+        for (BlockEntry block : reader.listBlocks()) {
+            int index = counts.countKeysBelow(block.keyRange().firstKey());
+            if (index < keys.length && block.keyRange().contains(keys[index])) {
+                probedBlocks.add(block);
+            } else if (index < keys.length) {
+                counts.gapCounts[index] += block.rowCount();
+            }
+        }
+        var _ = TaskGroup.mapConcurrently(probedBlocks, MAX_CONCURRENT_PROBES, block -> {
+            counts.probeBlock(reader, block);
+            return block;
+        });
+        return counts;
+    }
+
+    static KeyRangeSet getSpan(long[] sortedKeys) {
+        return KeyRangeSet.of(new KeyRange(sortedKeys[0], sortedKeys[sortedKeys.length - 1]));
+    }
+
+    /** A range of keys, and the rows between it and the preceding run. */
+    record Run(KeyRange keys, long precedingRowCount) {}
+
+    /** Returns the fewest ranges that have all rows of the selected keys and no other row. {@code isSelected} takes an index. */
+    List<Run> findRuns(IntPredicate isSelected) {
+        List<Run> runs = new ArrayList<>();
+        long otherRowCount = 0;
+        for (int index = 0; index < keys.length; index++) {
+            otherRowCount += gapCounts[index];
+            if (matchCounts[index] == 0 || !isSelected.test(index)) {
+                otherRowCount += matchCounts[index];
+            } else if (otherRowCount == 0 && !runs.isEmpty()) {
+                Run last = runs.removeLast();
+                runs.add(new Run(new KeyRange(last.keys.firstKey(), keys[index]), last.precedingRowCount));
+            } else {
+                runs.add(new Run(new KeyRange(keys[index], keys[index]), otherRowCount));
+                otherRowCount = 0;
+            }
+        }
+        return runs;
+    }
+
+    /** Returns the keys of {@link #findRuns}. */
+    KeyRangeSet selectKeys(IntPredicate isSelected) {
+        return new KeyRangeSet(Lists.transform(findRuns(isSelected), Run::keys));
+    }
+
+    /** Sends the keys in the block's range with one neighbour on each side, so that the rows at its ends are counted too. */
+    private void probeBlock(TableReader reader, BlockEntry block) {
+        int startIndex = Math.max(0, countKeysBelow(block.keyRange().firstKey()) - 1);
+        int endIndex = Math.min(keys.length, countKeysBelow(block.keyRange().lastKey()) + 1);
+        ProbeBlockRequest request = ProbeBlockRequest.newBuilder()
+                .setBlock(block.toVisibleBlock())
+                .setTombstones(reader.selectTombstones(List.of(block)))
+                .setKeys(UnsafeByteOperations.unsafeWrap(
+                        RowBatchCodec.encode(RowBatch.ofLongs(Arrays.copyOfRange(keys, startIndex, endIndex)))))
+                .build();
+        addCounts(startIndex, reader.readBlock(block, stub -> stub.probeBlock(request)));
+    }
+
+    /** Decodes under the lock, so that only one response is expanded at a time. */
+    private synchronized void addCounts(int startIndex, ProbeBlockResponse response) {
+        RowBatch counts = RowBatchCodec.decode(response.getCounts().toByteArray());
+        for (int index = 0; index < counts.getRowCount(); index++) {
+            matchCounts[startIndex + index] += counts.getLong(0, index);
+            gapCounts[startIndex + index] += counts.getLong(1, index);
+        }
+    }
+
+    private int countKeysBelow(long key) {
+        int index = Arrays.binarySearch(keys, key);
+        return index >= 0 ? index : -index - 1;
+    }
+}

@@ -1,0 +1,122 @@
+package io.arimadb.coordinator.table;
+
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the rows of a running statement outside its table: in a write buffer, and beyond that in blocks, which become garbage
+ * unless a statement takes them. Not thread-safe.
+ */
+final class RowSpool implements AutoCloseable {
+    private static final int SLICE_ROW_COUNT = 1024;
+
+    private final WriteContext context;
+    private final List<WrittenBlock> blocks = new ArrayList<>();
+    private final PendingRows rows;
+
+    /** The rows have {@code columnTypes}, with a key at {@code keyColumnIndex}. */
+    RowSpool(WriteContext context, String tableName, List<ColumnType> columnTypes, int keyColumnIndex) {
+        this.context = context;
+        List<Column> columns = IntStream.range(0, columnTypes.size())
+                .mapToObj(index -> new Column("column " + index, columnTypes.get(index)))
+                .toList();
+        rows = new WriteBuffers(
+                        context,
+                        statement -> blocks.addAll(statement.getAppend().getBlocksList()),
+                        (_, _) -> {
+                            throw new IllegalStateException("a spool has no primary key");
+                        })
+                .openRows(TableSnapshot.createEmpty(
+                        TableSnapshot.UNCOMMITTED_ID,
+                        tableName,
+                        context.user().name(),
+                        new TableSchema(columns, keyColumnIndex)));
+    }
+
+    /** Returns a spool for rows of {@code table} as a block stores them. */
+    static RowSpool openForTable(WriteContext context, TableSnapshot table) {
+        return new RowSpool(
+                context,
+                table.name(),
+                table.schema().getColumnTypes(),
+                table.schema().timeColumnIndex());
+    }
+
+    void append(RowBatch batch) {
+        rows.append(batch);
+    }
+
+    /** Returns the ascending keys of all rows, if there are any and all are in memory. */
+    Optional<long[]> findKeysInMemory() {
+        rows.awaitWrites();
+        return blocks.isEmpty() && !rows.isEmpty() ? Optional.of(rows.sortBufferedKeys(0)) : Optional.empty();
+    }
+
+    /** Writes all rows as blocks, and returns those. */
+    List<WrittenBlock> writeBlocks() {
+        rows.flush();
+        return blocks;
+    }
+
+    /** Adds the rows to those of their table. Rows in memory stay there. */
+    void moveRows(PendingRows target) {
+        rows.awaitWrites();
+        blocks.forEach(target::addWrittenBlock);
+        Optional<RowBatch> buffered = rows.copyBuffer();
+        rows.discard();
+        buffered.ifPresent(target::append);
+    }
+
+    /** As {@link WriteContext#readBatches}, for rows whose key is their first column. */
+    void readSortedRows(Consumer<RowBatch> consumer) {
+        rows.awaitWrites();
+        if (blocks.isEmpty()) {
+            rows.copyBuffer().ifPresent(batch -> context.readBatches(new SliceCursor(batch.sortByKey(0)), consumer));
+        } else {
+            TableReader reader = context.openBlocks(rows.getTable(), writeBlocks());
+            context.readBatches(
+                    context.scanRows(
+                            reader,
+                            rows.getTable().schema().listColumnIndexes(),
+                            List.of(),
+                            ScanRequest.RowOrder.ASCENDING),
+                    consumer);
+        }
+    }
+
+    @Override
+    public void close() {
+        rows.discard();
+    }
+
+    private static final class SliceCursor implements RowCursor {
+        private final RowBatch rows;
+        private int offset;
+
+        SliceCursor(RowBatch rows) {
+            this.rows = rows;
+        }
+
+        @Override
+        public @Nullable RowBatch readBatch() {
+            int count = Math.min(SLICE_ROW_COUNT, rows.getRowCount() - offset);
+            RowBatch.Builder slice = RowBatch.builder(rows.getColumnTypes());
+            slice.appendRows(rows, offset, count);
+            offset += count;
+            return count == 0 ? null : slice.build();
+        }
+
+        @Override
+        public void close() {}
+    }
+}

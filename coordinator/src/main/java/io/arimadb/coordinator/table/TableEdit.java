@@ -1,0 +1,116 @@
+package io.arimadb.coordinator.table;
+
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.storage.ColumnFilter;
+import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.KeyCodec;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TimeRange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The changes of one statement to one table. All its reads see the table as it was before, and its deletions precede its new
+ * rows, so a statement can move a row to a key that it frees. Not thread-safe.
+ */
+final class TableEdit implements AutoCloseable {
+    private final WriteContext context;
+    private final SnapshotView view;
+    private final TableSnapshot table;
+    private final KeyEncoder encoder;
+    private final RangeRewriter rewriter;
+    private final RowSpool newRows;
+    private boolean hasUncheckedKeys;
+    private long changedRowCount;
+
+    /** Takes ownership of {@code view}. */
+    TableEdit(WriteContext context, SnapshotView view, KeyEncoder encoder) {
+        this.context = context;
+        this.view = view;
+        this.encoder = encoder;
+        table = view.openReader(encoder.table().name(), KeyRangeSet.ALL).getTable();
+        rewriter = new RangeRewriter(context, view, table, encoder);
+        newRows = RowSpool.openForTable(context, table);
+    }
+
+    TableSnapshot getTable() {
+        return table;
+    }
+
+    RangeRewriter getRewriter() {
+        return rewriter;
+    }
+
+    long getChangedRowCount() {
+        return changedRowCount;
+    }
+
+    void countChangedRows(long rowCount) {
+        changedRowCount += rowCount;
+    }
+
+    /** {@code keys} are ascending and distinct. */
+    KeyCounts probeKeys(long[] keys) {
+        return KeyCounts.probeKeys(view.openReader(table, KeyCounts.getSpan(keys)), keys);
+    }
+
+    /** Passes the rows that have {@code keys} to {@code consumer}, in key order. */
+    void readRows(KeyRangeSet keys, List<Integer> columnIndexes, Consumer<RowBatch> consumer) {
+        if (!keys.isEmpty()) {
+            try (RowCursor cursor = context.scanRows(
+                    view.openReader(table, keys), columnIndexes, List.of(), ScanRequest.RowOrder.ASCENDING)) {
+                for (RowBatch rows = cursor.readBatch(); rows != null; rows = cursor.readBatch()) {
+                    consumer.accept(rows);
+                }
+            }
+        }
+    }
+
+    /** Adds rows with all columns of the table. {@code freeKeys} has for each a key that is unused or deleted, which is often its own. */
+    void addNewRows(RowBatch rows, ColumnVector freeKeys) {
+        RowBatch stored = encoder.encodeRows(rows);
+        int count = rows.getRowCount();
+        hasUncheckedKeys |= !Arrays.equals(
+                stored.getColumn(table.schema().timeColumnIndex()).getLongs(), 0, count, freeKeys.getLongs(), 0, count);
+        newRows.append(stored);
+    }
+
+    /** Deletes the rows of all series in {@code times}. Partitions that it encloses are not read, so their blocks may be lost. */
+    void deleteTimes(List<TimeRange> times) {
+        KeyCodec codec = table.schema().getKeyCodec();
+        KeyRangeSet wholePartitions = codec.findWholePartitions(times);
+        if (!wholePartitions.isEmpty()) {
+            countChangedRows(DeletionCounter.countRows(view.openReader(table, wholePartitions)));
+            wholePartitions.ranges().forEach(rewriter::deleteRange);
+        }
+        List<ColumnFilter> filters = List.of(ColumnFilter.ofTimes(table.schema().timeColumnIndex(), times));
+        for (KeyRange cover : codec.coverTimes(times).ranges()) {
+            for (KeyRange range : wholePartitions.subtractFrom(cover)) {
+                context.readKeys(view.openReader(table, KeyRangeSet.of(range)), filters, keys -> {
+                    rewriter.deleteRuns(probeKeys(keys).findRuns(_ -> true));
+                    countChangedRows(keys.length);
+                });
+            }
+        }
+    }
+
+    /** Adds the new rows to {@code target}, whose own keys have been checked, after the deletions have become statements. */
+    void moveNewRows(PendingRows target) {
+        newRows.moveRows(target);
+        if (!hasUncheckedKeys) {
+            target.markKeysChecked();
+        }
+        target.checkKeys();
+    }
+
+    @Override
+    public void close() {
+        try (view;
+                rewriter) {
+            newRows.close();
+        }
+    }
+}

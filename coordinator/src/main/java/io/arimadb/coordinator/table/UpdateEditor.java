@@ -1,0 +1,120 @@
+package io.arimadb.coordinator.table;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the rows that a query has selected, and for an UPDATE adds their new versions. A tombstone deletes all rows of a
+ * key, so without a primary key the other rows of that key are found by their values and written again.
+ */
+final class UpdateEditor extends SpooledEditor {
+    private final TableSchema schema;
+    /** The values of the old row that follow the key in a spooled row: none with a primary key, and otherwise all. */
+    private final int oldColumnCount;
+
+    private final boolean addsRows;
+
+    UpdateEditor(Target target, boolean addsRows) {
+        super(target, listSpooledTypes(target.getEncoder().table().schema(), addsRows));
+        this.addsRows = addsRows;
+        schema = target.getEncoder().table().schema();
+        oldColumnCount = schema.hasPrimaryKey() ? 0 : schema.columns().size();
+    }
+
+    private static List<ColumnType> listSpooledTypes(TableSchema schema, boolean addsRows) {
+        return Collections.nCopies((schema.hasPrimaryKey() ? 0 : 1) + (addsRows ? 1 : 0), schema.getColumnTypes())
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    @Override
+    public void addRows(RowBatch rows) {
+        if (schema.hasPrimaryKey()) {
+            int keyColumnCount = schema.getKeyColumnIndexes().size();
+            spoolRows(rows.sliceColumns(0, keyColumnCount), rows.sliceColumns(keyColumnCount, rows.getColumnCount()));
+        } else {
+            spoolRows(rows.selectColumns(schema.getKeyColumnIndexes()), rows);
+        }
+    }
+
+    /** A join can select a row several times, and only one of them counts. */
+    @Override
+    void editRows(TableEdit edit, RowBatch rows) {
+        int[] firstRows = findFirstRows(rows);
+        KeyCounts counts = edit.probeKeys(selectKeys(rows, firstRows));
+        BitSet changedRows = new BitSet();
+        Map<List<@Nullable Object>, Deque<Integer>> rowIndexesByValues = new HashMap<>();
+        for (int index = 0; index < firstRows.length; index++) {
+            checkState(
+                    counts.matchCounts()[index] > 0,
+                    "table %s lacks the selected key %s",
+                    edit.getTable(),
+                    counts.keys()[index]);
+            if (counts.matchCounts()[index] == 1) {
+                changedRows.set(firstRows[index]);
+                continue;
+            }
+            int endRow = index + 1 < firstRows.length ? firstRows[index + 1] : rows.getRowCount();
+            for (int row = firstRows[index]; row < endRow; row++) {
+                rowIndexesByValues
+                        .computeIfAbsent(getValues(rows, 1, row), _ -> new ArrayDeque<>(1))
+                        .add(row);
+            }
+        }
+        edit.readRows(
+                counts.selectKeys(index -> counts.matchCounts()[index] > 1),
+                schema.listColumnIndexes(),
+                stored -> keepOtherRows(edit, stored, rowIndexesByValues, changedRows));
+        checkState(
+                rowIndexesByValues.values().stream().allMatch(indexes -> changedRows.get(indexes.getLast())),
+                "table %s lacks a selected row",
+                edit.getTable());
+        edit.getRewriter().deleteRuns(counts.findRuns(_ -> true));
+        edit.countChangedRows(changedRows.cardinality());
+        if (addsRows) {
+            RowBatch changed = rows.selectRows(changedRows.stream().toArray());
+            edit.addNewRows(changed.sliceColumns(1 + oldColumnCount, rows.getColumnCount()), changed.getColumn(0));
+        }
+    }
+
+    /** Equal rows are interchangeable, so each stored row takes one selection of its values, which moves to the queue's end. */
+    private void keepOtherRows(
+            TableEdit edit,
+            RowBatch stored,
+            Map<List<@Nullable Object>, Deque<Integer>> rowIndexesByValues,
+            BitSet changedRows) {
+        IntStream.Builder keptRows = IntStream.builder();
+        for (int row = 0; row < stored.getRowCount(); row++) {
+            Deque<Integer> indexes = rowIndexesByValues.get(getValues(stored, 0, row));
+            if (indexes == null || changedRows.get(indexes.element())) {
+                keptRows.add(row);
+            } else {
+                changedRows.set(indexes.element());
+                indexes.add(indexes.remove());
+            }
+        }
+        edit.getRewriter().keepRows(stored.selectRows(keptRows.build().toArray()));
+    }
+
+    private List<@Nullable Object> getValues(RowBatch rows, int firstColumnIndex, int rowIndex) {
+        List<@Nullable Object> values = new ArrayList<>(oldColumnCount);
+        for (int index = 0; index < oldColumnCount; index++) {
+            values.add(rows.getValue(firstColumnIndex + index, rowIndex));
+        }
+        return values;
+    }
+}

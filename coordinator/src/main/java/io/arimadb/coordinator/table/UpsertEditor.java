@@ -1,0 +1,131 @@
+package io.arimadb.coordinator.table;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.block.BlockEncoder;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** INSERT ... ON CONFLICT on a table with a primary key. A spooled row ends with its position in the statement. */
+final class UpsertEditor extends SpooledEditor {
+    private static final int MAX_EXISTING_BYTES = BlockEncoder.TARGET_BYTE_SIZE;
+
+    private final TableSchema schema;
+    private final Target target;
+    /** Null for DO NOTHING. */
+    private final @Nullable ConflictAction action;
+
+    private long rowCount;
+
+    UpsertEditor(Target target, @Nullable ConflictAction action) {
+        super(
+                target,
+                ImmutableList.<ColumnType>builder()
+                        .addAll(target.getEncoder().table().schema().getColumnTypes())
+                        .add(ColumnType.BIGINT)
+                        .build());
+        this.target = target;
+        this.action = action;
+        schema = target.getEncoder().table().schema();
+    }
+
+    @Override
+    public void addRows(RowBatch rows) {
+        long[] positions =
+                LongStream.range(rowCount, rowCount + rows.getRowCount()).toArray();
+        rowCount += rows.getRowCount();
+        spoolRows(rows.selectColumns(schema.getKeyColumnIndexes()), rows.appendColumns(RowBatch.ofLongs(positions)));
+    }
+
+    @Override
+    void editRows(TableEdit edit, RowBatch spooledRows) {
+        RowBatch rows = removeRepeatedKeys(spooledRows);
+        KeyCounts counts = edit.probeKeys(rows.getColumn(0).copyLongs());
+        RowBatch inserted = rows.selectRows(findRows(counts, false));
+        edit.addNewRows(getTableColumns(inserted), inserted.getColumn(0));
+        edit.countChangedRows(inserted.getRowCount());
+        if (action != null && inserted.getRowCount() < rows.getRowCount()) {
+            updateRows(edit, rows, counts, action);
+        }
+    }
+
+    private void updateRows(TableEdit edit, RowBatch rows, KeyCounts counts, ConflictAction action) {
+        int[] conflictingRows = findRows(counts, true);
+        RowBatch proposed = rows.selectRows(conflictingRows);
+        ConflictAction.Updates updates = action.updateRows(
+                readExistingRows(edit, counts, action.getExistingColumnIndexes(), conflictingRows.length),
+                getTableColumns(proposed));
+        BitSet updatedRows = new BitSet();
+        updates.rowIndexes().forEach(index -> updatedRows.set(conflictingRows[index]));
+        edit.getRewriter().deleteRuns(counts.findRuns(updatedRows::get));
+        edit.addNewRows(updates.rows(), proposed.getColumn(0).selectRows(Ints.toArray(updates.rowIndexes())));
+        edit.countChangedRows(updates.rowIndexes().size());
+    }
+
+    private RowBatch readExistingRows(
+            TableEdit edit, KeyCounts counts, List<Integer> columnIndexes, int expectedRowCount) {
+        if (columnIndexes.isEmpty()) {
+            return new RowBatch(List.of(), expectedRowCount);
+        }
+        RowBatch.Builder existing = RowBatch.builder(Lists.transform(columnIndexes, schema.getColumnTypes()::get));
+        edit.readRows(counts.selectKeys(_ -> true), columnIndexes, batch -> {
+            existing.appendRows(batch, 0, batch.getRowCount());
+            if (existing.getByteSize() > MAX_EXISTING_BYTES) {
+                throw new ArimadbException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        "the existing rows of a batch of keys exceed %d MiB; upsert fewer rows at a time"
+                                .formatted(MAX_EXISTING_BYTES >> 20));
+            }
+        });
+        checkState(
+                existing.getRowCount() == expectedRowCount,
+                "%s keys have %s rows",
+                expectedRowCount,
+                existing.getRowCount());
+        return existing.build();
+    }
+
+    /** As in PostgreSQL, DO NOTHING takes the first row of a key, and DO UPDATE refuses a second one. */
+    private RowBatch removeRepeatedKeys(RowBatch rows) {
+        int[] chosenRows = findFirstRows(rows);
+        if (chosenRows.length == rows.getRowCount()) {
+            return rows;
+        }
+        long[] positions = rows.getColumn(rows.getColumnCount() - 1).getLongs();
+        for (int index = 0; index < chosenRows.length; index++) {
+            long key = rows.getLong(0, chosenRows[index]);
+            for (int row = chosenRows[index] + 1; row < rows.getRowCount() && rows.getLong(0, row) == key; row++) {
+                if (action != null) {
+                    throw new ArimadbException(
+                            ErrorCode.CARDINALITY_VIOLATION,
+                            "ON CONFLICT DO UPDATE command cannot affect row a second time: key %s is repeated"
+                                    .formatted(KeyEncoder.formatKey(
+                                            target.getEncoder().table(), key)));
+                }
+                chosenRows[index] = positions[row] < positions[chosenRows[index]] ? row : chosenRows[index];
+            }
+        }
+        return rows.selectRows(chosenRows);
+    }
+
+    private static int[] findRows(KeyCounts counts, boolean exists) {
+        return IntStream.range(0, counts.keys().length)
+                .filter(index -> (counts.matchCounts()[index] > 0) == exists)
+                .toArray();
+    }
+
+    private static RowBatch getTableColumns(RowBatch spooledRows) {
+        return spooledRows.sliceColumns(1, spooledRows.getColumnCount() - 1);
+    }
+}

@@ -1,0 +1,122 @@
+package io.arimadb.coordinator.table;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.CatalogMessages;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.placement.ReplicaPolicy;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnFilter;
+import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.Tombstones;
+import io.arimadb.storage.block.BlockCursor;
+import io.arimadb.storage.block.BlockEncoder;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.pcollections.TreePMap;
+
+/** What the parts of one transaction need in order to write blocks and to read them back before the commit. */
+record WriteContext(
+        Catalog catalog,
+        BlockClient client,
+        ReplicaPolicy policy,
+        ReplicatedTables tables,
+        UserIdentity user,
+        CatalogTransaction transaction) {
+    private static final int BATCH_BYTES = 4 << 20;
+    /** A batch in a growing buffer, its copies in other orders, and the counts of its keys. */
+    private static final int HEAP_BYTES_PER_BATCH_BYTE = 6;
+
+    private static final int MAX_BYTES_PER_KEY = BlockEncoder.TARGET_BYTE_SIZE;
+
+    /** Returns a reader of all rows of {@code blocks}, which have the schema of {@code table} and are in no statement yet. */
+    TableReader openBlocks(TableSnapshot table, List<WrittenBlock> blocks) {
+        Map<BlockId, WrittenBlock> blocksById =
+                Maps.uniqueIndex(blocks, block -> BlockMessages.fromMessage(block.getId()));
+        return new TableReader(
+                table.withManifest(
+                        TreePMap.from(Maps.transformValues(
+                                blocksById, block -> CatalogMessages.toBlockEntry(block, CommitOrder.FIRST))),
+                        Tombstones.EMPTY),
+                KeyRangeSet.ALL,
+                client,
+                id -> catalog.getLocalState()
+                        .getAllReplicas()
+                        .getOrDefault(id, requireNonNull(blocksById.get(id)).getReplicaWorkerIdsList()),
+                catalog::readUnconfirmed);
+    }
+
+    RowCursor scanRows(
+            TableReader reader, List<Integer> columnIndexes, List<ColumnFilter> filters, ScanRequest.RowOrder order) {
+        return tables.openScan(
+                user,
+                reader,
+                new ScanRequest(
+                        reader.getTable().name(),
+                        columnIndexes,
+                        reader.getRange(),
+                        filters,
+                        order,
+                        ScanRequest.NO_LIMIT));
+    }
+
+    /** Passes the keys of the rows that pass {@code filters} to {@code consumer}, in ascending order and in batches. */
+    void readKeys(TableReader reader, List<ColumnFilter> filters, Consumer<long[]> consumer) {
+        readBatches(
+                scanRows(reader, List.of(BlockCursor.KEY_COLUMN), filters, ScanRequest.RowOrder.ASCENDING),
+                rows -> consumer.accept(rows.getColumn(0).copyLongs()));
+    }
+
+    /**
+     * Gathers the rows of {@code cursor}, which are sorted by a key in their first column, into large batches, and closes
+     * it. The rows of one key are in one batch.
+     */
+    void readBatches(RowCursor cursor, Consumer<RowBatch> consumer) {
+        try (cursor;
+                var reservation = tables.getBudget().openReservation(user, "a batch of keys")) {
+            RowBatch rows = cursor.readBatch();
+            if (rows == null) {
+                return;
+            }
+            RowBatch.Builder batch = RowBatch.builder(rows.getColumnTypes());
+            for (; rows != null; rows = cursor.readBatch()) {
+                Blocking.checkInterrupted();
+                int count = batch.getByteSize() < BATCH_BYTES ? rows.getRowCount() : countRowsOfLastKey(batch, rows);
+                batch.appendRows(rows, 0, count);
+                // The cursor holds a reservation, so this must not wait.
+                reservation.forceResize(HEAP_BYTES_PER_BATCH_BYTE * batch.getByteSize());
+                if (count < rows.getRowCount()) {
+                    consumer.accept(batch.build());
+                    batch.appendRows(rows, count, rows.getRowCount() - count);
+                }
+            }
+            consumer.accept(batch.build());
+        }
+    }
+
+    private static int countRowsOfLastKey(RowBatch.Builder batch, RowBatch rows) {
+        long lastKey = batch.getColumn(0).getLongs()[batch.getRowCount() - 1];
+        int count = 0;
+        while (count < rows.getRowCount() && rows.getLong(0, count) == lastKey) {
+            count++;
+        }
+        if (count > 0 && batch.getByteSize() > MAX_BYTES_PER_KEY) {
+            throw new ArimadbException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the statement changes more than %d MiB of rows that have the same key; change fewer at a time"
+                            .formatted(MAX_BYTES_PER_KEY >> 20));
+        }
+        return count;
+    }
+}

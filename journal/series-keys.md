@@ -1,0 +1,57 @@
+# Tables of many series: keys, uniqueness and corrections
+
+## Problem
+
+A utility's raw table is `(meter_id, ts, kwh)`. With the time as the only key, reading one meter scanned every block, and correcting one
+meant deleting and rewriting all meters in that time range through the client: 4.7 s for a month of 2,000 meters. Nothing kept a
+reading from being loaded twice.
+
+## The key
+
+Simulated manifests of 3e4 rows a meter, with daily appends, gave these rows rewritten by clustering for each appended row:
+
+| Layout | Arriving by meter / by time, 1e5 meters | Reading one meter | Outcome |
+|---|---|---|---|
+| **Partition, series, time in 64 bits** | 9 / 9 | 26 ranges | Chosen. Blocks, the sort, tombstones and the change log do not change |
+| Series, time | 25 / 115 | 1 range | Every append touches every block |
+| Time alone | 1.1 | Every block | Needs a second kind of tombstone |
+
+The first design left the id column out of the blocks, since the ordinal determines it. It is stored after all: a page of sorted rows has one or
+two distinct ids, and workers that filter, group or join on the id would otherwise need a dictionary of megabytes with each request.
+The cost is one more column in the sort.
+
+## The dictionary
+
+| Option | Outcome |
+|---|---|
+| Ordinals assigned in the commit | Two loads that each add a meter would conflict, after writing all their blocks |
+| **A record of its own for new ids** | Chosen. An aborted load leaves unused ids |
+| A persistent hash map of strings | About 150 bytes an id |
+| **Immutable segments of bytes with open addressing, merged like a binary counter** | Chosen. 12 to 20 bytes beyond the id, and snapshots share segments |
+
+A table that its transaction creates is not in the catalog yet, so its ids are statements of the commit. A million ids exceed the 4 MB record,
+and go through the fragments that a restore already used.
+
+## Uniqueness
+
+| Option | Outcome |
+|---|---|
+| Probe each block's keys as it is cut | Quadratic: in a shuffled load, every block overlaps every other |
+| A set of the transaction's keys on the coordinator | Unbounded for irregular times |
+| **Read the statement's keys back in order, and probe in sorted batches** | Chosen. Linear, and also covers blocks that workers wrote. A statement that fits in the write buffer reads nothing back |
+
+Concurrent writers are found as for DELETE: the change log refuses the commit, and a probe of the later blocks decides. A lock for each key
+would need a record before the commit.
+
+## Corrections
+
+An upsert of one day of 1e5 meters changes 1e5 separate runs of keys, and a commit of 1e5 tombstones took 4.6 s.
+
+| Option | Outcome |
+|---|---|
+| Deleted keys in blocks | Every reader, including chunk builds and the sort, would have to fetch them from other workers |
+| Rectangular tombstones of ordinals and times | Changes every reader too, and does not cover deletion by value |
+| Replace whole blocks | Conflicts with a running compaction |
+| **A wide tombstone, and a new block of the rows that it must keep** | Chosen. Readers and the catalog are unchanged, and the worker's merge call writes the block. Clustering would have rewritten these ranges anyway |
+
+The price is a coarser conflict: a concurrent write anywhere in a rewritten range fails the statement, which the server then repeats.

@@ -1,0 +1,113 @@
+package io.arimadb.sql.command;
+
+import com.google.common.collect.Lists;
+import io.arimadb.expression.copy.ColumnSelection;
+import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.expression.token.Token;
+import io.arimadb.expression.token.Tokenizer;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.PgType;
+import io.arimadb.sql.query.PreparedQuery;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.QueryEngine;
+import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.statement.Statement;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The query of an UPDATE, DELETE or DO UPDATE on one schema. Each of its rows has some leading columns that identify a
+ * selected row, and then, if there are assignments, all columns of the new row.
+ */
+final class AssignmentQuery {
+    private final TableSchema schema;
+    private final ColumnSelection results;
+    private final PreparedQuery query;
+
+    /**
+     * Prepares the query.
+     *
+     * @param leadingColumns those of the relation that {@code statement} names by its alias
+     * @param from the FROM clause, which has that relation
+     */
+    AssignmentQuery(
+            Statement.Update statement,
+            TableSchema schema,
+            List<Column> leadingColumns,
+            String from,
+            List<PgType> declaredTypes,
+            QueryEngine engine,
+            QueryContext context) {
+        this.schema = schema;
+        List<PgType> parameterTypes = new ArrayList<>(declaredTypes);
+        List<Column> columns = new ArrayList<>(leadingColumns);
+        if (!statement.assignments().isEmpty()) {
+            columns.addAll(schema.columns());
+        }
+        List<String> values = new ArrayList<>(Lists.transform(
+                columns,
+                column -> SqlQuoting.quoteIdentifier(statement.alias()) + "."
+                        + SqlQuoting.quoteIdentifier(column.name())));
+        for (Statement.Assignment assignment : statement.assignments()) {
+            int index = leadingColumns.size() + schema.getColumnIndex(assignment.columnName());
+            values.set(index, "(" + assignment.sql() + ")");
+            inferParameterType(assignment.sql(), ColumnTypes.getDeclaredType(columns.get(index)), parameterTypes);
+        }
+        String sql = "SELECT %s FROM %s WHERE (%s)".formatted(String.join(", ", values), from, statement.condition());
+        query = ObjectAssignments.selectOids(
+                engine.prepare(sql, parameterTypes, context),
+                sql,
+                Lists.transform(columns, ColumnTypes::getDeclaredType),
+                engine,
+                context);
+        results = ColumnSelection.of(
+                createResultSchema(
+                        columns, leadingColumns.size(), statement.assignments().isEmpty()),
+                List.of());
+    }
+
+    TableSchema getSchema() {
+        return schema;
+    }
+
+    List<PgType> getParameterTypes() {
+        return query.getParameterTypes();
+    }
+
+    /** Passes the query's rows to {@code consumer}, converted to the types of their columns. */
+    void readRows(List<@Nullable Object> parameters, QueryContext context, Consumer<RowBatch> consumer) {
+        try (RowCursor cursor = query.execute(parameters, context)) {
+            new RowWriter(results, context.getTimeZone(), consumer).writeRows(query.getColumns(), cursor);
+        }
+    }
+
+    /** The new row's columns keep their names, which errors show. Its time column, or else the old one, refuses NULL. */
+    private TableSchema createResultSchema(List<Column> columns, int leadingCount, boolean isDeletion) {
+        int timeIndex = isDeletion ? columns.indexOf(schema.getTimeColumn()) : leadingCount + schema.timeColumnIndex();
+        List<Column> renamed = new ArrayList<>(columns);
+        for (int index = 0; index < leadingCount; index++) {
+            Column column = columns.get(index);
+            // No identifier can contain the null character.
+            renamed.set(index, new Column("\0" + index, column.type(), false, column.declaredNumeric()));
+        }
+        return new TableSchema(renamed, timeIndex);
+    }
+
+    /** An undeclared parameter that is a whole value has the type of its column. */
+    private static void inferParameterType(String sql, PgType columnType, List<PgType> parameterTypes) {
+        List<Token> tokens = Tokenizer.tokenize(sql);
+        if (tokens.size() == 1 && tokens.getFirst().kind() == Token.Kind.PARAMETER) {
+            int index = Integer.parseInt(tokens.getFirst().value()) - 1;
+            parameterTypes.addAll(Collections.nCopies(Math.max(0, index + 1 - parameterTypes.size()), PgType.UNKNOWN));
+            if (parameterTypes.get(index) == PgType.UNKNOWN) {
+                parameterTypes.set(index, columnType);
+            }
+        }
+    }
+}

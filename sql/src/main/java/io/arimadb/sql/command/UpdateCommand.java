@@ -1,0 +1,57 @@
+package io.arimadb.sql.command;
+
+import com.google.common.collect.Lists;
+import io.arimadb.coordinator.catalog.Privilege;
+import io.arimadb.coordinator.table.RowEditor;
+import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.expression.token.TokenCursor;
+import io.arimadb.expression.type.PgType;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.QueryEngine;
+import io.arimadb.sql.query.relation.TableColumns;
+import io.arimadb.sql.statement.Statement;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.TableSchema;
+import java.util.List;
+
+/** Plans and runs UPDATE, and DELETE by any condition: a query selects the rows, and a {@link RowEditor} changes them. */
+public record UpdateCommand(QueryEngine engine, QueryContext context) {
+    public Plan planUpdate(Statement.Update update, List<PgType> declaredTypes) {
+        AssignmentQuery planned = prepareQuery(update, declaredTypes);
+        return new Plan(
+                planned.getParameterTypes(),
+                null,
+                parameters -> context.getTransaction().runOnOneSnapshot(() -> {
+                    // The table may have been replaced since the statement was planned.
+                    AssignmentQuery query = getSchema(update).equals(planned.getSchema())
+                            ? planned
+                            : prepareQuery(update, planned.getParameterTypes());
+                    boolean addsRows = !update.assignments().isEmpty();
+                    try (RowEditor editor = context.getTransaction().startUpdate(update.tableName(), addsRows)) {
+                        query.readRows(parameters, context, editor::addRows);
+                        long rowCount = editor.applyChanges();
+                        return Result.ofTag(addsRows ? "UPDATE " + rowCount : DeleteCommand.formatTag(rowCount));
+                    }
+                }));
+    }
+
+    private TableSchema getSchema(Statement.Update update) {
+        return context.getTransaction().getWritableSchema(update.tableName(), Privilege.DELETE);
+    }
+
+    private AssignmentQuery prepareQuery(Statement.Update update, List<PgType> declaredTypes) {
+        TableSchema schema = getSchema(update);
+        if (TableColumns.getVisibleColumns(schema).size() < schema.columns().size()) {
+            throw TokenCursor.createUnsupportedError("changing single rows of an output table of madlib.arima_train");
+        }
+        String from = "public.%s AS %s%s"
+                .formatted(
+                        SqlQuoting.quoteIdentifier(update.tableName()),
+                        SqlQuoting.quoteIdentifier(update.alias()),
+                        update.otherTables() == null ? "" : ", " + update.otherTables());
+        List<Column> identifyingColumns = schema.hasPrimaryKey()
+                ? Lists.transform(schema.getKeyColumnIndexes(), schema.columns()::get)
+                : schema.columns();
+        return new AssignmentQuery(update, schema, identifyingColumns, from, declaredTypes, engine, context);
+    }
+}

@@ -1,0 +1,98 @@
+package io.arimadb.sql.command;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Privilege;
+import io.arimadb.coordinator.table.ConflictAction;
+import io.arimadb.coordinator.table.RowEditor;
+import io.arimadb.expression.type.PgType;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.QueryEngine;
+import io.arimadb.sql.query.relation.TableColumns;
+import io.arimadb.sql.statement.Statement;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Plans and runs INSERT ... ON CONFLICT. Each instance plans one statement. */
+public final class UpsertCommand {
+    private final QueryEngine engine;
+    private final QueryContext context;
+    private final Statement.Upsert upsert;
+    private final String tableName;
+    private List<PgType> parameterTypes = List.of();
+    private @Nullable ConflictQuery query;
+
+    public UpsertCommand(QueryEngine engine, QueryContext context, Statement.Upsert upsert) {
+        this.engine = engine;
+        this.context = context;
+        this.upsert = upsert;
+        tableName = upsert.target().tableName();
+    }
+
+    public Plan planUpsert(List<PgType> declaredTypes) {
+        InsertCommands inserts = new InsertCommands(engine, context);
+        Plan insert = upsert.insert() instanceof Statement.InsertValues values
+                ? inserts.planInsertValues(values, declaredTypes, this::writeRows)
+                : inserts.planInsertQuery((Statement.InsertQuery) upsert.insert(), declaredTypes, this::writeRows);
+        parameterTypes = insert.parameterTypes();
+        // This reports the errors of the clause, and adds the types of its parameters.
+        var _ = createAction(getSchema(), List.of());
+        return new Plan(
+                parameterTypes,
+                null,
+                parameters -> context.getTransaction()
+                        .runOnOneSnapshot(() -> insert.action().apply(parameters)));
+    }
+
+    private long writeRows(List<@Nullable Object> parameters, ToLongFunction<Consumer<RowBatch>> source) {
+        TableSchema schema = getSchema();
+        if (!schema.hasPrimaryKey()) {
+            return source.applyAsLong(rows -> context.getTransaction().append(tableName, rows));
+        }
+        try (RowEditor editor = context.getTransaction().startUpsert(tableName, createAction(schema, parameters))) {
+            var _ = source.applyAsLong(editor::addRows);
+            return editor.applyChanges();
+        }
+    }
+
+    /** Without a primary key, only a DO NOTHING without columns is valid, and no row conflicts. */
+    private TableSchema getSchema() {
+        TableSchema schema = context.getTransaction().getWritableSchema(tableName, Privilege.INSERT);
+        Set<Integer> columnIndexes =
+                upsert.columnNames().stream().map(schema::getColumnIndex).collect(Collectors.toSet());
+        if (schema.hasPrimaryKey()
+                ? !columnIndexes.isEmpty() && !columnIndexes.equals(Set.copyOf(schema.getKeyColumnIndexes()))
+                : !columnIndexes.isEmpty() || !upsert.target().assignments().isEmpty()) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_COLUMN_REFERENCE,
+                    "there is no unique constraint matching the ON CONFLICT specification; table \"%s\" has %s"
+                            .formatted(
+                                    tableName,
+                                    schema.hasPrimaryKey() ? TableColumns.formatPrimaryKey(schema) : "no primary key"));
+        }
+        return schema;
+    }
+
+    /** Returns null for DO NOTHING. The table may have been replaced since the last call. */
+    private @Nullable ConflictAction createAction(TableSchema schema, List<@Nullable Object> parameters) {
+        if (upsert.target().assignments().isEmpty()) {
+            return null;
+        }
+        Optional<ConflictAction> copy = ColumnCopy.findCopy(upsert.target(), schema);
+        if (copy.isPresent()) {
+            return copy.get();
+        }
+        if (query == null || !query.getSchema().equals(schema)) {
+            query = new ConflictQuery(upsert.target(), schema, parameterTypes, engine, context);
+            parameterTypes = query.getParameterTypes();
+        }
+        return query.bindParameters(parameters);
+    }
+}
