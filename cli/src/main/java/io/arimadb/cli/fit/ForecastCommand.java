@@ -77,6 +77,13 @@ public final class ForecastCommand implements Callable<Integer> {
     String varianceMode;
 
     @Option(
+            names = "--future-table",
+            paramLabel = "TABLE",
+            description = "The table with the regressors at the forecast's times. Default: the one that the fit read.")
+    @Nullable
+    String futureTable;
+
+    @Option(
             names = "--plot",
             paramLabel = "FILE",
             description = "Writes a PNG chart of recent readings, the forecast and its interval.")
@@ -138,13 +145,14 @@ public final class ForecastCommand implements Callable<Integer> {
     private ResultTable computeForecast(Client client, Map<String, @Nullable Object> fit) throws SQLException {
         try (Statement statement = client.connection().createStatement()) {
             ResultTable forecast = ResultTable.read(statement.executeQuery(
-                    "SELECT * FROM arima_forecast(%s, steps => %s, level => %s, from_newest_rows => %s, variance => %s)"
+                    "SELECT * FROM arima_forecast(%s, steps => %s, level => %s, from_newest_rows => %s, variance => %s, future_table => %s)"
                             .formatted(
                                     fit.get("fit_id"),
                                     stepCount,
                                     level,
                                     fromNewestRows,
-                                    varianceMode == null ? "NULL" : quoteString(varianceMode))));
+                                    varianceMode == null ? "NULL" : quoteString(varianceMode),
+                                    futureTable == null ? "NULL" : quoteString(client.resolveTableName(futureTable)))));
             for (SQLWarning warning = statement.getWarnings(); warning != null; warning = warning.getNextWarning()) {
                 OptionMessages.printMessage(String.valueOf(warning.getMessage()));
             }

@@ -103,7 +103,10 @@ final class SearchCommandOptions {
 
     /** Returns the texts of the given {@link SearchOptions}, by name. */
     private Map<String, String> getOptionTexts() {
-        return Maps.filterValues(Maps.transformValues(specsByName, OptionSpec::<String>getValue), Objects::nonNull);
+        Map<String, String> texts = new LinkedHashMap<>(
+                Maps.filterValues(Maps.transformValues(specsByName, OptionSpec::<String>getValue), Objects::nonNull));
+        texts.computeIfPresent(SearchOptions.REGRESSORS.name(), (_, names) -> "{" + names + "}");
+        return texts;
     }
 
     private Column getValueColumn(TableSchema schema) {

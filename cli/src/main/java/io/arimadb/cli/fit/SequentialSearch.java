@@ -18,6 +18,7 @@ import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.rank.CommonRows;
 import io.arimadb.model.rank.RankScores;
 import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.regression.RegressionInputs;
 import io.arimadb.model.search.FitResult;
 import io.arimadb.model.search.FittedRows;
 import io.arimadb.sql.query.ResultColumn;
@@ -51,10 +52,13 @@ final class SequentialSearch {
     private final ColumnType timeType;
     private final SeriesColumns columns;
     private final CommonRows commonRows;
+    private final @Nullable RegressionInputs regressors;
     private final Instant submittedAt = Instant.now();
     private final Map<SeriesDescriptor, SequentialSeries> seriesByKey = new HashMap<>();
 
-    private SequentialSearch(SearchRequest request, TableSchema schema, List<Order> orders) {
+    private SequentialSearch(
+            SearchRequest request, TableSchema schema, List<Order> orders, @Nullable RegressionInputs regressors) {
+        this.regressors = regressors;
         commonRows = new CommonRows(orders, request.fitOptions());
         this.request = request;
         timeType = schema.getTimeColumn().type();
@@ -65,8 +69,9 @@ final class SequentialSearch {
     /** Returns rows of {@code arima_fits}. */
     static ResultTable run(Client client, TableSchema schema, SearchRequest request) throws SQLException, IOException {
         List<Order> orders = OrderList.parse(request.orders());
-        SequentialSearch search = new SequentialSearch(request, schema, orders);
-        SortedColumn column = SeriesReader.readSortedColumn(client, schema, request);
+        SequentialSearch search =
+                new SequentialSearch(request, schema, orders, SeriesReader.readRegressors(client, schema, request));
+        SortedColumn column = SeriesReader.readSortedColumn(client, request.tableName(), schema, request.valueColumn());
         List<Outcome> outcomes =
                 orders.stream().map(order -> search.fitOrder(column, order)).toList();
         List<@Nullable FitResult> results = new ArrayList<>();
@@ -81,7 +86,8 @@ final class SequentialSearch {
         return new SequentialSeries(
                 PreparedSeries.create(column.readings(), key.toRowOptions(), columns),
                 column.chunks(),
-                request.fitOptions());
+                request.fitOptions(),
+                regressors);
     }
 
     private Outcome fitOrder(SortedColumn column, Order order) {
@@ -92,7 +98,9 @@ final class SequentialSearch {
             RankScores scores = RankScores.compute(
                     model,
                     commonRows.computeSumsOfSquares(
-                            model, series.getChunks(), series.getPlan().getDrawnRowCount()));
+                            model,
+                            series.getModeledRows(model),
+                            series.getPlan().getDrawnRowCount()));
             return new Outcome(
                     order,
                     new FitResult(model, scores, FittedRows.of(series.getPlan(), null), null, null, 1, 0),

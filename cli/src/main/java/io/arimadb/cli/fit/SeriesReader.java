@@ -1,12 +1,18 @@
 package io.arimadb.cli.fit;
 
 import static io.arimadb.expression.token.SqlQuoting.quoteIdentifier;
+import static java.util.Objects.requireNonNullElse;
 
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.coordinator.layout.RegressorTables;
 import io.arimadb.expression.type.DateTimes;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.model.regression.RegressionColumns;
+import io.arimadb.model.regression.RegressionInputs;
+import io.arimadb.model.regression.RegressionSpec;
+import io.arimadb.model.regression.RegressorTable;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
@@ -17,8 +23,13 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.PGCopyInputStream;
 
 /** Reads a series from the cluster by binary COPY, and sorts it in this process's memory. */
@@ -34,25 +45,70 @@ final class SeriesReader {
 
     private SeriesReader() {}
 
-    static SortedColumn readSortedColumn(Client client, TableSchema schema, SearchRequest request)
+    /** Returns null unless {@code request} has a regression. */
+    static @Nullable RegressionInputs readRegressors(Client client, TableSchema schema, SearchRequest request)
+            throws SQLException, IOException {
+        RegressionSpec spec = request.regression();
+        if (spec == null) {
+            return null;
+        }
+        String tableName = requireNonNullElse(spec.tableName(), request.tableName());
+        TableSchema tableSchema = client.getSchema(tableName);
+        ColumnType timeType = schema.getTimeColumn().type();
+        RegressorTables.checkSchema(tableName, tableSchema, spec.columnNames(), timeType);
+        List<Readings> columns = new ArrayList<>();
+        for (String name : spec.columnNames()) {
+            columns.add(readSortedColumn(client, tableName, tableSchema, name).readings());
+        }
+        if (spec.tableName() == null) {
+            return new RegressionInputs(spec, columns, null);
+        }
+        Readings times = readSortedColumn(
+                        client,
+                        tableName,
+                        tableSchema,
+                        tableSchema.getTimeColumn().name())
+                .readings();
+        RegressorTable.checkSize(tableName, times.count(), columns.size());
+        long[] keys = Arrays.copyOf(times.keys(), times.count());
+        return new RegressionInputs(
+                spec,
+                List.of(),
+                RegressorTables.createTable(
+                        tableName,
+                        tableSchema,
+                        keys,
+                        columns.stream()
+                                .map(column -> RegressionColumns.matchValues(column, keys))
+                                .toList(),
+                        timeType,
+                        request.series().getZone(timeType)));
+    }
+
+    static SortedColumn readSortedColumn(Client client, String tableName, TableSchema schema, String columnName)
             throws SQLException, IOException {
         KeyValueBuffer pairs = new KeyValueBuffer();
-        pairs.reserve(countRows(client, request.series().tableName()));
+        pairs.reserve(countRows(client, tableName));
         LongStream.Builder tableKeys = LongStream.builder();
         Column time = schema.getTimeColumn();
-        Column value =
-                schema.columns().get(schema.getColumnIndex(request.series().valueColumn()));
-        String sql = "COPY %s (%s, %s) TO STDOUT (FORMAT binary)"
+        Column value = schema.columns().get(schema.getColumnIndex(columnName));
+        String sql = "COPY %s (%s) TO STDOUT (FORMAT binary)"
                 .formatted(
-                        quoteIdentifier(request.series().tableName()),
-                        quoteIdentifier(time.name()),
-                        quoteIdentifier(value.name()));
+                        quoteIdentifier(tableName),
+                        Stream.of(time, value)
+                                .distinct()
+                                .map(column -> quoteIdentifier(column.name()))
+                                .collect(Collectors.joining(", ")));
         try (DataInputStream input = new DataInputStream(
                 new PGCopyInputStream(client.getCopyManager().copyOut(sql)))) {
             input.skipNBytes(COPY_HEADER_BYTES);
             while (input.readShort() > 0) {
                 long key = toKey(readInteger(input, input.readInt()), time.type());
                 tableKeys.add(key);
+                if (value.equals(time)) {
+                    pairs.append(key, 0);
+                    continue;
+                }
                 int valueLength = input.readInt();
                 if (valueLength >= 0) {
                     pairs.append(key, toValue(readInteger(input, valueLength), value.type()));
@@ -86,6 +142,7 @@ final class SeriesReader {
 
     private static long readInteger(DataInputStream input, int byteCount) throws IOException {
         return switch (byteCount) {
+            case Byte.BYTES -> input.readByte();
             case Short.BYTES -> input.readShort();
             case Integer.BYTES -> input.readInt();
             default -> input.readLong();

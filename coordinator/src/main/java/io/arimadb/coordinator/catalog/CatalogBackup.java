@@ -28,7 +28,8 @@ public record CatalogBackup(CatalogState state) {
                 .setErrorCode(ErrorCode.QUERY_CANCELED.name())
                 .setErrorMessage("the fit was running when the restored backup was taken; submit it again");
         return state.getSearches().stream().map(search -> {
-            StoredCatalog.Search.Builder message = CatalogCodec.encodeSearch(search).toBuilder();
+            StoredCatalog.Search.Builder message =
+                    CatalogCodec.encodeSearch(search).toBuilder().clearRegressorTable();
             search.getRunningFitIds()
                     .forEach(
                             fitId -> message.addOutcomes(failure.setFitId(fitId).build()));

@@ -9,6 +9,7 @@ import io.arimadb.rpc.proto.StoredTable;
 import io.arimadb.rpc.proto.StoredWorker;
 import io.arimadb.storage.BlockId;
 import java.util.List;
+import java.util.Optional;
 import org.pcollections.TreePMap;
 
 /** Converts a whole catalog state to and from the content of a snapshot file. */
@@ -154,14 +155,16 @@ public final class CatalogCodec {
     }
 
     static StoredCatalog.Search encodeSearch(Search search) {
-        return StoredCatalog.Search.newBuilder()
+        StoredCatalog.Search.Builder message = StoredCatalog.Search.newBuilder()
                 .setId(search.id())
                 .setFirstFitId(search.firstFitId())
                 .setDefinition(search.definition())
                 .setSnapshotVersion(search.snapshotVersion())
                 .setSubmittedMicros(search.submittedMicros())
-                .addAllOutcomes(search.outcomesByFitId().values())
-                .build();
+                .addAllOutcomes(search.outcomesByFitId().values());
+        Optional.ofNullable(search.regressorTable())
+                .ifPresent(table -> message.setRegressorTable(new TableCodec().encodeTable(table)));
+        return message.build();
     }
 
     static Search decodeSearch(StoredCatalog.Search message) {
@@ -171,7 +174,8 @@ public final class CatalogCodec {
                 message.getDefinition(),
                 message.getSnapshotVersion(),
                 message.getSubmittedMicros(),
-                TreePMap.from(Maps.uniqueIndex(message.getOutcomesList(), FitOutcome::getFitId)));
+                TreePMap.from(Maps.uniqueIndex(message.getOutcomesList(), FitOutcome::getFitId)),
+                message.hasRegressorTable() ? new TableCodec().decodeTable(message.getRegressorTable()) : null);
     }
 
     private static void addTables(StateBuilder state, List<StoredTable> messages) {

@@ -290,7 +290,7 @@ public final class CatalogState {
     /** Returns whether a running search or an open transaction may read the block. */
     public boolean isPinned(RetiredBlock block) {
         return transactions.isPinned(block)
-                || searches.pinnedSnapshots().values().stream()
+                || searches.streamPinnedTables()
                         .anyMatch(table -> block.canBelongTo(table.id())
                                 && table.blocksById().containsKey(block.id()));
     }

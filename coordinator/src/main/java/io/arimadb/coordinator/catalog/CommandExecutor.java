@@ -206,7 +206,7 @@ final class CommandExecutor {
         Optional<Search> earlier = previous.findSearchOfRequest(owner, definition.getRequestId());
         if (earlier.isEmpty()) {
             TableSnapshot table = next.getTable(definition.getTableName(), definition.getTableId());
-            next.searches = next.searches.submitSearch(definition, table, record.getTimeMicros());
+            next.searches = next.searches.submitSearch(definition, table, previous::getTable, record.getTimeMicros());
         }
         result = earlier.map(Search::id).orElse(next.searches.lastSearchId());
     }

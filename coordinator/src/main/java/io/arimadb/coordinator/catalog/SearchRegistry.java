@@ -5,6 +5,8 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 import org.pcollections.PSortedMap;
@@ -55,6 +57,15 @@ record SearchRegistry(
         return search;
     }
 
+    /** Returns the source tables and the regressor tables of the running searches. */
+    Stream<TableSnapshot> streamPinnedTables() {
+        return Stream.concat(
+                pinnedSnapshots.values().stream(),
+                pinnedSnapshots.keySet().stream()
+                        .flatMap(searchId ->
+                                Stream.ofNullable(getSearch(searchId).regressorTable())));
+    }
+
     Optional<Search> findSearchOfFit(long fitId) {
         return Optional.ofNullable(idsByFirstFitId.floorEntry(fitId))
                 .map(entry -> getSearch(entry.getValue()))
@@ -65,10 +76,22 @@ record SearchRegistry(
         return Optional.ofNullable(idsByRequest.get(key)).map(this::getSearch);
     }
 
-    SearchRegistry submitSearch(SearchDefinition definition, TableSnapshot snapshot, long timeMicros) {
+    /** @param tableGetter returns the current table of a name, or throws */
+    SearchRegistry submitSearch(
+            SearchDefinition definition,
+            TableSnapshot snapshot,
+            Function<String, TableSnapshot> tableGetter,
+            long timeMicros) {
         checkQueueLimits(UserIdentity.ofOwner(definition));
+        String regressorTableName = definition.getArgumentsMap().get(Search.REGRESSOR_TABLE_OPTION);
         Search search = new Search(
-                lastSearchId + 1, lastFitId + 1, definition, snapshot.version(), timeMicros, TreePMap.empty());
+                lastSearchId + 1,
+                lastFitId + 1,
+                definition,
+                snapshot.version(),
+                timeMicros,
+                TreePMap.empty(),
+                regressorTableName == null ? null : tableGetter.apply(regressorTableName));
         return addSearch(search).pinSnapshot(search.id(), snapshot);
     }
 

@@ -41,7 +41,7 @@ final class ChunkBalancer {
     private final Set<Integer> buildingWorkerIds = ConcurrentHashMap.newKeySet();
     private long nextRoundNanos;
 
-    private record SeriesId(long tableId, int columnIndex) {}
+    private record SeriesId(long tableId, ChunkColumns columns) {}
 
     private record Series(TableSnapshot table, List<Chunk> chunks) {}
 
@@ -85,7 +85,7 @@ final class ChunkBalancer {
         List<Series> activeSeries = new ArrayList<>();
         synchronized (registry) {
             for (Chunk chunk : registry.getChunks()) {
-                SeriesId id = new SeriesId(chunk.id.getTableId(), chunk.id.getColumnIndex());
+                SeriesId id = new SeriesId(chunk.id.getTableId(), ChunkColumns.of(chunk.id));
                 if (chunk.useCount > 0 || chunk.isRecentlyAcquired) {
                     lastUseNanosBySeries.put(id, nanos);
                     chunk.isRecentlyAcquired = false;

@@ -48,15 +48,20 @@ public final class ChunkRegistry implements AutoCloseable {
         maxIdleBytes = budget.getMaxShareBytes() / 4;
     }
 
+    /** As {@link #acquireChunks(TableSnapshot, ChunkColumns, List)} for one column. */
+    public List<Chunk> acquireChunks(TableSnapshot snapshot, int columnIndex, List<CountedInterval> intervals) {
+        return acquireChunks(snapshot, new ChunkColumns(columnIndex, null), intervals);
+    }
+
     /** Returns a chunk with the snapshot's rows for each interval, built or not, and keeps them until released. */
     public synchronized List<Chunk> acquireChunks(
-            TableSnapshot snapshot, int columnIndex, List<CountedInterval> intervals) {
+            TableSnapshot snapshot, ChunkColumns columns, List<CountedInterval> intervals) {
         TableSnapshot current = getCurrentTables().getOrDefault(snapshot.id(), snapshot);
         Changes untilSnapshot = new Changes(snapshot);
         Changes untilNow = new Changes(current);
         List<Chunk> acquired = new ArrayList<>();
         for (CountedInterval interval : intervals) {
-            Position position = new Position(snapshot.id(), columnIndex, interval.range());
+            Position position = new Position(snapshot.id(), columns, interval.range());
             Chunk chunk = chunks.get(position).stream()
                     .filter(candidate -> candidate.id.getVersion() <= snapshot.version()
                             ? untilSnapshot.isUnchanged(candidate.interval, candidate.validVersion)
@@ -157,11 +162,11 @@ public final class ChunkRegistry implements AutoCloseable {
 
     private ChunkId createChunkId(Position position, long version) {
         CatalogPosition namedAt = catalog.getLocalState().getLineage().position();
-        return ChunkId.newBuilder()
+        return position.columns
+                .createId()
                 .setIncarnation(namedAt.getIncarnation())
                 .setLogIndex(namedAt.getLogIndex())
                 .setTableId(position.tableId)
-                .setColumnIndex(position.columnIndex)
                 .setInterval(BlockMessages.toMessage(position.interval))
                 .setVersion(version)
                 .build();
@@ -215,9 +220,9 @@ public final class ChunkRegistry implements AutoCloseable {
                 .forEach(workerId -> removedIds.put(workerId, chunk.id));
     }
 
-    private record Position(long tableId, int columnIndex, KeyRange interval) {
+    private record Position(long tableId, ChunkColumns columns, KeyRange interval) {
         static Position of(ChunkId id) {
-            return new Position(id.getTableId(), id.getColumnIndex(), BlockMessages.fromMessage(id.getInterval()));
+            return new Position(id.getTableId(), ChunkColumns.of(id), BlockMessages.fromMessage(id.getInterval()));
         }
     }
 

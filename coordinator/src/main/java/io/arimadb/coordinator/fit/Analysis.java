@@ -16,6 +16,7 @@ import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.Transform;
 import io.arimadb.model.diagnostics.Correlogram;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Backtest;
@@ -28,7 +29,11 @@ import io.arimadb.model.plan.ScheduleCache;
 import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.regression.ErrorSeries;
+import io.arimadb.model.regression.RegressionSeries;
+import io.arimadb.model.regression.TimedErrors;
 import io.arimadb.model.search.FitResult;
+import io.arimadb.model.series.ChunkTask;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.BlockReservation;
@@ -36,10 +41,14 @@ import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.search.StoredFits;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One analysis call on the leader. It reads the caller's snapshot and changes nothing, so it can be repeated. */
 final class Analysis {
@@ -50,6 +59,7 @@ final class Analysis {
     private final Order order;
     private final SeriesSource seriesSource;
     private final Duration waitTimeout;
+    private final @Nullable TableSnapshot regressorTable;
 
     Analysis(AnalysisRequest request, SeriesSource seriesSource, Duration waitTimeout) {
         this.request = request;
@@ -57,6 +67,7 @@ final class Analysis {
         this.waitTimeout = waitTimeout;
         selection = SearchDefinitions.toRequest(request.getSeries());
         order = Order.parse(selection.orders());
+        regressorTable = request.hasRegressorTable() ? new TableCodec().decodeTable(request.getRegressorTable()) : null;
     }
 
     UserIdentity getOwner() {
@@ -67,7 +78,11 @@ final class Analysis {
         // An open transaction keeps the table's blocks through a concurrent compaction or DROP.
         long transactionId = LoggedTransactions.begin(
                 catalog,
-                CatalogCommands.beginTransaction(List.of(request.getSeries().getTableId())));
+                CatalogCommands.beginTransaction(Stream.concat(
+                                Stream.of(request.getSeries().getTableId()),
+                                Stream.ofNullable(regressorTable).map(TableSnapshot::id))
+                        .distinct()
+                        .toList()));
         try {
             TableSnapshot table = resolveSnapshot(catalog.getLocalState());
             // Opening a series waits for memory, so no other may be open meanwhile.
@@ -94,13 +109,18 @@ final class Analysis {
         TableSnapshot table = state.findTable(requested.name())
                 .filter(current -> current.id() == requested.id() && current.version() == requested.version())
                 .orElse(requested);
+        checkBlocksExist(table, state);
+        Optional.ofNullable(regressorTable).ifPresent(regressors -> checkBlocksExist(regressors, state));
+        return table;
+    }
+
+    private static void checkBlocksExist(TableSnapshot table, CatalogState state) {
         if (!table.blocksById().keySet().stream().allMatch(state.getAllReplicas()::containsKey)) {
             throw new ArimadbException(
                     ErrorCode.SERIALIZATION_FAILURE,
                     "blocks of the statement's snapshot of table \"%s\" have been deleted; repeat the statement"
                             .formatted(table.name()));
         }
-        return table;
     }
 
     private AnalysisResponse analyzeSeries(
@@ -108,6 +128,11 @@ final class Analysis {
             TableSeries series,
             long fittedRowCount,
             Function<BlockReservation, BlockTarget> blockReserver) {
+        long testedRowCount = (long) request.getBacktest().getOriginCount()
+                * request.getBacktest().getHorizon().getStepCount();
+        series.findRegression()
+                .ifPresent(regression -> regression.checkReadings(
+                        request.hasBacktest() ? fittedRowCount + testedRowCount : Long.MAX_VALUE));
         AnalysisResponse response = switch (request.getKindCase()) {
             case FORECAST -> callWithFilterMemory(series, series.getRowCount(), () -> computeForecast(table, series));
             case BACKTEST ->
@@ -137,7 +162,7 @@ final class Analysis {
     private AnalysisResponse computeForecast(TableSnapshot table, TableSeries series) {
         Forecaster.PooledForecast forecast = Forecaster.forecastFromEnd(
                 getFit().getForecastModel(),
-                series,
+                getModeledSeries(series),
                 request.getForecast().getStepCount(),
                 request.getForecast().getLevel());
         return AnalysisResults.toResponse(
@@ -157,9 +182,14 @@ final class Analysis {
                 options.getOriginCount(),
                 options.getHorizon().getLevel(),
                 options.getNaivePeriod());
+        Optional<RegressionSeries> regression = series.findRegression();
         return backtest.run(
                 getFit().getForecastModel(),
-                series,
+                getModeledSeries(series),
+                regression
+                        .<TimedSeries>map(rows -> TimedErrors.ofReadings(series, rows))
+                        .orElse(series),
+                regression.map(rows -> rows.spec().transform()).orElse(Transform.NONE),
                 fittedRowCount,
                 OptionalLong.of(getLastTime()),
                 VarianceMode.valueOf(options.getVarianceMode()));
@@ -180,7 +210,7 @@ final class Analysis {
     private List<CorrelogramLag> computeCorrelogram(TableSeries series) {
         int maxLag = request.getCorrelogramMaxLag();
         return request.hasFit()
-                ? Correlogram.ofResiduals(getFit().model(), series, getMethod(), maxLag)
+                ? Correlogram.ofResiduals(getFit().model(), getModeledSeries(series), getMethod(), maxLag)
                 : Correlogram.ofSeries((TimedSeries) series, order, maxLag);
     }
 
@@ -193,16 +223,27 @@ final class Analysis {
         }
         FittedModel model = getFit().model();
         TableSeries rows = series.hasGaps() ? series.markGaps(Forecaster.getPeriod(model)) : series;
+        Optional<ErrorSeries> errors = rows.findRegression().map(regression -> regression.getErrors(model));
+        UnaryOperator<ChunkTask> wrapper =
+                task -> errors.map(modeled -> modeled.wrapTask(task)).orElse(task);
         AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
         if (series.hasGaps() || getMethod() != FitOptions.Method.CSS) {
             GapResiduals task =
                     GapResiduals.createTask(model, rows.getRowCount()).withMethod(getMethod());
-            return response.addAllBlocks(rows.writeOutputs(task, List.of(), targetSupplier))
+            return response.addAllBlocks(rows.writeOutputs(wrapper.apply(task), List.of(), targetSupplier))
                     .build();
         }
-        ResidualPlan plan = ResidualPlan.prepare(series, order, model.coefficients());
-        return response.addAllBlocks(rows.writeOutputs(plan.task(), plan.chunkInputs(), targetSupplier))
+        ResidualPlan plan =
+                ResidualPlan.prepare(errors.isPresent() ? errors.get() : series, order, model.coefficients());
+        return response.addAllBlocks(rows.writeOutputs(wrapper.apply(plan.task()), plan.chunkInputs(), targetSupplier))
                 .build();
+    }
+
+    /** Returns the errors of the fit's regression, or {@code series} if it has none. */
+    private TimedSeries getModeledSeries(TableSeries series) {
+        return series.findRegression()
+                .<TimedSeries>map(regression -> TimedErrors.of(series, regression, getFit().model()))
+                .orElse(series);
     }
 
     private FitOptions.Method getMethod() {
@@ -218,7 +259,7 @@ final class Analysis {
         SeriesDescriptor key = selection.series().withLastTime(lastTime).withOnGap(getOnGap());
         TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
         return seriesSource.open(new SeriesRequest(
-                table, key, modelGrid, !request.hasMaxDefectCount(), getOwner(), waitTimeout, _ -> {}));
+                table, key, modelGrid, !request.hasMaxDefectCount(), getOwner(), waitTimeout, _ -> {}, regressorTable));
     }
 
     /** A fit's gap policy is for its estimation. In release 0.1.0, 'ignore' meant what 'consecutive' means now. */

@@ -121,6 +121,7 @@ public final class CatalogFitService implements FitService {
         Search search = Optional.ofNullable(request.requestId())
                 .flatMap(requestId -> state.findSearchOfRequest(request.owner(), requestId))
                 .orElseGet(() -> {
+                    SearchDefinitions.checkRegressorTable(request, state);
                     long searchId = catalog.execute(CatalogCommands.submitSearch(
                             SearchDefinitions.createDefinition(request, state.getTable(request.tableName()))));
                     return catalog.getLocalState().getSearch(searchId);
@@ -351,16 +352,21 @@ public final class CatalogFitService implements FitService {
                         .clearOrders()
                         .addOrders(fit.order().toString());
 
-        return AnalysisRequest.newBuilder()
+        AnalysisRequest.Builder request = AnalysisRequest.newBuilder()
                 .setTable(new TableCodec().encodeTable(table))
                 .setSeries(series)
                 .setFit(StoredFits.toMessage(requireNonNull(fit.result())));
+        fit.request()
+                .options()
+                .findValue(SearchOptions.REGRESSOR_TABLE)
+                .ifPresent(name -> request.setRegressorTable(new TableCodec().encodeTable(tableReader.apply(name))));
+        return request;
     }
 
     /** The schedule of a model keeps its zone, which releases up to 0.5.2 inferred. */
     private static SearchRequest getModelRequest(FitRow fit) {
         Schedule schedule = requireNonNull(fit.result()).rows().schedule();
-        return schedule == null
+        return schedule == null || fit.request().regression() != null
                 ? fit.request()
                 : fit.request()
                         .withArgument(SearchOptions.TIME_ZONE, schedule.grid().getZone());

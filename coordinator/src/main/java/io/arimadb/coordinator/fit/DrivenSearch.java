@@ -84,7 +84,8 @@ final class DrivenSearch {
         RunningFit.groupBySeries(search, search.getRunningFitIds()).forEach((seriesKey, fits) -> {
             FitGroup group = new FitGroup(fits, request.createFitter(), outcome -> addOutcomes(List.of(outcome)));
             Function<Consumer<SeriesPhase>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
-                    SearchDefinitions.toSeriesRequest(request, snapshot, seriesKey, waitTimeout, phaseListener),
+                    SearchDefinitions.toSeriesRequest(request, snapshot, seriesKey, waitTimeout, phaseListener)
+                            .withRegressorTable(search.regressorTable()),
                     priority);
             groups.add(group);
             threads.add(Thread.startVirtualThread(() -> group.runFits(seriesOpener)));

@@ -23,7 +23,7 @@ public record Forecast(
         return schedule == null ? grid.getKeyAfter(lastKey, step.step()) : schedule.getKeyAfter(lastKey, step.step());
     }
 
-    Forecast withSteps(List<ForecastStep> newSteps) {
+    public Forecast withSteps(List<ForecastStep> newSteps) {
         return new Forecast(timeColumnType, lastKey, grid, schedule, newSteps);
     }
 }

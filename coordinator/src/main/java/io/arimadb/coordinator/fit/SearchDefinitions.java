@@ -5,9 +5,11 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesPhase;
+import io.arimadb.coordinator.layout.RegressorTables;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.coordinator.option.OptionValues;
@@ -17,9 +19,11 @@ import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.storage.ColumnType;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Converts between a search as the client submits it and as the catalog stores it. */
@@ -30,6 +34,7 @@ final class SearchDefinitions {
     static SearchDefinition createDefinition(SearchRequest request, TableSnapshot table) {
         SeriesRequest.checkSingleSeries(table);
         checkValueColumn(table, request.valueColumn());
+        checkSourceRegressors(table, request);
         return encodeRequest(request)
                 .addAllResolvedOnGap(Lists.transform(
                         OrderList.parse(request.orders()),
@@ -41,6 +46,16 @@ final class SearchDefinitions {
                 .setTableId(table.id())
                 .setTimeTypeCode(table.schema().getTimeColumn().type().getCode())
                 .build();
+    }
+
+    static void checkRegressorTable(SearchRequest request, CatalogState state) {
+        if (request.regression() instanceof RegressionSpec spec && spec.tableName() instanceof String name) {
+            RegressorTables.checkSchema(
+                    name,
+                    state.getTable(name).schema(),
+                    spec.columnNames(),
+                    state.getTable(request.tableName()).schema().getTimeColumn().type());
+        }
     }
 
     static boolean matchesRequest(SearchDefinition definition, SearchRequest request) {
@@ -89,6 +104,21 @@ final class SearchDefinitions {
             throw new ArimadbException(
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     "value column \"%s\" is the time column of table \"%s\"".formatted(columnName, table.name()));
+        }
+    }
+
+    private static void checkSourceRegressors(TableSnapshot table, SearchRequest request) {
+        RegressionSpec regression = request.regression();
+        List<String> names = regression == null ? List.of() : regression.listSourceColumnNames();
+        var _ = RegressorTables.findColumnIndexes(table.name(), table.schema(), names);
+        if (names.contains(request.valueColumn())
+                || names.contains(table.schema().getTimeColumn().name())) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "regressors must not include the value column \"%s\" or the time column \"%s\""
+                            .formatted(
+                                    request.valueColumn(),
+                                    table.schema().getTimeColumn().name()));
         }
     }
 

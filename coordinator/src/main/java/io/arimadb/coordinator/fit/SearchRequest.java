@@ -8,6 +8,7 @@ import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.grid.GridOptions;
+import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.search.OrderFitter;
 import io.arimadb.storage.TimeRange;
 import java.time.ZoneId;
@@ -30,7 +31,12 @@ public record SearchRequest(
                                 options.findValue(SearchOptions.TIME_TO).orElse(Long.MAX_VALUE)),
                         options.getValue(SearchOptions.ON_DUPLICATE),
                         options.findValue(SearchOptions.ON_GAP).orElse(null))
-                .withGrid(getGridOptions());
+                .withGrid(getGridOptions())
+                .withRegression(regression());
+    }
+
+    public @Nullable RegressionSpec regression() {
+        return options.getRegression();
     }
 
     public FitOptions fitOptions() {

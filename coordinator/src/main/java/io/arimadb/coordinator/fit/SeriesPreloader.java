@@ -118,6 +118,9 @@ final class SeriesPreloader implements AutoCloseable {
                 .takeWhile(search -> search.submittedMicros() >= minMicros)
                 .filter(search ->
                         search.isFinished() && findTable(state, search).isPresent())
+                // A regression's summaries depend on its coefficients, and so on all rows.
+                .filter(search ->
+                        SearchDefinitions.toRequest(search.definition()).regression() == null)
                 .forEach(search -> searches.putIfAbsent(ColumnId.ofSearch(search), search));
         return searches;
     }

@@ -32,7 +32,7 @@ final class WorkerFits extends FitExecution {
 
     /** Returns whether a search with {@code request} on {@code table} is one task. */
     static boolean isOneTask(SearchRequest request, TableSnapshot table, ShortSearchRunner runner) {
-        return runner.isShort(table);
+        return runner.isShort(table) && request.regression() == null;
     }
 
     /** Returns an outcome for every unfinished fit. */

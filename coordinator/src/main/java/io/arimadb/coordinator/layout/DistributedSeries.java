@@ -13,6 +13,7 @@ import io.arimadb.coordinator.pass.ReducedPass;
 import io.arimadb.coordinator.pass.SegmentedPass;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.plan.SeriesPlan;
+import io.arimadb.model.regression.RegressionSeries;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.SeriesRows;
@@ -48,7 +49,8 @@ final class DistributedSeries implements TableSeries {
             SeriesMemory memory,
             int workerCount,
             int coreCount,
-            Supplier<int[]> defaultChunkRowCounts) {}
+            Supplier<int[]> defaultChunkRowCounts,
+            Function<TableSeries, Optional<RegressionSeries>> regressionFinder) {}
 
     private DistributedSeries(
             SeriesAssembler assembler,
@@ -165,6 +167,11 @@ final class DistributedSeries implements TableSeries {
     @Override
     public int reserveThreads(int maxCount, long bytesPerThread) {
         return shared.memory.reserveThreads(maxCount, bytesPerThread);
+    }
+
+    @Override
+    public Optional<RegressionSeries> findRegression() {
+        return shared.regressionFinder.apply(this);
     }
 
     @Override

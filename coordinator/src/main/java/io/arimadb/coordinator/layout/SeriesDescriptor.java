@@ -9,7 +9,11 @@ import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.grid.GridOptions;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.regression.RegressionSpec;
+import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TimeRange;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param onGap null for the default, which {@link #resolveFor} chooses
  * @param fill the rows that the gaps get, which {@link #resolveFor} takes from the policy and an order
+ * @param regression gives the series the columns of a {@link RegressionSeries}
  */
 public record SeriesDescriptor(
         String tableName,
@@ -26,11 +31,12 @@ public record SeriesDescriptor(
         OnDuplicate onDuplicate,
         @Nullable OnGap onGap,
         GapFill fill,
-        GridOptions grid) {
+        GridOptions grid,
+        @Nullable RegressionSpec regression) {
 
     public SeriesDescriptor(
             String tableName, String valueColumn, TimeRange timeRange, OnDuplicate onDuplicate, @Nullable OnGap onGap) {
-        this(tableName, valueColumn, timeRange, onDuplicate, onGap, GapFill.NONE, GridOptions.NONE);
+        this(tableName, valueColumn, timeRange, onDuplicate, onGap, GapFill.NONE, GridOptions.NONE, null);
     }
 
     /** Names a whole column with the default options. */
@@ -42,21 +48,31 @@ public record SeriesDescriptor(
     public SeriesDescriptor resolveFor(Order order) {
         OnGap policy = requireNonNullElse(onGap, OnGap.DEFAULT);
         return new SeriesDescriptor(
-                tableName, valueColumn, timeRange, onDuplicate, policy, GapFill.of(policy, order), grid);
+                tableName, valueColumn, timeRange, onDuplicate, policy, GapFill.of(policy, order), grid, regression);
     }
 
     /** A policy that fills gaps also needs {@link #resolveFor}. */
     public SeriesDescriptor withOnGap(OnGap policy) {
-        return new SeriesDescriptor(tableName, valueColumn, timeRange, onDuplicate, policy, GapFill.NONE, grid);
+        return new SeriesDescriptor(
+                tableName, valueColumn, timeRange, onDuplicate, policy, GapFill.NONE, grid, regression);
     }
 
     public SeriesDescriptor withGrid(GridOptions value) {
-        return new SeriesDescriptor(tableName, valueColumn, timeRange, onDuplicate, onGap, fill, value);
+        return new SeriesDescriptor(tableName, valueColumn, timeRange, onDuplicate, onGap, fill, value, regression);
+    }
+
+    public SeriesDescriptor withRegression(@Nullable RegressionSpec value) {
+        return new SeriesDescriptor(tableName, valueColumn, timeRange, onDuplicate, onGap, fill, grid, value);
+    }
+
+    /** Returns the clock of times of {@code timeType}. */
+    public ZoneId getZone(ColumnType timeType) {
+        return timeType == ColumnType.TIMESTAMPTZ ? grid.getZoneOrUtc() : ZoneOffset.UTC;
     }
 
     public SeriesDescriptor withLastTime(long lastTime) {
         return new SeriesDescriptor(
-                tableName, valueColumn, timeRange.withLastTime(lastTime), onDuplicate, onGap, fill, grid);
+                tableName, valueColumn, timeRange.withLastTime(lastTime), onDuplicate, onGap, fill, grid, regression);
     }
 
     /** The gap policy must be resolved. */

@@ -128,9 +128,13 @@ final class SeriesMemory implements AutoCloseable {
     /** Holds the working memory of at least 1 and at most {@code maxCount} threads until the close, and returns their count. */
     int reserveThreads(int maxCount, long bytesPerThread) {
         int threadCount = Math.clamp(getMaxStepBytes() / Math.max(1, bytesPerThread) / THREAD_FACTOR, 1, maxCount);
-        long byteCount = THREAD_FACTOR * threadCount * bytesPerThread;
-        waitForStatisticBytes(holdStatistic(new Object(), byteCount), byteCount);
+        holdBytes(THREAD_FACTOR * threadCount * bytesPerThread);
         return threadCount;
+    }
+
+    /** Holds {@code byteCount} until the close. */
+    void holdBytes(long byteCount) {
+        waitForStatisticBytes(holdStatistic(new Object(), byteCount), byteCount);
     }
 
     /** Evicts the statistics of the series that can no longer be opened. */

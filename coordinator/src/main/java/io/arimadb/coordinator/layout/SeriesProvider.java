@@ -20,6 +20,8 @@ import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassRunner;
+import io.arimadb.model.regression.RegressionSeries;
+import io.arimadb.model.regression.RegressorTable;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.chunk.ChunkLimits;
 import io.arimadb.storage.KeyRangeSet;
@@ -28,6 +30,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
@@ -135,8 +138,9 @@ public final class SeriesProvider implements SeriesSource {
         memory.waitForAdmission(rowCount, intervals.size(), unmetDemand);
         Collection<WorkerStatus> workers =
                 cluster.getScheduler().callWithRetries(context.getRetryPolicy(), this::getLiveWorkers);
+        RegressorTable regressors = RegressorTables.readTable(cluster, context, memory, request);
         maintenance.awaitInventory(request.snapshot().id());
-        List<Chunk> chunks = registry.acquireChunks(request.snapshot(), request.valueColumnIndex(), intervals);
+        List<Chunk> chunks = registry.acquireChunks(request.snapshot(), request.getChunkColumns(), intervals);
         Runnable closeAction = sortedRanges.openSeries();
         try {
             context.startPhase(SeriesPhase.Step.REDISTRIBUTING);
@@ -155,7 +159,9 @@ public final class SeriesProvider implements SeriesSource {
                                 memory,
                                 workers.size(),
                                 countCores(workers),
-                                () -> defaultRowCounts.get(() -> countDefaultChunkRows(context, assembler, sequence)));
+                                () -> defaultRowCounts.get(() -> countDefaultChunkRows(context, assembler, sequence)),
+                                series -> Optional.ofNullable(request.key().regression())
+                                        .map(spec -> RegressionSeries.of(series, series.getPlan(), spec, regressors)));
                     },
                     () -> {
                         registry.releaseChunks(chunks);

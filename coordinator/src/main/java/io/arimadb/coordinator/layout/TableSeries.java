@@ -3,7 +3,7 @@ package io.arimadb.coordinator.layout;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.pass.PassReport;
-import io.arimadb.model.plan.TimedSeries;
+import io.arimadb.model.regression.RegressionSource;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.rpc.proto.BlockTarget;
@@ -15,7 +15,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A series that was read from a table snapshot. Its rows are those that the estimator sees. It holds resources until it is closed. */
-public interface TableSeries extends ChunkedSeries, TimedSeries, AutoCloseable {
+public interface TableSeries extends ChunkedSeries, RegressionSource, AutoCloseable {
     /**
      * Returns a handle for one thread's fits, which reports their passes. A pass waits briefly for a task from every
      * open handle, so create all handles before the fits start, and close each as soon as its last fit ends.

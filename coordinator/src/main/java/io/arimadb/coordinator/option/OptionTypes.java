@@ -9,10 +9,13 @@ import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.TextValues;
 import io.arimadb.expression.type.TimeZones;
 import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.regression.FourierTerms;
 import io.arimadb.storage.ColumnType;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -35,6 +38,23 @@ public final class OptionTypes {
             zone -> zone.equals(ZoneId.of("UTC")) ? ZoneOffset.UTC.getId() : zone.getId(),
             ZoneId::of,
             (zone, timeType) -> timeType == ColumnType.TIMESTAMPTZ ? TimeGrid.formatZone(zone) : null);
+
+    /** Distinct names, in the text form of an array. */
+    static final OptionType<List<String>> NAMES = new OptionType<>(
+            PgType.TEXT_ARRAY,
+            "NAME,...",
+            (name, text, _) -> parseNames(name, text),
+            names -> PgType.TEXT_ARRAY.formatText(names, ZoneOffset.UTC),
+            text -> parseNames("a stored list", text),
+            (names, _) -> names);
+
+    static final OptionType<FourierTerms> FOURIER = new OptionType<>(
+            PgType.TEXT,
+            "PERIOD:HARMONICS;...",
+            (_, text, _) -> FourierTerms.parse(text),
+            FourierTerms::toString,
+            FourierTerms::parse,
+            (terms, _) -> terms.toString());
 
     private OptionTypes() {}
 
@@ -104,6 +124,25 @@ public final class OptionTypes {
                 Object::toString,
                 Long::valueOf,
                 (key, timeType) -> timeType.formatKey(key));
+    }
+
+    private static List<String> parseNames(String name, String text) {
+        List<?> elements = describeFailure(
+                name + " must be an array of names", () -> (List<?>) PgType.TEXT_ARRAY.parseText(text, ZoneOffset.UTC));
+        Set<String> names = new LinkedHashSet<>();
+        for (Object element : elements) {
+            if (!(element instanceof String elementName && names.add(elementName))) {
+                throw new ArimadbException(
+                        ErrorCode.INVALID_PARAMETER_VALUE,
+                        "%s must have distinct names, but it has %s"
+                                .formatted(
+                                        name,
+                                        element == null
+                                                ? "NULL"
+                                                : TextValues.quoteForMessage(element.toString()) + " twice"));
+            }
+        }
+        return List.copyOf(names);
     }
 
     private static <T> T describeFailure(String requirement, Supplier<T> parser) {

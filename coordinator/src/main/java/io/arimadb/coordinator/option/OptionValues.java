@@ -4,11 +4,18 @@ import static io.arimadb.coordinator.option.SearchOptions.TIME_FROM;
 import static io.arimadb.coordinator.option.SearchOptions.TIME_TO;
 import static io.arimadb.coordinator.option.SearchOptions.TIME_ZONE;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.Transform;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.regression.FourierTerms;
+import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.storage.ColumnType;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +51,23 @@ public record OptionValues(ImmutableMap<String, String> arguments, ImmutableMap<
                     "time_from %s is after time_to %s"
                             .formatted(texts.get(TIME_FROM.name()), texts.get(TIME_TO.name())));
         }
+        values.checkRegression();
         return values;
+    }
+
+    /** Returns null unless the options name regressors, Fourier terms or a transform. */
+    public @Nullable RegressionSpec getRegression() {
+        RegressionSpec spec = new RegressionSpec(
+                getValue(SearchOptions.TRANSFORM),
+                findValue(SearchOptions.REGRESSORS).orElse(List.of()),
+                findValue(SearchOptions.REGRESSOR_TABLE).orElse(null),
+                findValue(SearchOptions.FOURIER).orElse(FourierTerms.NONE),
+                findValue(SearchOptions.REGRESSION).orElse(RegressionSpec.Method.JOINT));
+        return spec.transform() == Transform.NONE
+                        && spec.columnNames().isEmpty()
+                        && spec.fourier().seasons().isEmpty()
+                ? null
+                : spec;
     }
 
     public <T> Optional<T> findValue(SearchOption<T> option) {
@@ -88,5 +111,16 @@ public record OptionValues(ImmutableMap<String, String> arguments, ImmutableMap<
         return SearchOptions.ALL.stream()
                 .filter(option -> hasArgument(option) || other.hasArgument(option))
                 .allMatch(option -> findValue(option).equals(other.findValue(option)));
+    }
+
+    private void checkRegression() {
+        OnGap onGap = findValue(SearchOptions.ON_GAP).orElse(OnGap.DEFAULT);
+        if (getRegression() != null
+                && EnumSet.of(OnGap.DRAW, OnGap.INTERPOLATE, OnGap.BRIDGE).contains(onGap)) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "on_gap => '%s' cannot be combined with regressors, fourier or transform; use the default, 'likelihood'"
+                            .formatted(Ascii.toLowerCase(onGap.name())));
+        }
     }
 }

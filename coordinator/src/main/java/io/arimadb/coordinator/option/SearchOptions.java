@@ -6,13 +6,18 @@ import static io.arimadb.coordinator.option.OptionTypes.createTime;
 
 import com.google.common.collect.ImmutableList;
 import io.arimadb.common.Priority;
+import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.option.SearchOption.Scope;
 import io.arimadb.model.FitOptions.InitialValues;
 import io.arimadb.model.FitOptions.Method;
+import io.arimadb.model.Transform;
 import io.arimadb.model.grid.TimeInterval;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.regression.FourierTerms;
+import io.arimadb.model.regression.RegressionSpec;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -95,6 +100,37 @@ public final class SearchOptions {
             .withDefault(Priority.INTERACTIVE)
             .withLegacyValue(Priority.INTERACTIVE);
 
+    public static final SearchOption<List<String>> REGRESSORS = new SearchOption<>(
+            "regressors",
+            OptionTypes.NAMES,
+            Scope.SEARCH,
+            "The columns of a regression whose errors follow the order.");
+
+    public static final SearchOption<String> REGRESSOR_TABLE = new SearchOption<>(
+            Search.REGRESSOR_TABLE_OPTION,
+            createText(256),
+            Scope.SEARCH,
+            "A small table with those columns, matched by time. Default: the series' table.");
+
+    public static final SearchOption<FourierTerms> FOURIER = new SearchOption<>(
+            "fourier",
+            OptionTypes.FOURIER,
+            Scope.SEARCH,
+            "Adds sines and cosines of the local time as regressors, such as '48:12; 336:27'.");
+
+    public static final SearchOption<Transform> TRANSFORM = new SearchOption<>(
+                    "transform",
+                    createEnum(Transform.class),
+                    Scope.SEARCH,
+                    "log models the logarithm of the values. Default: none.")
+            .withLegacyValue(Transform.NONE);
+
+    public static final SearchOption<RegressionSpec.Method> REGRESSION = new SearchOption<>(
+            "regression",
+            createEnum(RegressionSpec.Method.class),
+            Scope.SEARCH,
+            "least_squares estimates the regressors' coefficients before the others. Default: joint.");
+
     /** Add new options at the end: this is the order of positional arguments and of columns. */
     public static final ImmutableList<SearchOption<?>> ALL = ImmutableList.of(
             INCLUDE_MEAN,
@@ -108,7 +144,12 @@ public final class SearchOptions {
             TIME_ZONE,
             TIME_INTERVAL,
             TIME_ORIGIN,
-            PRIORITY);
+            PRIORITY,
+            REGRESSORS,
+            REGRESSOR_TABLE,
+            FOURIER,
+            TRANSFORM,
+            REGRESSION);
 
     private SearchOptions() {}
 }

@@ -5,6 +5,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.Transform;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.plan.TimedSeries;
 import java.util.Arrays;
@@ -47,11 +48,28 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
             long fittedRowCount,
             OptionalLong rangeEndKey,
             VarianceMode varianceMode) {
+        return run(model, series, series, Transform.NONE, fittedRowCount, rangeEndKey, varianceMode);
+    }
+
+    /**
+     * As above for a model of {@code series}, which is {@code transform} of {@code readings} less the known effect of regressors. The
+     * errors are those of the readings.
+     */
+    public BacktestResult run(
+            FittedModel model,
+            TimedSeries series,
+            TimedSeries readings,
+            Transform transform,
+            long fittedRowCount,
+            OptionalLong rangeEndKey,
+            VarianceMode varianceMode) {
         int period = resolveNaivePeriod(model.order());
         Arguments.checkRowCount("the naive forecast", fittedRowCount, period);
         GridReader reader = new GridReader(series, fittedRowCount);
         long skippedCount = rangeEndKey.isPresent() ? reader.skipMissingUntil(rangeEndKey.getAsLong()) : 0;
         checkTestedRowCount(reader.countRemaining());
+        GridReader readingReader = new GridReader(readings, fittedRowCount);
+        rangeEndKey.ifPresent(readingReader::skipMissingUntil);
         ModelEquation equation = ModelEquation.of(model);
         ForecastOrigin start = ForecastOrigin.read(model, series, fittedRowCount);
         SegmentFilter filter = start.filter();
@@ -71,7 +89,7 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
                 stepCount > ResidualWindow.MAX_ALL_PHASES_STEP ? 1 : MIN_VARIANCE_UPDATE_INTERVAL,
                 testedCount * residuals.estimateOperationCount(stepCount) / VARIANCE_OPERATION_COUNT);
         NaiveForecast naive = new NaiveForecast(period);
-        naive.consumeValues(RecentReadings.read(series, fittedRowCount, NAIVE_HISTORY_SEASONS * period, period)
+        naive.consumeValues(RecentReadings.read(readings, fittedRowCount, NAIVE_HISTORY_SEASONS * period, period)
                 .values());
         naive.skipValues(skippedCount);
         double[] variances = equation.computeInnovationVariances(stepCount);
@@ -82,8 +100,10 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
         int batchLength = BATCH_ROW_COUNT / stepCount * stepCount;
         for (int offset = 0; offset < testedCount; offset += batchLength) {
             double[] values = reader.readValues(Math.min(batchLength, testedCount - offset));
+            double[] readingValues = readings.equals(series) ? values : readingReader.readValues(values.length);
             for (int origin = 0; origin < values.length; origin += stepCount) {
                 double[] actual = Arrays.copyOfRange(values, origin, origin + stepCount);
+                double[] actualReadings = Arrays.copyOfRange(readingValues, origin, origin + stepCount);
                 if (varianceMode == VarianceMode.RECENT && residuals.getResidualCount() >= nextUpdateCount) {
                     recentVariance = residuals.estimateVariance(stepCount, updateInterval <= stepCount);
                     nextUpdateCount = residuals.getResidualCount() + updateInterval;
@@ -92,15 +112,16 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
                 FilteredState state = filter.getState(stepCount);
                 double[] forecasts = state.predictValues(equation, stepCount);
                 for (int step = 0; step < stepCount; step++) {
-                    modelAccuracy.addForecast(forecasts[step], actual[step]);
-                    naiveAccuracy.addForecast(naive.predictValue(step), actual[step]);
+                    double effect = transform.apply(actualReadings[step]) - actual[step];
+                    modelAccuracy.addForecast(transform.invert(forecasts[step] + effect), actualReadings[step]);
+                    naiveAccuracy.addForecast(naive.predictValue(step), actualReadings[step]);
                     double variance = (variances[step] + state.gapVariances()[step]) * model.getResidualVariance();
                     double halfWidth =
                             quantile * Math.sqrt(variance) * recentVariance.getWidthFactor(step + 1, quantile);
                     coveredCount += Math.abs(forecasts[step] - actual[step]) <= halfWidth ? 1 : 0;
                     residuals.addResidual(actual[step], filter.consumeValue(actual[step]));
                 }
-                naive.consumeValues(actual);
+                naive.consumeValues(actualReadings);
             }
         }
         int readingCount = modelAccuracy.getCount();

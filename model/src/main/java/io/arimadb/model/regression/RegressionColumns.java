@@ -24,7 +24,8 @@ public final class RegressionColumns {
         return new SeriesRows(columns, rows.mask());
     }
 
-    private static double[] matchValues(Readings column, long[] keys) {
+    /** Returns the value of {@code column} at each of the ascending {@code keys}. */
+    public static double[] matchValues(Readings column, long[] keys) {
         double[] values = new double[keys.length];
         for (int row = 0, start = 0; row < keys.length; row++) {
             if (row > 0 && keys[row] == keys[row - 1]) {

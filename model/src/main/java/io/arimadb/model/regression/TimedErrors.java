@@ -1,11 +1,35 @@
 package io.arimadb.model.regression;
 
 import io.arimadb.model.FittedModel;
+import io.arimadb.model.Transform;
 import io.arimadb.model.plan.SeriesPlan;
 import io.arimadb.model.plan.TimedSeries;
+import io.arimadb.model.series.ChunkedSeries;
+import java.util.function.Function;
 
-/** The series that the ARIMA part of {@code model} describes, for its forecasts and diagnostics. {@code regression} has the rows of {@code source}. */
-public record TimedErrors(TimedSeries source, RegressionSeries regression, FittedModel model) implements TimedSeries {
+/** The errors of a regression with their times, for forecasts and diagnostics. {@code converter} takes any view of {@code source}. */
+public record TimedErrors(TimedSeries source, Function<ChunkedSeries, ErrorSeries> converter) implements TimedSeries {
+    /** Returns the series that the ARIMA part of {@code model} describes. {@code regression} has the rows of {@code source}. */
+    public static TimedErrors of(TimedSeries source, RegressionSeries regression, FittedModel model) {
+        return new TimedErrors(source, rows -> regression.withRows(rows).getErrors(model));
+    }
+
+    /** Returns the readings of {@code source}, without its other columns. */
+    public static TimedErrors ofReadings(TimedSeries source, RegressionSeries regression) {
+        Design design = regression.design();
+        RegressionErrors readings = new RegressionErrors(
+                new Design(
+                        Transform.NONE,
+                        design.storedColumnCount(),
+                        null,
+                        FourierTerms.NONE,
+                        design.grid(),
+                        design.zone()),
+                new double[0],
+                null);
+        return new TimedErrors(source, rows -> new ErrorSeries(regression.withRows(rows), readings, false));
+    }
+
     @Override
     public SeriesPlan getPlan() {
         return source.getPlan();
@@ -13,7 +37,7 @@ public record TimedErrors(TimedSeries source, RegressionSeries regression, Fitte
 
     @Override
     public ErrorSeries getValues() {
-        return regression.withRows(source.getValues()).getErrors(model);
+        return converter.apply(source.getValues());
     }
 
     @Override
@@ -23,6 +47,6 @@ public record TimedErrors(TimedSeries source, RegressionSeries regression, Fitte
 
     @Override
     public ErrorSeries markGaps(int period) {
-        return regression.withRows(source.markGaps(period)).getErrors(model);
+        return converter.apply(source.markGaps(period));
     }
 }

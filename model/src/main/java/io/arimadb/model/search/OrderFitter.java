@@ -13,6 +13,9 @@ import io.arimadb.model.plan.SeriesPlan;
 import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.rank.CommonRows;
 import io.arimadb.model.rank.RankScores;
+import io.arimadb.model.regression.RegressionSeries;
+import io.arimadb.model.regression.RegressionSource;
+import io.arimadb.model.regression.TimedErrors;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.List;
 
@@ -32,24 +35,34 @@ public final class OrderFitter {
     /**
      * Returns a result that counts no redistributed bytes.
      *
-     * @param rows the rows that the plan of {@code readings} gives the estimator
+     * @param rows the rows that the plan of {@code readings} gives the estimator. If {@code readings} is a {@link RegressionSource} with a regression, the result is that of the regression
      */
     public FitResult fitOrder(ChunkedSeries rows, TimedSeries readings, Order order, FitListener listener) {
+        RegressionSeries regression = readings instanceof RegressionSource source
+                ? source.findRegression().map(series -> series.withRows(rows)).orElse(null)
+                : null;
         try {
             SeriesPlan plan = readings.getPlan();
-            FittedModel model = plan.adjustRowCount(estimator.fitOrder(rows, order, listener));
+            FittedModel model = plan.adjustRowCount(
+                    regression == null
+                            ? estimator.fitOrder(rows, order, listener)
+                            : estimator.fitRegression(regression, order, listener));
+            ChunkedSeries modeledRows = regression == null ? rows : regression.getErrors(model);
             Forecaster.EndState endState = Forecaster.computeEndState(
-                    FitResult.toForecastModel(model, plan.statistics().readingCount()), readings, method);
+                    FitResult.toForecastModel(model, plan.statistics().readingCount()),
+                    regression == null ? readings : TimedErrors.of(readings, regression, model),
+                    method);
             return new FitResult(
                     model,
-                    RankScores.compute(model, commonRows.computeSumsOfSquares(model, rows, plan.getDrawnRowCount())),
+                    RankScores.compute(
+                            model, commonRows.computeSumsOfSquares(model, modeledRows, plan.getDrawnRowCount())),
                     FittedRows.of(plan, ScheduleCache.inferSchedule(readings)),
                     endState.filteredState(),
                     endState.recentVariance(),
                     rows.getChunkCount(),
                     0);
         } catch (ArimadbException e) {
-            if (e.getCode() == ErrorCode.LIMIT_EXCEEDED && rows.getFilledRowCount() > 0) {
+            if (e.getCode() == ErrorCode.LIMIT_EXCEEDED && rows.getFilledRowCount() > 0 && regression == null) {
                 throw new ArimadbException(
                         e.getCode(), e.getMessage() + "; on_gap => 'draw' may need less, but is biased", e);
             }

@@ -12,6 +12,9 @@ import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.likelihood.filter.FilterTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
+import io.arimadb.model.regression.ErrorCheckTask;
+import io.arimadb.model.regression.ErrorTask;
+import io.arimadb.model.regression.GramTask;
 import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.FixedPoint;
@@ -79,12 +82,21 @@ public final class TaskMessages {
                     message.getGapProductsBuilder().setResiduals(LikelihoodMessages.toMessage(task.residuals()));
                 }
             }
+            case ErrorTask task ->
+                message.mergeFrom(toMessage(task.task())).setErrors(RegressionMessages.toMessage(task.errors()));
+            case ErrorCheckTask task -> message.setErrorCheck(RegressionMessages.toMessage(task.errors()));
+            case GramTask task -> message.setGram(RegressionMessages.toMessage(task));
             default -> throw new IllegalArgumentException("no message for task class " + chunkTask.getClass());
         }
         return message.build();
     }
 
     public static ChunkTask toTask(ChunkTaskMessage message) {
+        ChunkTask task = decodeTask(message);
+        return message.hasErrors() ? new ErrorTask(RegressionMessages.toErrors(message.getErrors()), task) : task;
+    }
+
+    private static ChunkTask decodeTask(ChunkTaskMessage message) {
         return switch (message.getTaskCase()) {
             case RECURRENCE -> decodeRecurrenceTask(message.getRecurrence());
             case SUMMARY -> {
@@ -124,6 +136,8 @@ public final class TaskMessages {
                         task.getLagCount(),
                         task.getCenter());
             }
+            case ERROR_CHECK -> new ErrorCheckTask(RegressionMessages.toErrors(message.getErrorCheck()));
+            case GRAM -> RegressionMessages.toTask(message.getGram());
             case TASK_NOT_SET -> throw new IllegalArgumentException("the ChunkTaskMessage has no known task");
         };
     }

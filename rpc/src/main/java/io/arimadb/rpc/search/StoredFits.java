@@ -10,6 +10,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.model.FitSums;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.RegressionEstimate;
 import io.arimadb.model.draw.GapSampler;
 import io.arimadb.model.forecast.FilteredState;
 import io.arimadb.model.forecast.RecentVariance;
@@ -44,6 +45,8 @@ public final class StoredFits {
                 .setPassCount(model.passCount())
                 .addAllLastValues(Doubles.asList(model.lastValues()))
                 .addAllLastResiduals(Doubles.asList(model.lastResiduals()))
+                .addAllRegressorCoefficients(Doubles.asList(model.regression().coefficients()))
+                .addAllRegressorStandardErrors(Doubles.asList(model.regression().standardErrors()))
                 .putAllRankScores(result.rankScores().scoresByStartRow())
                 .setGapCount(rows.gapCount())
                 .setChunkCount(result.chunkCount())
@@ -84,7 +87,10 @@ public final class StoredFits {
                 fit.getIterationCount(),
                 fit.getPassCount(),
                 Doubles.toArray(fit.getLastValuesList()),
-                Doubles.toArray(fit.getLastResidualsList()));
+                Doubles.toArray(fit.getLastResidualsList()),
+                new RegressionEstimate(
+                        Doubles.toArray(fit.getRegressorCoefficientsList()),
+                        Doubles.toArray(fit.getRegressorStandardErrorsList())));
         FilteredState endState = fit.getGapVariancesCount() == 0
                 ? null
                 : new FilteredState(

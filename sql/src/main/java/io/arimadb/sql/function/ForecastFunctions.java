@@ -43,7 +43,8 @@ final class ForecastFunctions {
                     Parameter.createOptional("steps", PgType.INT4),
                     LEVEL,
                     Parameter.createOptional("from_newest_rows", PgType.BOOL),
-                    VARIANCE),
+                    VARIANCE,
+                    Parameter.createOptional("future_table", PgType.TEXT)),
             createRowType(PgType.TEXT),
             ForecastFunctions::computeForecastRows,
             new SqlFunction.TimeColumns<>(ForecastFunctions::getTimeType, ForecastFunctions::createRowType));
@@ -152,6 +153,17 @@ final class ForecastFunctions {
             double level,
             boolean fromNewestRows,
             @Nullable VarianceMode varianceMode) {
+        return computeForecast(scope, fitId, stepCount, level, fromNewestRows, varianceMode, null);
+    }
+
+    private static Forecast computeForecast(
+            StatementScope scope,
+            long fitId,
+            int stepCount,
+            double level,
+            boolean fromNewestRows,
+            @Nullable VarianceMode varianceMode,
+            @Nullable String futureTableName) {
         Forecaster.checkArguments(stepCount, level);
         Forecast forecast = scope.computeRows(
                 "a forecast",
@@ -168,7 +180,7 @@ final class ForecastFunctions {
         FitRow fit = scope.getFits().getCompleteFit(fitId);
         ForecastWarnings.findWarning(scope.getTablesForFit(fit), fit, forecast, fromNewestRows)
                 .ifPresent(scope.getContext()::sendWarning);
-        return forecast;
+        return RegressionForecasts.addRegression(scope, fit, forecast, futureTableName);
     }
 
     private static List<ForecastRow> computeForecastRows(FunctionCall call) {
@@ -178,7 +190,8 @@ final class ForecastFunctions {
                 getStepCount(call),
                 getLevel(call),
                 isFromNewestRows(call),
-                getVarianceMode(call));
+                getVarianceMode(call),
+                call.findArgument("future_table", String.class).orElse(null));
         return listRows(forecast, call.scope().getContext().getTimeZone());
     }
 

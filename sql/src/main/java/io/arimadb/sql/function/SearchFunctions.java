@@ -6,12 +6,14 @@ import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.FitStatus;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.view.FitColumns;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 
 /** The functions that start, await, cancel and delete an order search. Each returns its rows of {@code arima_fits}. */
@@ -49,6 +51,9 @@ final class SearchFunctions {
                 call -> {
                     SearchRequest request =
                             SearchArguments.createRequest(call, call.getArgument("orders", String.class));
+                    Optional.ofNullable(request.regression())
+                            .map(RegressionSpec::tableName)
+                            .ifPresent(tableName -> FunctionAccess.checkCommitted(name, call, tableName));
                     return continuation.apply(call.scope(), submitSearch(call.scope(), request));
                 });
     }

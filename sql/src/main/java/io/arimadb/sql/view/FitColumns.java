@@ -7,8 +7,10 @@ import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order.Factor;
+import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.search.FitResult;
 import io.arimadb.sql.query.relation.RowType;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -16,73 +18,108 @@ import java.util.stream.IntStream;
 /** The columns of {@code arima_fits}, which the search functions also return. */
 public final class FitColumns {
     public static final RowType<FitRow> ROW_TYPE = appendOptions(new RowType<FitRow>()
-            .withColumn("fit_id", PgType.INT8, FitRow::fitId)
-            .withColumn("search_id", PgType.INT8, FitRow::searchId)
-            .withColumn("owner", PgType.TEXT, FitRow::ownerName)
-            .withColumn("source_table", PgType.TEXT, fit -> fit.request().tableName())
-            .withColumn("model", PgType.TEXT, fit -> fit.order().toString())
+                    .withColumn("fit_id", PgType.INT8, FitRow::fitId)
+                    .withColumn("search_id", PgType.INT8, FitRow::searchId)
+                    .withColumn("owner", PgType.TEXT, FitRow::ownerName)
+                    .withColumn(
+                            "source_table", PgType.TEXT, fit -> fit.request().tableName())
+                    .withColumn("model", PgType.TEXT, fit -> fit.order().toString())
+                    .withColumn(
+                            "p",
+                            PgType.INT4,
+                            fit -> fit.order().factors().getFirst().p())
+                    .withColumn(
+                            "d",
+                            PgType.INT4,
+                            fit -> fit.order().factors().getFirst().d())
+                    .withColumn(
+                            "q",
+                            PgType.INT4,
+                            fit -> fit.order().factors().getFirst().q())
+                    .withColumn("status", PgType.TEXT, FitRow::status)
+                    .withColumn("phase", PgType.TEXT, FitRow::phase)
+                    .withColumn("error", PgType.TEXT, FitRow::error)
+                    .withColumn("snapshot_version", PgType.INT8, FitRow::snapshotVersion)
+                    .withColumn("row_count", PgType.INT8, fromModel(FittedModel::rowCount))
+                    .withColumn(
+                            "gap_count",
+                            PgType.INT8,
+                            fromResult(result -> result.rows().gapCount()))
+                    .withColumn("ar_params", PgType.FLOAT8_ARRAY, fromModel(model -> model.getArCoefficients(0)))
+                    .withColumn("ma_params", PgType.FLOAT8_ARRAY, fromModel(model -> model.getMaCoefficients(0)))
+                    .withColumn("mean", PgType.FLOAT8, fromModel(model -> model.hasMean() ? model.getMean() : null))
+                    .withColumn("ar_std_errors", PgType.FLOAT8_ARRAY, fromModel(model -> model.getArStandardErrors(0)))
+                    .withColumn("ma_std_errors", PgType.FLOAT8_ARRAY, fromModel(model -> model.getMaStandardErrors(0)))
+                    .withColumn(
+                            "mean_std_error",
+                            PgType.FLOAT8,
+                            fromModel(model -> model.hasMean() ? model.getMeanStandardError() : null))
+                    .withColumn("residual_variance", PgType.FLOAT8, fromModel(FittedModel::getResidualVariance))
+                    .withColumn("log_likelihood", PgType.FLOAT8, fromModel(FittedModel::getLogLikelihood))
+                    .withColumn("aic", PgType.FLOAT8, fromModel(FittedModel::getAic))
+                    .withColumn("bic", PgType.FLOAT8, fromModel(FittedModel::getBic))
+                    .withColumn("rank", PgType.INT4, FitRow::rank)
+                    .withColumn("at_boundary", PgType.BOOL, fromModel(FittedModel::atBoundary))
+                    .withColumn("iteration_count", PgType.INT4, fromModel(FittedModel::iterationCount))
+                    .withColumn("pass_count", PgType.INT4, fromModel(FittedModel::passCount))
+                    .withColumn("chunk_count", PgType.INT4, fromResult(FitResult::chunkCount))
+                    .withColumn("bytes_redistributed", PgType.INT8, fromResult(FitResult::bytesRedistributed))
+                    .withColumn("submitted_at", PgType.TIMESTAMPTZ, FitRow::submittedAt)
+                    .withColumn("finished_at", PgType.TIMESTAMPTZ, FitRow::finishedAt)
+                    .withColumn("seasonal_periods", PgType.INT4_ARRAY, fromSeasonalFactors(Factor::period))
+                    .withColumn("seasonal_p", PgType.INT4_ARRAY, fromSeasonalFactors(Factor::p))
+                    .withColumn("seasonal_d", PgType.INT4_ARRAY, fromSeasonalFactors(Factor::d))
+                    .withColumn("seasonal_q", PgType.INT4_ARRAY, fromSeasonalFactors(Factor::q))
+                    .withColumn(
+                            "seasonal_ar_params",
+                            PgType.FLOAT8_ARRAY,
+                            concatenateSeasons(FittedModel::getArCoefficients))
+                    .withColumn(
+                            "seasonal_ma_params",
+                            PgType.FLOAT8_ARRAY,
+                            concatenateSeasons(FittedModel::getMaCoefficients))
+                    .withColumn(
+                            "seasonal_ar_std_errors",
+                            PgType.FLOAT8_ARRAY,
+                            concatenateSeasons(FittedModel::getArStandardErrors))
+                    .withColumn(
+                            "seasonal_ma_std_errors",
+                            PgType.FLOAT8_ARRAY,
+                            concatenateSeasons(FittedModel::getMaStandardErrors))
+                    .withColumn(
+                            "value_column", PgType.TEXT, fit -> fit.request().valueColumn())
+                    .withColumn("time_from", PgType.TEXT, fromOption(SearchOptions.TIME_FROM))
+                    .withColumn("time_to", PgType.TEXT, fromOption(SearchOptions.TIME_TO))
+                    .withColumn("on_duplicate", PgType.TEXT, fromOption(SearchOptions.ON_DUPLICATE))
+                    .withColumn("on_gap", PgType.TEXT, FitRow::onGap)
+                    .withColumn("request_id", PgType.TEXT, fromOption(SearchOptions.REQUEST_ID))
+                    .withColumn(
+                            "time_interval",
+                            PgType.TEXT,
+                            fit -> fit.result() == null
+                                    ? fromOption(SearchOptions.TIME_INTERVAL).getValue(fit)
+                                    : fit.result().rows().interval())
+                    .withColumn("warning", PgType.TEXT, FitRow::getWarning)
+                    .withColumn("source_table_dropped", PgType.BOOL, fit -> fit.sourceTableId() == null)
+                    .withColumn(
+                            "include_mean",
+                            PgType.BOOL,
+                            fit -> fit.request()
+                                    .fitOptions()
+                                    .getSpec(fit.order())
+                                    .hasMean()))
             .withColumn(
-                    "p", PgType.INT4, fit -> fit.order().factors().getFirst().p())
+                    "regressor_names",
+                    PgType.TEXT_ARRAY,
+                    fit -> fit.request().regression() instanceof RegressionSpec spec ? spec.listTermNames() : List.of())
             .withColumn(
-                    "d", PgType.INT4, fit -> fit.order().factors().getFirst().d())
+                    "regressor_params",
+                    PgType.FLOAT8_ARRAY,
+                    fromModel(model -> model.regression().coefficients()))
             .withColumn(
-                    "q", PgType.INT4, fit -> fit.order().factors().getFirst().q())
-            .withColumn("status", PgType.TEXT, FitRow::status)
-            .withColumn("phase", PgType.TEXT, FitRow::phase)
-            .withColumn("error", PgType.TEXT, FitRow::error)
-            .withColumn("snapshot_version", PgType.INT8, FitRow::snapshotVersion)
-            .withColumn("row_count", PgType.INT8, fromModel(FittedModel::rowCount))
-            .withColumn(
-                    "gap_count", PgType.INT8, fromResult(result -> result.rows().gapCount()))
-            .withColumn("ar_params", PgType.FLOAT8_ARRAY, fromModel(model -> model.getArCoefficients(0)))
-            .withColumn("ma_params", PgType.FLOAT8_ARRAY, fromModel(model -> model.getMaCoefficients(0)))
-            .withColumn("mean", PgType.FLOAT8, fromModel(model -> model.hasMean() ? model.getMean() : null))
-            .withColumn("ar_std_errors", PgType.FLOAT8_ARRAY, fromModel(model -> model.getArStandardErrors(0)))
-            .withColumn("ma_std_errors", PgType.FLOAT8_ARRAY, fromModel(model -> model.getMaStandardErrors(0)))
-            .withColumn(
-                    "mean_std_error",
-                    PgType.FLOAT8,
-                    fromModel(model -> model.hasMean() ? model.getMeanStandardError() : null))
-            .withColumn("residual_variance", PgType.FLOAT8, fromModel(FittedModel::getResidualVariance))
-            .withColumn("log_likelihood", PgType.FLOAT8, fromModel(FittedModel::getLogLikelihood))
-            .withColumn("aic", PgType.FLOAT8, fromModel(FittedModel::getAic))
-            .withColumn("bic", PgType.FLOAT8, fromModel(FittedModel::getBic))
-            .withColumn("rank", PgType.INT4, FitRow::rank)
-            .withColumn("at_boundary", PgType.BOOL, fromModel(FittedModel::atBoundary))
-            .withColumn("iteration_count", PgType.INT4, fromModel(FittedModel::iterationCount))
-            .withColumn("pass_count", PgType.INT4, fromModel(FittedModel::passCount))
-            .withColumn("chunk_count", PgType.INT4, fromResult(FitResult::chunkCount))
-            .withColumn("bytes_redistributed", PgType.INT8, fromResult(FitResult::bytesRedistributed))
-            .withColumn("submitted_at", PgType.TIMESTAMPTZ, FitRow::submittedAt)
-            .withColumn("finished_at", PgType.TIMESTAMPTZ, FitRow::finishedAt)
-            .withColumn("seasonal_periods", PgType.INT4_ARRAY, fromSeasonalFactors(Factor::period))
-            .withColumn("seasonal_p", PgType.INT4_ARRAY, fromSeasonalFactors(Factor::p))
-            .withColumn("seasonal_d", PgType.INT4_ARRAY, fromSeasonalFactors(Factor::d))
-            .withColumn("seasonal_q", PgType.INT4_ARRAY, fromSeasonalFactors(Factor::q))
-            .withColumn("seasonal_ar_params", PgType.FLOAT8_ARRAY, concatenateSeasons(FittedModel::getArCoefficients))
-            .withColumn("seasonal_ma_params", PgType.FLOAT8_ARRAY, concatenateSeasons(FittedModel::getMaCoefficients))
-            .withColumn(
-                    "seasonal_ar_std_errors", PgType.FLOAT8_ARRAY, concatenateSeasons(FittedModel::getArStandardErrors))
-            .withColumn(
-                    "seasonal_ma_std_errors", PgType.FLOAT8_ARRAY, concatenateSeasons(FittedModel::getMaStandardErrors))
-            .withColumn("value_column", PgType.TEXT, fit -> fit.request().valueColumn())
-            .withColumn("time_from", PgType.TEXT, fromOption(SearchOptions.TIME_FROM))
-            .withColumn("time_to", PgType.TEXT, fromOption(SearchOptions.TIME_TO))
-            .withColumn("on_duplicate", PgType.TEXT, fromOption(SearchOptions.ON_DUPLICATE))
-            .withColumn("on_gap", PgType.TEXT, FitRow::onGap)
-            .withColumn("request_id", PgType.TEXT, fromOption(SearchOptions.REQUEST_ID))
-            .withColumn(
-                    "time_interval",
-                    PgType.TEXT,
-                    fit -> fit.result() == null
-                            ? fromOption(SearchOptions.TIME_INTERVAL).getValue(fit)
-                            : fit.result().rows().interval())
-            .withColumn("warning", PgType.TEXT, FitRow::getWarning)
-            .withColumn("source_table_dropped", PgType.BOOL, fit -> fit.sourceTableId() == null)
-            .withColumn(
-                    "include_mean",
-                    PgType.BOOL,
-                    fit -> fit.request().fitOptions().getSpec(fit.order()).hasMean()));
+                    "regressor_std_errors",
+                    PgType.FLOAT8_ARRAY,
+                    fromModel(model -> model.regression().standardErrors()));
 
     private FitColumns() {}
 

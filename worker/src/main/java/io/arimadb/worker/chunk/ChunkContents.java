@@ -7,6 +7,7 @@ import io.arimadb.model.gaps.GridSelection;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.model.regression.RegressionColumns;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkWriter;
 import io.arimadb.model.series.RowMask;
@@ -63,6 +64,14 @@ final class ChunkContents implements AutoCloseable {
     /** {@code keys} are those of the readings alone, since a chunk can have four times as many filled rows. */
     static ChunkContents create(MemoryPool pool, KeyRuns keys, SeriesRows rows, ReadingStatistics statistics) {
         return new ChunkContents(pool, keys, ChunkWriter.of(rows), statistics);
+    }
+
+    /** Returns a copy with the columns of a regression, as {@link RegressionColumns#addColumns} joins them. */
+    ChunkContents addRegressors(MemoryPool pool, List<Readings> storedColumns) {
+        int rowCount = values.getRowCount();
+        SeriesRows rows =
+                RegressionColumns.addColumns(values.readRows(0, rowCount), readKeys(0, rowCount), storedColumns);
+        return create(pool, decodeKeys(), rows, ChunkMessages.toStatistics(description));
     }
 
     private static ByteWriter packKeys(KeyRuns keys) {

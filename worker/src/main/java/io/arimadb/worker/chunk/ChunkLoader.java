@@ -130,6 +130,6 @@ final class ChunkLoader {
     }
 
     private static long estimateBytes(PlannedChunk chunk) {
-        return (long) Double.BYTES * chunk.getStoredRowCount();
+        return (long) Double.BYTES * chunk.getStoredRowCount() * RegressionChunks.countColumns(chunk.getId());
     }
 }

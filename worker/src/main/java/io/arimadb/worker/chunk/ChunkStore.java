@@ -117,6 +117,10 @@ public final class ChunkStore implements AutoCloseable {
         return usedBytes;
     }
 
+    void addChunk(ChunkId id, Function<MemoryPool, ChunkContents> factory) {
+        addEntry(toWholeView(id), factory.apply(pool));
+    }
+
     void addChunk(ChunkId id, Readings readings) {
         addEntry(toWholeView(id), ChunkContents.fromReadings(pool, readings, readings.describe(OnDuplicate.ERROR)));
     }
@@ -227,9 +231,7 @@ public final class ChunkStore implements AutoCloseable {
             Entry entry = acquireEntry(view);
             return entry != null
                     ? entry
-                    : readChunk(
-                                    toWholeView(view.getId()),
-                                    whole -> ChunkViews.deriveView(pool, whole, view.getSelection()))
+                    : readChunk(toWholeView(view.getId()), whole -> RegressionChunks.deriveView(pool, whole, view))
                             .map(derived -> addAndAcquireEntry(view, derived))
                             .orElse(null);
         } finally {

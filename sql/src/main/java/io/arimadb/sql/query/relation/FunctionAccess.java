@@ -38,8 +38,12 @@ public record FunctionAccess(boolean changesState, Function<FunctionCall, Option
                     ErrorCode.READ_ONLY_SQL_TRANSACTION,
                     "cannot execute %s in a read-only transaction".formatted(functionName));
         }
-        String tableName = sourceTableFinder.apply(call).orElse(null);
-        if (tableName != null && context.getTransaction().hasWritten(tableName)) {
+        sourceTableFinder.apply(call).ifPresent(tableName -> checkCommitted(functionName, call, tableName));
+    }
+
+    /** Throws if the session's transaction has changed a table whose committed rows {@code call} reads. */
+    public static void checkCommitted(String functionName, FunctionCall call, String tableName) {
+        if (call.scope().getContext().getTransaction().hasWritten(tableName)) {
             throw new ArimadbException(
                     ErrorCode.ACTIVE_SQL_TRANSACTION,
                     "this transaction has changed table \"%s\", but %s reads only committed rows; COMMIT first"
