@@ -1,5 +1,6 @@
 package io.arimadb.benchmarks;
 
+import io.arimadb.benchmarks.search.ThroughputBenchmark;
 import io.arimadb.benchmarks.analysts.AnalystsBenchmark;
 import io.arimadb.benchmarks.analysts.CorrectionsBenchmark;
 import io.arimadb.benchmarks.faults.FaultBenchmark;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             SearchBenchmark.class,
+            ThroughputBenchmark.class,
             SequentialBenchmark.class,
             SurveyCommand.class,
             RankCommand.class,
