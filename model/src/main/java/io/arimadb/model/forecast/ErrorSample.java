@@ -106,13 +106,12 @@ final class ErrorSample {
                 .mapToInt(level ->
                         (int) (QUANTILE_SCALE * Math.min(1, (level * (errorCount + 1) - 1) / (errorCount - 1))))
                 .toArray();
-        Map<Integer, Double> quantilesByIndex =
-                Quantiles.scale(QUANTILE_SCALE).indexes(indexes).computeInPlace(standardized);
+        double[] quantiles = SampleQuantiles.computeQuantiles(standardized, QUANTILE_SCALE, indexes);
         return IntStream.range(0, indexes.length).mapToDouble(i -> {
             double normalQuantile = RecentVariance.NORMAL_QUANTILES.get(i);
             return Math.max(
                     minRelativeDeviation * normalQuantile,
-                    requireNonNull(quantilesByIndex.get(indexes[i])) * Math.max(1, normalQuantile / maxNormalQuantile));
+                    quantiles[i] * Math.max(1, normalQuantile / maxNormalQuantile));
         });
     }
 }

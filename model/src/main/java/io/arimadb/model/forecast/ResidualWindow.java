@@ -129,7 +129,7 @@ final class ResidualWindow {
         boolean isSignificant = false;
         // Element i is the error of the forecast of reading i at the current step.
         double[] errors = new double[window.length];
-        double[] unbiasedErrors = new double[window.length];
+        double[] unbiasedErrors = bias.isZero() ? errors : new double[window.length];
         double[] lagged = new double[window.length];
         double modelVariance = 0;
         for (int bin = 0; RecentVariance.getLastStep(bin) <= window.length / MIN_DISJOINT_ORIGIN_COUNT; bin++) {
@@ -138,16 +138,17 @@ final class ResidualWindow {
             int binWidth = lastStep - firstStep + 1;
             boolean usesMatchingOrigins = firstStep > MAX_ALL_PHASES_STEP && matchingOrigins.length > 0;
             double[] sums = new double[window.length];
-            double[] unbiasedSums = new double[window.length];
+            double[] unbiasedSums = bias.isZero() ? sums : new double[window.length];
             ErrorSample sample =
                     new ErrorSample(usesMatchingOrigins ? binWidth * matchingOrigins.length : window.length);
             for (int step = firstStep; step <= lastStep; step++) {
                 double response = impulseResponse[step - 1];
                 modelVariance += response * response;
-                addStep(errors, window, lagged, step, response);
-                addStep(unbiasedErrors, bias.unbiasedResiduals(), lagged, step, response);
-                addSquares(sums, errors, step - 1, 1 / (modelVariance * binWidth));
-                addSquares(unbiasedSums, unbiasedErrors, step - 1, 1 / (modelVariance * binWidth));
+                double weight = 1 / (modelVariance * binWidth);
+                addStep(errors, sums, shiftValues(window, lagged, step), step, response, weight);
+                if (!bias.isZero()) {
+                    addStep(unbiasedErrors, unbiasedSums, shiftValues(bias.unbiasedResiduals(), lagged, step), step, response, weight);
+                }
                 double scale = 1 / Math.sqrt(modelVariance);
                 double forecastBias = bias.computeForecastBias(impulseResponse, step);
                 if (usesMatchingOrigins) {
@@ -213,17 +214,18 @@ final class ResidualWindow {
         return matchedPeriod == 1 || completeCount < MIN_SEASON_COUNT / 2 ? new int[0] : origins;
     }
 
-    /** Extends each error to {@code step}. The copy in {@code lagged} gives the loop equal indexes, so that it is vectorized. */
-    private static void addStep(double[] errors, double[] window, double[] lagged, int step, double response) {
+    /** Returns {@code lagged} with the residuals that {@code step} adds to each error. Equal indexes let {@link #addStep} be vectorized. */
+    private static double[] shiftValues(double[] window, double[] lagged, int step) {
         System.arraycopy(window, 0, lagged, step - 1, window.length - step + 1);
-        for (int i = step - 1; i < errors.length; i++) {
-            errors[i] += response * lagged[i];
-        }
+        return lagged;
     }
 
-    private static void addSquares(double[] sums, double[] errors, int startIndex, double weight) {
-        for (int i = startIndex; i < errors.length; i++) {
-            sums[i] += weight * errors[i] * errors[i];
+    /** Extends each error to {@code step}, and adds its square to {@code sums}. */
+    private static void addStep(double[] errors, double[] sums, double[] lagged, int step, double response, double weight) {
+        for (int i = step - 1; i < errors.length; i++) {
+            double error = errors[i] + response * lagged[i];
+            errors[i] = error;
+            sums[i] += weight * error * error;
         }
     }
 

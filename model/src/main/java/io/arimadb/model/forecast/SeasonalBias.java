@@ -28,11 +28,17 @@ record SeasonalBias(double[] unbiasedResiduals, double[] meansByAge) {
         return new SeasonalBias(unbiasedResiduals, means);
     }
 
+    /** Returns whether there is no long season, so that {@link #unbiasedResiduals} are the residuals. */
+    boolean isZero() {
+        return meansByAge.length == 1;
+    }
+
     /** Returns the expected error at {@code step}, which counts from 1, of a forecast that starts at the next reading. */
     double computeForecastBias(double[] impulseResponse, int step) {
         double bias = 0;
-        for (int i = 0; i < step; i++) {
-            bias += impulseResponse[step - 1 - i] * meansByAge[Math.floorMod(-i, meansByAge.length)];
+        for (int i = 0, age = 0; i < step && !isZero(); i++) {
+            bias += impulseResponse[step - 1 - i] * meansByAge[age];
+            age = (age == 0 ? meansByAge.length : age) - 1;
         }
         return bias;
     }
