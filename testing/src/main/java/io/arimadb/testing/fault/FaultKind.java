@@ -17,6 +17,7 @@ public enum FaultKind {
     CLUSTERING,
     REBALANCING,
     REDUCTION,
+    DRIVER,
     SLOW_READ,
     DELETE,
     ZONE;

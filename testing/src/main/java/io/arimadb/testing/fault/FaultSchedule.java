@@ -112,6 +112,7 @@ final class FaultSchedule {
                 case CLUSTERING -> new ClusteringFaults(target, client, random).interruptClustering(rowCount);
                 case REBALANCING -> new ClusteringFaults(target, client, random).interruptRebalancing(rowCount);
                 case REDUCTION -> new ReductionFaults(target, client, random).interruptReduction();
+                case DRIVER -> new DriverFaults(target, client, random).loseDrivers(rowCount);
                 case SLOW_READ -> readDuringCompaction(client);
                 case DELETE -> client.compareDeletions();
                 case ZONE -> new ZoneFaults(target, client, random).loseZone(rowCount);
