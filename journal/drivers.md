@@ -20,6 +20,9 @@ Outcomes go through the leader, although a driver could append the record itself
 function of the snapshot, but `timed out waiting for workers` may be true of one cut-off driver only. Only the leader knows whether that driver still has
 the search. The leader also checks that its history includes the record at which the search was assigned, since a catalog that went back can reuse ids.
 
+That fence had a hole, found by reading and not by the 300 seeds of the simulation: a driver that was cut off from everything for the whole wait timeout could return during an election, and the new
+leader would adopt its search together with the queued failure. A driver therefore stops its searches after 30 s without an assignment, which also returns their chunks' memory.
+
 ## Routing
 
 Hashing the table's id needs no state, but two hot tables share one of three coordinators a third of the time. It also cannot express this: a search on an unsorted table reads

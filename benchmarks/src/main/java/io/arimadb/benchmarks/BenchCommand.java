@@ -1,6 +1,5 @@
 package io.arimadb.benchmarks;
 
-import io.arimadb.benchmarks.search.ThroughputBenchmark;
 import io.arimadb.benchmarks.analysts.AnalystsBenchmark;
 import io.arimadb.benchmarks.analysts.CorrectionsBenchmark;
 import io.arimadb.benchmarks.faults.FaultBenchmark;
@@ -12,6 +11,7 @@ import io.arimadb.benchmarks.peer.PeerBenchmark;
 import io.arimadb.benchmarks.search.GapsBenchmark;
 import io.arimadb.benchmarks.search.SearchBenchmark;
 import io.arimadb.benchmarks.search.SequentialBenchmark;
+import io.arimadb.benchmarks.search.ThroughputBenchmark;
 import io.arimadb.benchmarks.survey.RankCommand;
 import io.arimadb.benchmarks.survey.SurveyCommand;
 import io.arimadb.cli.Main;

@@ -12,9 +12,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,12 +51,14 @@ public final class ThroughputBenchmark implements Callable<Integer> {
             List<Double> latencies = Tasks.mapConcurrently(
                             listIndexes(clientCount),
                             clientCount,
-                            index -> runSearches(connections.get(index), new SplittableRandom(index), endNanos, expectedModels))
+                            index -> runSearches(
+                                    connections.get(index), new SplittableRandom(index), endNanos, expectedModels))
                     .stream()
                     .flatMap(List::stream)
                     .toList();
             System.out.printf("%8d %11.1f", clientCount, 1e9 * latencies.size() / (System.nanoTime() - startNanos));
-            Map<Integer, Double> percentiles = Quantiles.percentiles().indexes(50, 99, 100).compute(latencies);
+            Map<Integer, Double> percentiles =
+                    Quantiles.percentiles().indexes(50, 99, 100).compute(latencies);
             percentiles.values().forEach(millis -> System.out.printf(" %8.1f", millis));
             System.out.println();
         }
@@ -81,8 +83,12 @@ public final class ThroughputBenchmark implements Callable<Integer> {
             do {
                 // A log-uniform rank, whose probability falls as in Zipf's law.
                 int index = (int) Math.pow(seriesCount + 1, random.nextDouble()) - 1;
-                SearchClient.SearchResult result = createClient(connection, index).runSearch(orders);
-                checkState(result.models().equals(expectedModels.get(index)), "the models of series %s have changed", index);
+                SearchClient.SearchResult result =
+                        createClient(connection, index).runSearch(orders);
+                checkState(
+                        result.models().equals(expectedModels.get(index)),
+                        "the models of series %s have changed",
+                        index);
                 latencies.add(1e3 * result.seconds());
             } while (System.nanoTime() - endNanos < 0);
         }

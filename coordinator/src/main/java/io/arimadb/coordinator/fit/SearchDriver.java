@@ -39,6 +39,12 @@ final class SearchDriver implements AutoCloseable {
     /** A driver whose catalog lags by more than this refuses its assignment. */
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
 
+    /**
+     * Without an assignment for this long, which no election takes, the searches probably have other drivers. They would only hold the
+     * workers' memory, and a new leader must not adopt them with the failures that the outage has caused.
+     */
+    static final Duration LEASE_DURATION = Duration.ofSeconds(30);
+
     private static final Comparator<DriverAssignment> ASSIGNMENT_ORDER =
             Comparator.comparingLong(DriverAssignment::getEpoch).thenComparingLong(DriverAssignment::getSequence);
 
@@ -50,11 +56,13 @@ final class SearchDriver implements AutoCloseable {
     private final CrashHistory crashHistory;
     private final OutcomeSender sender;
     private final BackgroundLoop memorySampler;
+    private final BackgroundLoop leaseChecker;
     private final Map<Long, DrivenSearch> searchesById = new ConcurrentHashMap<>();
     private DriverAssignment lastAssignment = DriverAssignment.getDefaultInstance();
     private volatile Map<Long, Integer> routes = Map.of();
     private @Nullable DrivenTables drivenTables;
     private @Nullable Services services;
+    private long lastAssignmentNanos = System.nanoTime();
     private boolean isClosed;
 
     /** What belongs to the catalog's history since the recovery in {@code recoveryTerm}. */
@@ -84,6 +92,8 @@ final class SearchDriver implements AutoCloseable {
         this.crashHistory = crashHistory;
         this.sender = sender;
         memorySampler = crashHistory.startSampling();
+        leaseChecker =
+                BackgroundLoop.startVirtual("driver-lease", Duration.ofSeconds(1), () -> checkLease(System.nanoTime()));
     }
 
     /** Starts and stops searches as {@code assignment} says, unless a later one has arrived. */
@@ -104,13 +114,22 @@ final class SearchDriver implements AutoCloseable {
                                 .formatted(catalog.getCoordinatorId(), position.getLogIndex()));
             }
             if (ASSIGNMENT_ORDER.compare(assignment, lastAssignment) > 0) {
+                checkLease(System.nanoTime());
                 lastAssignment = assignment;
+                lastAssignmentNanos = System.nanoTime();
                 if (!assignment.getIsInquiry()) {
                     updateTables(assignment, current.seriesSource);
                     updateSearches(assignment, state, current.seriesSource);
                 }
             }
             return createStatus(current.seriesSource);
+        }
+    }
+
+    /** Stops all searches if the lease has expired by {@code nowNanos}. */
+    synchronized void checkLease(long nowNanos) {
+        if (nowNanos - lastAssignmentNanos > LEASE_DURATION.toNanos()) {
+            stopSearches(_ -> true);
         }
     }
 
@@ -146,6 +165,7 @@ final class SearchDriver implements AutoCloseable {
         isClosed = true;
         sender.close();
         memorySampler.stop();
+        leaseChecker.stop();
         stopServices();
     }
 

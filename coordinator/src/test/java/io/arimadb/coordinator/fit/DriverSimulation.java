@@ -117,7 +117,9 @@ final class DriverSimulation {
 
     DriverSimulation(long seed) {
         random = new Random(seed);
-        drivers = IntStream.range(0, random.nextBoolean() ? 3 : 5).mapToObj(Driver::new).toList();
+        drivers = IntStream.range(0, random.nextBoolean() ? 3 : 5)
+                .mapToObj(Driver::new)
+                .toList();
         CatalogFixture fixture = new CatalogFixture(catalog);
         for (int index = 0; index < TABLE_COUNT; index++) {
             fixture.createTable(ADMINISTRATOR, "table" + index);
@@ -141,9 +143,13 @@ final class DriverSimulation {
             drivers.forEach(this::exchangeAssignment);
         }
         for (Search search : catalog.read().getSearches()) {
-            assertThat(search.outcomesByFitId().values()).extracting(FitOutcome::getErrorCode).containsOnly("");
+            assertThat(search.outcomesByFitId().values())
+                    .extracting(FitOutcome::getErrorCode)
+                    .containsOnly("");
             if (!exposedIds.contains(search.id())) {
-                assertThat(startedIds.count(search.id())).as("starts of search %d", search.id()).isEqualTo(1);
+                assertThat(startedIds.count(search.id()))
+                        .as("starts of search %d", search.id())
+                        .isEqualTo(1);
             }
         }
         return events;
@@ -191,7 +197,8 @@ final class DriverSimulation {
     private void submitSearches() {
         if (random.nextInt(6) == 0) {
             String table = "table" + random.nextInt(TABLE_COUNT);
-            OptionValues options = OptionValues.parse(Map.of(), new OptionContext(() -> ColumnType.BIGINT, ZoneOffset.UTC));
+            OptionValues options =
+                    OptionValues.parse(Map.of(), new OptionContext(() -> ColumnType.BIGINT, ZoneOffset.UTC));
             catalog.execute(CatalogCommands.submitSearch(SearchDefinitions.createDefinition(
                     new SearchRequest(ADMINISTRATOR, table, "value", "(0..4,0,0)", options),
                     catalog.read().getTable(table))));
@@ -213,7 +220,8 @@ final class DriverSimulation {
         Set<Long> tableIds = new HashSet<>();
         assigner.groupByDriver(List.copyOf(state.getPinnedSnapshots().keySet()))
                 .values()
-                .forEach(searchId -> tableIds.add(state.getSearch(searchId).definition().getTableId()));
+                .forEach(searchId ->
+                        tableIds.add(state.getSearch(searchId).definition().getTableId()));
         return tableIds;
     }
 
@@ -245,14 +253,17 @@ final class DriverSimulation {
         driver.routes = assignment.getDriverIdsByTableIdMap();
         driver.executions.keySet().retainAll(assignment.getSearchIdsList());
         for (long searchId : assignment.getSearchIdsList()) {
-            if (!driver.executions.containsKey(searchId) && !catalog.read().getSearch(searchId).isFinished()) {
+            if (!driver.executions.containsKey(searchId)
+                    && !catalog.read().getSearch(searchId).isFinished()) {
                 if (startedIds.add(searchId, 1) > 0) {
                     events.add(Event.REPLAY);
                 }
                 driver.executions.put(
                         searchId,
                         new Execution(
-                                OutcomeBatch.Entry.newBuilder().setSearchId(searchId).setPosition(assignment.getPosition()),
+                                OutcomeBatch.Entry.newBuilder()
+                                        .setSearchId(searchId)
+                                        .setPosition(assignment.getPosition()),
                                 random.nextInt(1, 40)));
             }
         }
@@ -281,7 +292,8 @@ final class DriverSimulation {
         catalog.read()
                 .getSearch(execution.entry.getSearchId())
                 .getFitIds()
-                .forEach(fitId -> execution.entry.addOutcomesBuilder().setFitId(fitId).setErrorCode(errorCode));
+                .forEach(fitId ->
+                        execution.entry.addOutcomesBuilder().setFitId(fitId).setErrorCode(errorCode));
     }
 
     private void sendOutcomes(Driver driver) {

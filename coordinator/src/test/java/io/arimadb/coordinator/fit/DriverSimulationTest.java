@@ -21,6 +21,8 @@ class DriverSimulationTest {
         }
 
         assertThat(DriverSimulation.Event.values())
-                .allSatisfy(event -> assertThat(events.count(event)).as("seeds with %s", event).isGreaterThanOrEqualTo(10));
+                .allSatisfy(event -> assertThat(events.count(event))
+                        .as("seeds with %s", event)
+                        .isGreaterThanOrEqualTo(10));
     }
 }

@@ -189,6 +189,26 @@ class DriverTest {
     }
 
     @Test
+    void driverWithoutALeaderOffersItsSearchesUntilItsLeaseExpires(@TempDir Path dataDirectory) {
+        long searchId = startBlockedSearch("first");
+        DriverAssignment.Builder assignment = DriverAssignment.newBuilder()
+                .setPosition(cluster.catalog.read().getLineage().position());
+
+        try (SearchDriver driver = cluster.createUnconnectedDriver(new CrashHistory(dataDirectory))) {
+            driver.applyAssignment(
+                    assignment.clone().setEpoch(1).addSearchIds(searchId).build());
+            assignment.setIsInquiry(true);
+            assertThat(driver.applyAssignment(assignment.setEpoch(2).build()).getRunningSearchIdsList())
+                    .containsExactly(searchId);
+
+            driver.checkLease(System.nanoTime() + 2 * SearchDriver.LEASE_DURATION.toNanos());
+
+            assertThat(driver.applyAssignment(assignment.setEpoch(3).build()).getRunningSearchIdsList())
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void batchSearchGivesUpItsMemoryAndResumesAfterwards() {
         cluster.sources.forEach(source -> source.setChunkMemoryBytes(Double.BYTES * ROW_COUNT * 3L / 2));
         cluster.sources.forEach(source -> source.blockTable("first"));

@@ -1,10 +1,6 @@
 package io.arimadb.model.forecast;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.math.PairedStatsAccumulator;
-import com.google.common.math.Quantiles;
-import java.util.Map;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 

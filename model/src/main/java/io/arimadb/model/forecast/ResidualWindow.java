@@ -147,7 +147,13 @@ final class ResidualWindow {
                 double weight = 1 / (modelVariance * binWidth);
                 addStep(errors, sums, shiftValues(window, lagged, step), step, response, weight);
                 if (!bias.isZero()) {
-                    addStep(unbiasedErrors, unbiasedSums, shiftValues(bias.unbiasedResiduals(), lagged, step), step, response, weight);
+                    addStep(
+                            unbiasedErrors,
+                            unbiasedSums,
+                            shiftValues(bias.unbiasedResiduals(), lagged, step),
+                            step,
+                            response,
+                            weight);
                 }
                 double scale = 1 / Math.sqrt(modelVariance);
                 double forecastBias = bias.computeForecastBias(impulseResponse, step);
@@ -221,7 +227,8 @@ final class ResidualWindow {
     }
 
     /** Extends each error to {@code step}, and adds its square to {@code sums}. */
-    private static void addStep(double[] errors, double[] sums, double[] lagged, int step, double response, double weight) {
+    private static void addStep(
+            double[] errors, double[] sums, double[] lagged, int step, double response, double weight) {
         for (int i = step - 1; i < errors.length; i++) {
             double error = errors[i] + response * lagged[i];
             errors[i] = error;

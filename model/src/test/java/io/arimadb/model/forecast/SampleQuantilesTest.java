@@ -27,11 +27,13 @@ class SampleQuantilesTest {
                 () -> random.nextInt(500) == 0 ? Double.NaN : random.nextDouble());
         for (DoubleSupplier distribution : distributions) {
             for (int count : new int[] {1, 2, 17, 2048, 5000}) {
-                double[] values = DoubleStream.generate(distribution).limit(count).toArray();
+                double[] values =
+                        DoubleStream.generate(distribution).limit(count).toArray();
 
                 assertThat(SampleQuantiles.computeQuantiles(values, SCALE, INDEXES))
                         .isEqualTo(Arrays.stream(INDEXES)
-                                .mapToDouble(index -> Quantiles.scale(SCALE).index(index).compute(values))
+                                .mapToDouble(index ->
+                                        Quantiles.scale(SCALE).index(index).compute(values))
                                 .toArray());
             }
         }

@@ -61,7 +61,13 @@ record DriverFaults(FaultTarget target, ScriptedClient client, RandomGenerator r
             Blocking.sleep(Duration.ofMillis(100));
         }
         ProcessNode node = Choices.chooseElement(random, target.cluster().getCoordinators());
-        LOG.info("{} {} while {} is held for {}; the leader is {}", fault, node, methodName, held.getReceivers(), target.findLeader());
+        LOG.info(
+                "{} {} while {} is held for {}; the leader is {}",
+                fault,
+                node,
+                methodName,
+                held.getReceivers(),
+                target.findLeader());
         switch (fault) {
             case KILL -> node.kill();
             case PAUSE -> node.pause();
@@ -76,8 +82,9 @@ record DriverFaults(FaultTarget target, ScriptedClient client, RandomGenerator r
     }
 
     private NetworkFault createPartition(String nodeName) {
-        List<String> names =
-                target.cluster().getCoordinators().stream().map(ProcessNode::toString).toList();
+        List<String> names = target.cluster().getCoordinators().stream()
+                .map(ProcessNode::toString)
+                .toList();
         return new NetworkFault(
                 (sender, receiver) -> names.contains(sender)
                         && names.contains(receiver)
