@@ -23,7 +23,8 @@ public enum ColumnType {
     BOOLEAN(9, "boolean"),
     TEXT(10, "text"),
     DOUBLE_ARRAY(11, "double precision[]"),
-    INTEGER_ARRAY(12, "integer[]");
+    INTEGER_ARRAY(12, "integer[]"),
+    TEXT_ARRAY(13, "text[]");
 
     private final int code;
     private final String sqlName;
@@ -67,7 +68,7 @@ public enum ColumnType {
 
     /** Returns whether values are strings. An array is stored in PostgreSQL's text form, such as <code>{1,2}</code>. */
     public boolean isStoredAsText() {
-        return this == TEXT || this == DOUBLE_ARRAY || this == INTEGER_ARRAY;
+        return this == TEXT || this == DOUBLE_ARRAY || this == INTEGER_ARRAY || this == TEXT_ARRAY;
     }
 
     public boolean isTemporal() {

@@ -86,7 +86,7 @@ public final class RowBatch {
         return switch (columns[columnIndex].getType()) {
             case REAL, DOUBLE_PRECISION -> getDouble(columnIndex, rowIndex);
             case BOOLEAN -> getBoolean(columnIndex, rowIndex);
-            case TEXT, DOUBLE_ARRAY, INTEGER_ARRAY -> getText(columnIndex, rowIndex);
+            case TEXT, DOUBLE_ARRAY, INTEGER_ARRAY, TEXT_ARRAY -> getText(columnIndex, rowIndex);
             default -> getLong(columnIndex, rowIndex);
         };
     }

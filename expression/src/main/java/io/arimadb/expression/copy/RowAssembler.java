@@ -90,7 +90,7 @@ public final class RowAssembler {
                 case DATE -> vector.appendLong(DateTimeParser.parseDate(bytes, start, end));
                 case BOOLEAN -> vector.appendLong(TextValues.parseBoolean(bytes, start, end) ? 1 : 0);
                 case TEXT -> vector.appendText(TextValues.decodeUtf8(bytes, start, end));
-                case DOUBLE_ARRAY, INTEGER_ARRAY ->
+                case DOUBLE_ARRAY, INTEGER_ARRAY, TEXT_ARRAY ->
                     ColumnTypes.appendValue(
                             vector,
                             fieldTypes[fieldIndex].parseText(TextValues.decodeUtf8(bytes, start, end), timeZone));

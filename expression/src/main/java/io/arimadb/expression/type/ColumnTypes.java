@@ -31,6 +31,7 @@ public final class ColumnTypes {
             case TEXT -> PgType.TEXT;
             case DOUBLE_ARRAY -> PgType.FLOAT8_ARRAY;
             case INTEGER_ARRAY -> PgType.INT4_ARRAY;
+            case TEXT_ARRAY -> PgType.TEXT_ARRAY;
         };
     }
 
@@ -54,6 +55,7 @@ public final class ColumnTypes {
             case TEXT, VARCHAR, BPCHAR, NAME, UNKNOWN -> ColumnType.TEXT;
             case FLOAT8_ARRAY -> ColumnType.DOUBLE_ARRAY;
             case INT4_ARRAY -> ColumnType.INTEGER_ARRAY;
+            case TEXT_ARRAY -> ColumnType.TEXT_ARRAY;
             default ->
                 throw new ArimadbException(
                         ErrorCode.FEATURE_NOT_SUPPORTED,
@@ -80,7 +82,7 @@ public final class ColumnTypes {
             case DATE -> LocalDate.ofEpochDay(longs[rowIndex]);
             case BOOLEAN -> longs[rowIndex] != 0;
             case TEXT -> vector.getText(rowIndex);
-            case DOUBLE_ARRAY, INTEGER_ARRAY ->
+            case DOUBLE_ARRAY, INTEGER_ARRAY, TEXT_ARRAY ->
                 toPgType(vector.getType()).parseText(vector.getText(rowIndex), ZoneOffset.UTC);
         };
     }

@@ -36,7 +36,7 @@ class SearchFunctionsTest extends SqlTestBase {
     @ParameterizedTest
     @ValueSource(strings = {"text", "csv", "binary"})
     void storesAndCopiesFitsWithTheirArrays(String format) throws Exception {
-        execute("CREATE TABLE u AS SELECT * FROM arima_fit('t', 'value', '(2,0,0)(1,0,0)[4]')");
+        execute("CREATE TABLE u AS SELECT * FROM arima_fit('t', 'value', '(2,0,0)(1,0,0)[4]', fourier => '7:1')");
         List<String> expectedRows = queryRows("SELECT * FROM arima_fits WHERE fit_id = (SELECT fit_id FROM u)");
         CopyManager copyApi = connection.unwrap(PGConnection.class).getCopyAPI();
         ByteArrayOutputStream data = new ByteArrayOutputStream();

@@ -87,7 +87,7 @@ final class SampleRows {
                 rows.appendDouble(columnIndex, random.nextInt(50) == 0 ? Double.NaN : random.nextInt(100_000) / 1000.0);
             case BOOLEAN -> rows.appendBoolean(columnIndex, random.nextBoolean());
             case TEXT -> rows.appendText(columnIndex, "Zürich ⚡".repeat(random.nextInt(3)));
-            case DOUBLE_ARRAY, INTEGER_ARRAY -> rows.appendText(columnIndex, "{" + random.nextInt(9) + "}");
+            case DOUBLE_ARRAY, INTEGER_ARRAY, TEXT_ARRAY -> rows.appendText(columnIndex, "{" + random.nextInt(9) + "}");
             default -> rows.appendLong(columnIndex, random.nextInt(200) - 100L);
         }
     }
