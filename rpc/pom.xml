@@ -17,6 +17,10 @@
       <artifactId>arimadb-storage</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.arimadb</groupId>
+      <artifactId>arimadb-expression</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-netty-shaded</artifactId>
     </dependency>

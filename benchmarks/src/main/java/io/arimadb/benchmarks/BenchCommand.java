@@ -8,6 +8,7 @@ import io.arimadb.benchmarks.load.CommitBenchmark;
 import io.arimadb.benchmarks.load.CopyBenchmark;
 import io.arimadb.benchmarks.overload.OverloadBenchmark;
 import io.arimadb.benchmarks.peer.PeerBenchmark;
+import io.arimadb.benchmarks.prepare.PreparationBenchmark;
 import io.arimadb.benchmarks.search.GapsBenchmark;
 import io.arimadb.benchmarks.search.SearchBenchmark;
 import io.arimadb.benchmarks.search.SequentialBenchmark;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             GapsBenchmark.class,
             FaultBenchmark.class,
             CopyBenchmark.class,
+            PreparationBenchmark.class,
             CommitBenchmark.class,
             OverloadBenchmark.class,
             PeerBenchmark.class,

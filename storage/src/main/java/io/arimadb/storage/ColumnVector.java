@@ -96,6 +96,17 @@ public final class ColumnVector {
         appendLong(Double.doubleToLongBits(value));
     }
 
+    public void appendTexts(String[] values, int offset, int count) {
+        if (size + count > texts.length) {
+            texts = Arrays.copyOf(texts, Math.max(size + count, 2 * size));
+        }
+        System.arraycopy(values, offset, texts, size, count);
+        size += count;
+        for (int index = offset; index < offset + count; index++) {
+            charCount += values[index].length();
+        }
+    }
+
     public void appendText(String value) {
         if (size == texts.length) {
             texts = Arrays.copyOf(texts, 2 * size + 1);
@@ -108,7 +119,7 @@ public final class ColumnVector {
     public void appendRange(ColumnVector source, int offset, int count) {
         int firstIndex = size;
         if (type.isStoredAsText()) {
-            Arrays.stream(source.texts, offset, offset + count).forEach(this::appendText);
+            appendTexts(source.texts, offset, count);
         } else {
             appendLongs(source.longs, offset, count);
         }

@@ -22,6 +22,7 @@ import io.arimadb.worker.chunk.ChunkService;
 import io.arimadb.worker.chunk.ChunkStore;
 import io.arimadb.worker.chunk.RedistributionWarmUp;
 import io.arimadb.worker.chunk.SearchActivity;
+import io.arimadb.worker.fragment.FragmentService;
 import io.arimadb.worker.membership.WorkerMembership;
 import io.arimadb.worker.series.SeriesService;
 import io.grpc.BindableService;
@@ -53,6 +54,7 @@ public final class Worker implements AutoCloseable {
     private final ChunkStore chunkStore;
     private final ChunkService chunkService;
     private final SeriesService seriesService;
+    private final FragmentService fragmentService;
     private final RpcChannels channels;
     private final RpcServer server;
     private final WorkerMembership membership;
@@ -100,8 +102,10 @@ public final class Worker implements AutoCloseable {
                                 membership::getWorkerId));
         seriesService = new SeriesService(chunkService.getReadingsReader(), peers, executor, memoryBudget);
         SearchActivity activity = new SearchActivity();
+        fragmentService = new FragmentService(blocks, directories, peers, executor, memoryBudget);
         List<BindableService> services = List.of(
                 membership.getWitness(),
+                fragmentService,
                 seriesService,
                 new BlockService(blocks, membership::getDiskId, peers, executor, memoryBudget),
                 () -> ServerInterceptors.intercept(chunkService, activity));
@@ -172,6 +176,7 @@ public final class Worker implements AutoCloseable {
         seriesService.close();
         executor.close();
         chunkStore.close();
+        fragmentService.close();
         scrubber.close();
         blockStore.close();
         dataDirectory.close();

@@ -36,6 +36,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects statements and the blocks that they write, and commits them as one catalog record. */
@@ -195,6 +196,17 @@ final class BlockTransaction implements Transaction {
     public BlockTarget reserveBlock(String tableName) {
         BlockId id = createBlockId();
         return client.retryWhileUnavailable(() -> policy.chooseTarget(tableName, id));
+    }
+
+    @Override
+    public List<BlockTarget> reserveBlocks(String tableName, int count) {
+        return Stream.iterate(
+                        reserveBlock(tableName),
+                        target -> target.toBuilder()
+                                .setId(BlockMessages.toMessage(createBlockId()))
+                                .build())
+                .limit(count)
+                .toList();
     }
 
     @Override

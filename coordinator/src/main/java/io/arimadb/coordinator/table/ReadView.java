@@ -61,6 +61,9 @@ public interface ReadView extends AutoCloseable {
         return aggregateRows(tableName, range, List.of(), columnIndexes);
     }
 
+    /** Returns the blocks that can hold {@code keys}, which stay readable until this view is closed. */
+    TableBlocks listBlocks(String tableName, KeyRangeSet keys);
+
     @Override
     void close();
 }

@@ -91,6 +91,11 @@ final class SnapshotView implements ReadView {
     }
 
     @Override
+    public TableBlocks listBlocks(String tableName, KeyRangeSet keys) {
+        return new TableBlocks(openReader(tableName, keys.isEmpty() ? KeyRangeSet.ALL : keys), keys.isEmpty());
+    }
+
+    @Override
     public void close() {
         pins.close();
     }

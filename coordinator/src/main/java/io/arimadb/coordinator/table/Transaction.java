@@ -97,6 +97,9 @@ public interface Transaction extends AutoCloseable {
      */
     BlockTarget reserveBlock(String tableName);
 
+    /** As {@link #reserveBlock}, for a task that writes up to {@code count} blocks. All have the same replicas. */
+    List<BlockTarget> reserveBlocks(String tableName, int count);
+
     /** Adds a block that a worker has written to a target from {@link #reserveBlock}. An empty block is ignored. */
     void addBlock(String tableName, WrittenBlock block);
 

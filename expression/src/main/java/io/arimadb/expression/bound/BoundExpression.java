@@ -16,6 +16,9 @@ public sealed interface BoundExpression {
     /** A column of the FROM item {@code relationAlias}, which is unique among the items in scope. */
     record ColumnReference(String relationAlias, String name, SqlType type) implements BoundExpression {}
 
+    /** The column at {@code index} in the input of a worker's operator. */
+    record InputColumn(int index, SqlType type) implements BoundExpression {}
+
     /**
      * A literal. That of a date, timestamp or interval is a {@link Cast} of its text, which each execution parses in its session.
      *

@@ -55,17 +55,27 @@ public final class RowAssembler {
             appendNull(fieldIndex);
             return;
         }
+        ColumnTypes.appendValue(
+                vectors[columnIndexes[fieldIndex]], convertValue(value, type, getColumn(fieldIndex), timeZone));
+    }
+
+    /** Applies the assignment cast from {@code type}, and returns what {@code column} stores. An error names the column. */
+    public static Object convertValue(Object value, PgType type, Column column, ZoneId timeZone) {
         try {
-            PgType declaredType = ColumnTypes.getDeclaredType(getColumn(fieldIndex));
+            PgType declaredType = ColumnTypes.getDeclaredType(column);
             Object converted = Casts.castValue(value, type, declaredType, timeZone);
             DateTimes.checkStorable(converted);
             Casts.checkFitsInDouble(converted);
-            ColumnTypes.appendValue(
-                    vectors[columnIndexes[fieldIndex]],
-                    Casts.castValue(converted, declaredType, fieldTypes[fieldIndex], timeZone));
+            return Casts.castValue(converted, declaredType, ColumnTypes.toPgType(column.type()), timeZone);
         } catch (ArimadbException e) {
-            throw addColumnName(e, fieldIndex);
+            throw addColumnName(e, column);
         }
+    }
+
+    public static ArimadbException createNullError(String columnName) {
+        return new ArimadbException(
+                ErrorCode.NOT_NULL_VIOLATION,
+                "null value in column \"%s\" violates not-null constraint".formatted(columnName));
     }
 
     void appendNull(int fieldIndex) {
@@ -96,7 +106,7 @@ public final class RowAssembler {
                             fieldTypes[fieldIndex].parseText(TextValues.decodeUtf8(bytes, start, end), timeZone));
             }
         } catch (ArimadbException e) {
-            throw addColumnName(e, fieldIndex);
+            throw addColumnName(e, getColumn(fieldIndex));
         }
     }
 
@@ -116,7 +126,7 @@ public final class RowAssembler {
                         type == PgType.INT8 ? input.getLong(start) : DateTimes.decodeTimestamp(input.getLong(start)));
             }
         } catch (ArimadbException e) {
-            throw addColumnName(e, fieldIndex);
+            throw addColumnName(e, getColumn(fieldIndex));
         }
     }
 
@@ -162,17 +172,13 @@ public final class RowAssembler {
     private void appendNullToColumn(int columnIndex) {
         Column column = schema.columns().get(columnIndex);
         if (column.notNull() || columnIndex == schema.timeColumnIndex()) {
-            throw new ArimadbException(
-                    ErrorCode.NOT_NULL_VIOLATION,
-                    "null value in column \"%s\" violates not-null constraint".formatted(column.name()));
+            throw createNullError(column.name());
         }
         vectors[columnIndex].appendNull();
     }
 
-    private ArimadbException addColumnName(ArimadbException cause, int fieldIndex) {
+    private static ArimadbException addColumnName(ArimadbException cause, Column column) {
         return new ArimadbException(
-                cause.getCode(),
-                "column \"%s\": %s".formatted(getColumn(fieldIndex).name(), cause.getMessage()),
-                cause);
+                cause.getCode(), "column \"%s\": %s".formatted(column.name(), cause.getMessage()), cause);
     }
 }

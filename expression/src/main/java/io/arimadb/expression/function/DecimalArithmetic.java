@@ -1,9 +1,7 @@
 package io.arimadb.expression.function;
 
 import com.google.common.math.DoubleMath;
-import io.arimadb.common.ArimadbException;
 import io.arimadb.common.DecimalSums;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.Casts;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -74,7 +72,7 @@ public final class DecimalArithmetic {
 
     public static double computeDecimalSquareRoot(double value) {
         if (value < 0) {
-            throw createDomainError("square root", value);
+            throw FunctionErrors.createDomainError("square root", value);
         }
         return computeDecimalPower(value, 0.5);
     }
@@ -96,7 +94,7 @@ public final class DecimalArithmetic {
     /** Near 1, the binary error of {@code value} would be a large part of its logarithm. */
     public static double computeNaturalLogarithm(double value) {
         if (value <= 0) {
-            throw createDomainError("logarithm", value);
+            throw FunctionErrors.createDomainError("logarithm", value);
         }
         return Math.abs(value - 1) < 0.5 && !new Operand(value, 1).isRounded()
                 ? Math.log1p(BigDecimal.valueOf(value).subtract(BigDecimal.ONE).doubleValue())
@@ -139,12 +137,6 @@ public final class DecimalArithmetic {
         }
         return FloatFunctions.checkOverflow(
                 operator.apply(left.decimal, right.decimal).doubleValue(), true);
-    }
-
-    private static ArimadbException createDomainError(String functionName, double argument) {
-        return new ArimadbException(
-                ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
-                "the %s of %s is undefined; %s".formatted(functionName, argument, NumericFunctions.DOMAIN_HINT));
     }
 
     /** An operand, with its shortest {@code decimal} if it is finite, and the {@code derivative} of the result by it. */

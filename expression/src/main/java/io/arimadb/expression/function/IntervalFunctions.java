@@ -12,7 +12,7 @@ import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Arithmetic on intervals, in which a month carries over as 30 days and a day as 24 hours. */
-final class IntervalFunctions {
+public final class IntervalFunctions {
     private static final int DAYS_PER_MONTH = 30;
     private static final int SECONDS_PER_DAY = 86_400;
 

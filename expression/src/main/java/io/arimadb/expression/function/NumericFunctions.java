@@ -178,7 +178,7 @@ public final class NumericFunctions {
 
     static void checkDivisor(double divisor) {
         if (divisor == 0) {
-            throw new ArimadbException(ErrorCode.DIVISION_BY_ZERO, DIVISION_BY_ZERO_MESSAGE);
+            throw FunctionErrors.createDivisionError();
         }
     }
 

@@ -70,20 +70,27 @@ public final class ColumnTypes {
         if (vector.isNull(rowIndex)) {
             return null;
         }
-        long[] longs = vector.getLongs();
         return switch (vector.getType()) {
-            case SMALLINT -> (short) longs[rowIndex];
-            case INTEGER -> (int) longs[rowIndex];
-            case BIGINT -> longs[rowIndex];
-            case REAL -> (float) vector.getDouble(rowIndex);
-            case DOUBLE_PRECISION -> vector.getDouble(rowIndex);
-            case TIMESTAMP -> DateTimes.toLocalDateTime(longs[rowIndex]);
-            case TIMESTAMPTZ -> DateTimes.toInstant(longs[rowIndex]);
-            case DATE -> LocalDate.ofEpochDay(longs[rowIndex]);
-            case BOOLEAN -> longs[rowIndex] != 0;
             case TEXT -> vector.getText(rowIndex);
             case DOUBLE_ARRAY, INTEGER_ARRAY, TEXT_ARRAY ->
                 toPgType(vector.getType()).parseText(vector.getText(rowIndex), ZoneOffset.UTC);
+            default -> decodeValue(vector.getType(), vector.getLongs()[rowIndex]);
+        };
+    }
+
+    /** As {@link #getValue}, for the stored form of a non-null value of a fixed-width {@code type}. */
+    public static Object decodeValue(ColumnType type, long stored) {
+        return switch (type) {
+            case SMALLINT -> (short) stored;
+            case INTEGER -> (int) stored;
+            case BIGINT -> stored;
+            case REAL -> (float) Double.longBitsToDouble(stored);
+            case DOUBLE_PRECISION -> Double.longBitsToDouble(stored);
+            case TIMESTAMP -> DateTimes.toLocalDateTime(stored);
+            case TIMESTAMPTZ -> DateTimes.toInstant(stored);
+            case DATE -> LocalDate.ofEpochDay(stored);
+            case BOOLEAN -> stored != 0;
+            default -> throw new IllegalArgumentException(type + " is stored as text");
         };
     }
 

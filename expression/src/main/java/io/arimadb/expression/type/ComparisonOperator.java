@@ -44,4 +44,21 @@ public enum ComparisonOperator {
             case GREATER_OR_EQUAL -> LESS_OR_EQUAL;
         };
     }
+
+    /** Returns whether this operator treats NULL as a value. */
+    public boolean comparesNulls() {
+        return this == DISTINCT || this == NOT_DISTINCT;
+    }
+
+    /** Returns the result for operands for which a comparator returns {@code order}. */
+    public boolean acceptsOrder(int order) {
+        return switch (this) {
+            case EQUAL, NOT_DISTINCT -> order == 0;
+            case NOT_EQUAL, DISTINCT -> order != 0;
+            case LESS -> order < 0;
+            case LESS_OR_EQUAL -> order <= 0;
+            case GREATER -> order > 0;
+            case GREATER_OR_EQUAL -> order >= 0;
+        };
+    }
 }

@@ -18,6 +18,7 @@ import io.arimadb.storage.Column;
 import io.arimadb.storage.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -71,10 +72,17 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
     }
 
     public Plan planInsertQuery(Statement.InsertQuery insert, List<PgType> declaredTypes) {
-        return planInsertQuery(insert, declaredTypes, (_, source) -> appendRows(insert.tableName(), source));
+        return planInsertQuery(
+                insert, declaredTypes, (_, source) -> appendRows(insert.tableName(), source), /* isAppend= */ true);
     }
 
     Plan planInsertQuery(Statement.InsertQuery insert, List<PgType> declaredTypes, Destination destination) {
+        return planInsertQuery(insert, declaredTypes, destination, /* isAppend= */ false);
+    }
+
+    /** @param isAppend whether {@code destination} only appends the rows, which the workers may then do instead */
+    private Plan planInsertQuery(
+            Statement.InsertQuery insert, List<PgType> declaredTypes, Destination destination, boolean isAppend) {
         PreparedQuery query = engine.prepare(insert.query().sql(), declaredTypes, context);
         return new Plan(query.getParameterTypes(), null, parameters -> {
             query.refreshPlan(context);
@@ -86,6 +94,12 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
                     Lists.transform(selection.getColumns(), ColumnTypes::getDeclaredType),
                     engine,
                     context);
+            OptionalLong rowCount = isAppend
+                    ? source.insertOnWorkers(insert.tableName(), selection, parameters, context)
+                    : OptionalLong.empty();
+            if (rowCount.isPresent()) {
+                return Result.ofTag(formatTag(rowCount.getAsLong()));
+            }
             return Result.ofTag(formatTag(destination.writeRows(parameters, consumer -> {
                 try (RowCursor cursor = source.execute(parameters, context)) {
                     return new RowWriter(selection, context.getTimeZone(), consumer)

@@ -20,6 +20,7 @@ import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Runs CREATE TABLE, DROP TABLE, TRUNCATE, GRANT and REVOKE. */
@@ -59,6 +60,14 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
             }
             return "CREATE TABLE AS";
         }
+        InsertCommands inserts = new InsertCommands(engine, context);
+        OptionalLong rowCount = needsTimeType
+                ? OptionalLong.empty()
+                : query.insertOnWorkers(
+                        tableName, inserts.selectColumns(tableName, List.of(), columns.size()), parameters, context);
+        if (rowCount.isPresent()) {
+            return "SELECT " + rowCount.getAsLong();
+        }
         try (RowCursor cursor = query.execute(parameters, context)) {
             if (needsTimeType) {
                 if (cursor.getTimeTypes().size() != 1) {
@@ -72,7 +81,6 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
                                 columns,
                                 cursor.getTimeTypes().iterator().next()));
             }
-            InsertCommands inserts = new InsertCommands(engine, context);
             return "SELECT "
                     + inserts.insertQueryRows(
                             tableName, inserts.selectColumns(tableName, List.of(), columns.size()), columns, cursor);
@@ -97,8 +105,7 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
         context.getTransaction().createTable(tableName, schema);
     }
 
-    private static TableSchema deriveSchema(
-            Statement.CreateTableAs create, List<ResultColumn> queryColumns, PgType timeType) {
+    static TableSchema deriveSchema(Statement.CreateTableAs create, List<ResultColumn> queryColumns, PgType timeType) {
         List<String> names = create.columnNames();
         if (names.size() > queryColumns.size()) {
             throw new ArimadbException(

@@ -9,6 +9,7 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.BoundQuery;
 import io.arimadb.sql.query.PreparedQuery;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -149,7 +151,23 @@ public final class DuckDbQueryEngine implements QueryEngine {
                     : takeSnapshot(parameters, context);
         }
 
-        private BoundQuery takeSnapshot(List<@Nullable Object> parameters, QueryContext context) {
+        @Override
+        public OptionalLong insertOnWorkers(
+                String tableName, ColumnSelection selection, List<@Nullable Object> parameters, QueryContext context) {
+            if (!plan.canInsertOnWorkers(selection)) {
+                return OptionalLong.empty();
+            }
+            try (BoundPlan bound = takeSnapshot(parameters, context)) {
+                return bound.plan().insertOnWorkers(tableName, selection, parameters, bound.database(), bound.scope());
+            }
+        }
+
+        @Override
+        public List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection) {
+            return plan.explainPlan(tableName, selection);
+        }
+
+        private BoundPlan takeSnapshot(List<@Nullable Object> parameters, QueryContext context) {
             StatementScope scope = new StatementScope(coordinator, context);
             try {
                 Map<Integer, Integer> scales = plan.findParameterScales(parameters);

@@ -1,7 +1,9 @@
 package io.arimadb.sql.query;
 
+import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.type.PgType;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** An analyzed query. It holds no resources and can be executed any number of times, in any transaction. */
@@ -28,4 +30,14 @@ public interface PreparedQuery {
 
     /** The first step of {@link #execute}, which takes the snapshot if the query reads tables and calls no function. */
     BoundQuery bindParameters(List<@Nullable Object> parameters, QueryContext context);
+
+    /**
+     * Has the workers compute the result and append it to a table, and returns the number of rows. If they cannot, it returns
+     * empty and has had no effect.
+     */
+    OptionalLong insertOnWorkers(
+            String tableName, ColumnSelection selection, List<@Nullable Object> parameters, QueryContext context);
+
+    /** Returns the lines of EXPLAIN. {@code tableName} and {@code selection} are null unless the result is appended to a table. */
+    List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection);
 }

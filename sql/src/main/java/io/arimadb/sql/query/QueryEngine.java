@@ -8,6 +8,9 @@ import java.util.Optional;
 public interface QueryEngine extends AutoCloseable {
     /** The stack that a calling thread needs, since the native parser recurses. Only the pages in use take memory. */
     long THREAD_STACK_BYTES = 32 << 20;
+
+    /** The setting with the number of rows from which a table's queries run on the workers, or -1 if none do. */
+    String MIN_FRAGMENT_ROWS = "min_fragment_rows";
     /**
      * Parses one statement and resolves its parameter and column types. This has no side effects.
      *

@@ -6,6 +6,7 @@ import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.command.BackupCommands;
 import io.arimadb.sql.command.CopyCommands;
 import io.arimadb.sql.command.DeleteCommand;
+import io.arimadb.sql.command.ExplainCommand;
 import io.arimadb.sql.command.InsertCommands;
 import io.arimadb.sql.command.Plan;
 import io.arimadb.sql.command.Result;
@@ -29,6 +30,7 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
         return switch (statement) {
             case Statement.Refused refused -> throw refused.error();
             case Statement.Query query -> planQuery(query, declaredTypes);
+            case Statement.Explain explain -> new ExplainCommand(engine, session).planExplain(explain, declaredTypes);
             case Statement.Unqualified unqualified -> planUnqualified(unqualified, declaredTypes);
             case Statement.SessionStatement command ->
                 new SessionCommands(session, settings).planCommand(command, declaredTypes);

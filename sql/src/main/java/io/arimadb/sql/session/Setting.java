@@ -6,6 +6,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.type.TextValues;
+import io.arimadb.sql.query.QueryEngine;
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
 
@@ -20,6 +21,7 @@ enum Setting {
     DEFAULT_TRANSACTION_ISOLATION("default_transaction_isolation", "read committed", SettingValues::normalizeIsolation),
     DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", SettingValues::normalizeBoolean),
     IDLE_IN_TRANSACTION_SESSION_TIMEOUT("idle_in_transaction_session_timeout", "1h", SettingValues::normalizeDuration),
+    MIN_FRAGMENT_ROWS(QueryEngine.MIN_FRAGMENT_ROWS, "100000", SettingValues::normalizeRowCount),
     SEARCH_PATH("search_path", "\"$user\", public", SettingValues::normalizeSearchPath),
     STATEMENT_TIMEOUT("statement_timeout", "0", SettingValues::normalizeDuration),
     TIME_ZONE("TimeZone", "UTC", SettingValues::normalizeTimeZone),

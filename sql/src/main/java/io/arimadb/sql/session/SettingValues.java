@@ -69,6 +69,12 @@ final class SettingValues {
         return Integer.toString(digitCount);
     }
 
+    static String normalizeRowCount(String value) {
+        long rowCount = (Long) PgType.INT8.parseText(value, ZoneOffset.UTC);
+        checkValue(rowCount >= -1, "a number of rows, or -1");
+        return Long.toString(rowCount);
+    }
+
     /** As in PostgreSQL, a schema need not exist. */
     static String normalizeSearchPath(String value) {
         List<String> schemas = parseSearchPath(value);

@@ -59,6 +59,14 @@ public sealed interface Statement {
     /** SELECT, WITH, VALUES or TABLE, which the query engine parses. */
     record Query(String sql) implements Statement {}
 
+    /**
+     * EXPLAIN of a query, or of a statement that appends one to {@code tableName}.
+     *
+     * @param tableName null if {@code statement} is {@code query} itself
+     */
+    record Explain(
+            Statement statement, Query query, @Nullable String tableName) implements Statement {}
+
     /** A statement that has no effect here, such as ANALYZE. */
     record NoOperation(String commandTag) implements SessionStatement {
         public static final NoOperation EMPTY = new NoOperation("");

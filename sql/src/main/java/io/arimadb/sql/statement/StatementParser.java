@@ -22,7 +22,6 @@ public final class StatementParser {
         "comment",
         "do",
         "execute",
-        "explain",
         "import",
         "listen",
         "load",
@@ -135,6 +134,7 @@ public final class StatementParser {
             case "declare" -> SessionParser.parseDeclare(cursor);
             case "fetch" -> SessionParser.parseFetch(cursor);
             case "close" -> new Statement.CloseCursor(SessionParser.readNameOrAll(cursor));
+            case "explain" -> parseExplain(cursor);
             case "insert" -> InsertParser.parseInsert(cursor);
             case "delete" -> DeleteParser.parseDelete(cursor);
             case "copy" -> new CopyParser(cursor).parseCopy();
@@ -157,6 +157,23 @@ public final class StatementParser {
             default ->
                 throw new ArimadbException(
                         ErrorCode.SYNTAX_ERROR, "syntax error at or near " + TextValues.quoteForMessage(command));
+        };
+    }
+
+    private static Statement parseExplain(TokenCursor cursor) {
+        boolean hasOptions = cursor.isAtAnyWord("analyze", "analyse", "verbose")
+                || (cursor.peekToken(0).isSymbol("(") && !cursor.isAtQuery());
+        if (hasOptions || cursor.isAtAnyWord("explain")) {
+            throw TokenCursor.createUnsupportedError("EXPLAIN with options", "write EXPLAIN and then the statement");
+        }
+        Statement statement = cursor.isAtQuery() ? parseQuery(cursor) : parseCommand(cursor);
+        return switch (statement) {
+            case Statement.Query query -> new Statement.Explain(query, query, null);
+            case Statement.InsertQuery insert -> new Statement.Explain(insert, insert.query(), insert.tableName());
+            case Statement.CreateTableAs create -> new Statement.Explain(create, create.query(), create.tableName());
+            default ->
+                throw TokenCursor.createUnsupportedError(
+                        "EXPLAIN of this statement", "explain a query, INSERT ... SELECT or CREATE TABLE AS");
         };
     }
 

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No pushdown changes a result: each query gives the same rows when a subquery hides the table from it. */
+/** No pushdown changes a result: each query gives the same rows when a subquery hides the table from it, and when
+ * the workers run fragments of it. */
 class PushdownEquivalenceTest extends SqlTestBase {
     private static final String HIDDEN_TABLE = "(SELECT * FROM t)";
 
@@ -96,7 +97,8 @@ class PushdownEquivalenceTest extends SqlTestBase {
             String sql = template.replace(":condition", condition);
             assertThat(queryRows(sql.replace(":table", "t")))
                     .as(sql)
-                    .isEqualTo(queryRows(sql.replace(":table", HIDDEN_TABLE)));
+                    .isEqualTo(queryRows(sql.replace(":table", HIDDEN_TABLE)))
+                    .isEqualTo(queryWithFragments(sql.replace(":table", "t")));
         }
     }
 
@@ -115,6 +117,11 @@ class PushdownEquivalenceTest extends SqlTestBase {
                 String condition = form.formatted(column, operand);
                 String times = selectTimes("t", condition);
                 assertThat(times).as(condition).isEqualTo(selectTimes(HIDDEN_TABLE, condition));
+                execute("SET min_fragment_rows = 0");
+                assertThat(selectTimes(HIDDEN_TABLE, condition))
+                        .as("on the workers: " + condition)
+                        .isEqualTo(times);
+                execute("RESET min_fragment_rows");
                 assertThat(times)
                         .as(condition)
                         .matches(findExpectedError(column, form, operand).orElse("[1-9]?( [1-9])*"));
@@ -165,6 +172,13 @@ class PushdownEquivalenceTest extends SqlTestBase {
             }
             assertThat(counts).containsExactly(2L, 6L, 0L, 0L, 3L);
         }
+    }
+
+    private List<String> queryWithFragments(String sql) throws SQLException {
+        execute("SET min_fragment_rows = 0");
+        List<String> rows = queryRows(sql);
+        execute("RESET min_fragment_rows");
+        return rows;
     }
 
     /** Returns the SQLSTATE of a comparison that PostgreSQL refuses too. Every other one must succeed. */

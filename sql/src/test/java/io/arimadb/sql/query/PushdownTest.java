@@ -12,6 +12,7 @@ import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.Aggregates.ColumnAggregates;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
+import io.arimadb.coordinator.table.TableBlocks;
 import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.sql.engine.DuckDbQueryEngine;
@@ -111,6 +112,11 @@ class PushdownTest {
         @Override
         public UserIdentity getUserIdentity() {
             return UserIdentity.FIRST_ADMINISTRATOR;
+        }
+
+        @Override
+        public TableBlocks listBlocks(String tableName, KeyRangeSet keys) {
+            throw new UnsupportedOperationException("this session has no min_fragment_rows");
         }
 
         @Override

@@ -26,6 +26,9 @@ public final class BlockCursor {
     /** A batch of many columns has fewer rows, down to one page. */
     private static final int MAX_BATCH_PAGE_COUNT = 256;
 
+    /** A page of a few short texts, such as quality flags, takes little more heap than one of numbers. */
+    private static final int MAX_SHORT_TEXT_PAGE_BYTES = 256;
+
     private final BlockReader reader = new BlockReader();
     private final Block block;
     private final KeyCodec codec;
@@ -57,8 +60,10 @@ public final class BlockCursor {
         visibleRows = reader.findVisibleRows(block, range, deletedKeys);
         visibleRowCount = RowRange.countRows(visibleRows);
         remainingRowCount = visibleRowCount;
-        boolean hasText = getColumnTypes().stream().anyMatch(ColumnType::isStoredAsText);
-        int pageCount = hasText ? 1 : Math.max(1, MAX_BATCH_PAGE_COUNT / Math.max(1, columnIndexes.size()));
+        boolean hasLongText = columnIndexes.stream()
+                .anyMatch(index -> getColumnType(block.getColumnTypes(), index).isStoredAsText()
+                        && block.getMaxPageBytes(index) > MAX_SHORT_TEXT_PAGE_BYTES);
+        int pageCount = hasLongText ? 1 : Math.max(1, MAX_BATCH_PAGE_COUNT / Math.max(1, columnIndexes.size()));
         batchRowCount = Math.min(pageCount * PageCodec.PAGE_ROW_COUNT, FIXED_WIDTH_BATCH_ROW_COUNT);
     }
 

@@ -78,8 +78,12 @@ public final class PageCodec {
             longCodec.decode(input, longs, 0, count);
         }
         String[] dictionary = column.getType().isStoredAsText() ? readDictionary(input, count) : null;
-        if (nulls.isEmpty() && dictionary == null) {
-            column.appendLongs(longs, 0, count);
+        if (nulls.isEmpty()) {
+            if (dictionary == null) {
+                column.appendLongs(longs, 0, count);
+            } else {
+                column.appendTexts(lookUpTexts(dictionary, count), 0, count);
+            }
             return;
         }
         for (int index = 0; index < count; index++) {
@@ -176,11 +180,23 @@ public final class PageCodec {
     private void encodeTexts(ColumnVector column, int offset, int count, ByteWriter output) {
         Map<String, Integer> dictionary = new LinkedHashMap<>();
         for (int index = 0; index < count; index++) {
-            longs[index] = dictionary.computeIfAbsent(column.getText(offset + index), _ -> dictionary.size());
+            String text = column.getText(offset + index);
+            longs[index] = index > 0 && text.equals(column.getText(offset + index - 1))
+                    ? longs[index - 1]
+                    : dictionary.computeIfAbsent(text, _ -> dictionary.size());
         }
         longCodec.encode(longs, 0, count, output);
         output.writeVarint(dictionary.size());
         dictionary.keySet().forEach(text -> writeLengthPrefixed(text.getBytes(UTF_8), output));
+    }
+
+    private String[] lookUpTexts(String[] dictionary, int count) {
+        String[] texts = new String[count];
+        for (int index = 0; index < count; index++) {
+            texts[index] =
+                    dictionary[ByteReader.checkBounds("dictionary index", longs[index], 0, dictionary.length - 1)];
+        }
+        return texts;
     }
 
     private String[] readDictionary(ByteReader input, int maxSize) {

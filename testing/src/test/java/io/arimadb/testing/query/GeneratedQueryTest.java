@@ -14,11 +14,12 @@ import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Draws queries from {@code grammar.txt}, and compares arimadb's column names, types and rows with PostgreSQL's. For a
- * longer run, set the system properties {@code arimadb.queryCount} and {@code arimadb.querySeed}.
+ * Draws queries from {@code grammar.txt}, and compares arimadb's column names, types and rows with PostgreSQL's, without
+ * and with fragments on the workers. For a longer run, set the system properties {@code arimadb.queryCount} and {@code arimadb.querySeed}.
  */
 @Tag("process")
 class GeneratedQueryTest {
@@ -30,14 +31,16 @@ class GeneratedQueryTest {
     private final Random random = new Random(SEED);
     private final ListMultimap<String, String> alternativesBySymbol = ArrayListMultimap.create();
 
-    @Test
-    void matchesPostgres() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0})
+    void matchesPostgres(int minFragmentRows) throws Exception {
         assumeTrue(PostgresServer.isInstalled());
         readGrammar();
         List<String> differences = new ArrayList<>();
         int answeredCount = 0;
         try (ServerPair servers = new ServerPair()) {
             servers.executeOnBoth(ServerPair.readResource("grammar_tables.sql"));
+            servers.executeOnEach("SET min_fragment_rows = " + minFragmentRows, "");
             for (int index = 0; index < QUERY_COUNT; index++) {
                 String setting = "SET TIME ZONE " + expandSymbol("session_zone", 0);
                 servers.executeOnBoth(setting);

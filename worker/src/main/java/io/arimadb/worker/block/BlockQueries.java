@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Evaluates scans, probes and aggregates on one block. */
-final class BlockQueries {
+public final class BlockQueries {
     private static final int TARGET_RESPONSE_BYTE_SIZE = 2 << 20;
     private static final long PAGE_COPY_COUNT = 4;
 
@@ -59,7 +59,7 @@ final class BlockQueries {
     }
 
     /** Covers one page of each column that is read: its buffer, its values and their copy in the response. */
-    static long estimatePageBytes(Block block, List<Integer> columnIndexes, List<ColumnFilter> filters) {
+    public static long estimatePageBytes(Block block, List<Integer> columnIndexes, List<ColumnFilter> filters) {
         return Stream.concat(columnIndexes.stream(), filters.stream().map(ColumnFilter::columnIndex))
                 .mapToLong(index ->
                         BlockCursor.getColumnType(block.getColumnTypes(), index).isStoredAsText()

@@ -4,8 +4,8 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.function.FunctionErrors;
 import io.arimadb.expression.function.NumericFunctions;
-import java.time.DateTimeException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -104,15 +104,8 @@ public final class DuckDbErrors {
 
     /** Returns a message from which {@link #checkMessage} restores the failure of a {@code ScalarFunction}. */
     public static String encodeError(Throwable failure) {
-        return ENCODED_PREFIX
-                + switch (failure) {
-                    case ArimadbException error -> error.getCode().name() + ": " + error.getMessage();
-                    case ArithmeticException _, DateTimeException _ ->
-                        ErrorCode.DATETIME_FIELD_OVERFLOW.name() + ": value out of range: " + failure.getMessage();
-                    case StackOverflowError _ ->
-                        ErrorCode.LIMIT_EXCEEDED.name() + ": the text is too long for its regular expression";
-                    default -> ErrorCode.INTERNAL_ERROR.name() + ": " + failure;
-                };
+        ArimadbException error = FunctionErrors.translateFailure(failure);
+        return ENCODED_PREFIX + error.getCode().name() + ": " + error.getMessage();
     }
 
     /** Throws the error whose message is at {@code messagePointer}, unless that is 0. */

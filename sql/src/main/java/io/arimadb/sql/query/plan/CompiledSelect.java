@@ -17,8 +17,21 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A query whose tables are all {@link Source}s. */
-record CompiledSelect(List<ResultColumn> columns, Function<Execution, RowCursor> executor) {
+/**
+ * A query whose tables are all {@link Source}s.
+ *
+ * @param query what the coordinator computes from the sources
+ * @param wholeQuery the source of the same rows in any order, if the workers can compute all of them
+ */
+record CompiledSelect(
+        Node query,
+        List<ResultColumn> columns,
+        Function<Execution, RowCursor> executor,
+        Optional<FragmentSource> wholeQuery) {
+    CompiledSelect(Node query, List<ResultColumn> columns, Function<Execution, RowCursor> executor) {
+        this(query, columns, executor, Optional.empty());
+    }
+
     /**
      * Returns a plan without DuckDB if {@code query} only selects columns of one source, as
      * {@code SELECT * FROM arima_fit(...)} does. That saves milliseconds (journal/query-engine.md).
@@ -48,6 +61,7 @@ record CompiledSelect(List<ResultColumn> columns, Function<Execution, RowCursor>
             }
         }
         return Optional.of(new CompiledSelect(
+                query,
                 List.copyOf(columns),
                 execution -> execution
                         .getScanSource(sourceName)
@@ -72,8 +86,8 @@ record CompiledSelect(List<ResultColumn> columns, Function<Execution, RowCursor>
             }
             row.add(value.get());
         }
-        return Optional.of(
-                new CompiledSelect(columns, _ -> Scan.ofRows(Stream.of(row)).toCursor()));
+        return Optional.of(new CompiledSelect(
+                query, columns, _ -> Scan.ofRows(Stream.of(row)).toCursor()));
     }
 
     private static boolean hasOtherClauses(Node select) {

@@ -138,16 +138,41 @@ final class Compiler implements Environment {
 
     CompiledSelect compileSelect(Node query) {
         VolatileCommonTables.registerReader(query);
-        return CompiledSelect.findProjection(query, sources).orElseGet(() -> {
-            QueryTranslator.Translation translation = QueryVariants.translateWithTextTimes(query, this);
-            // DuckDB checks the rest, such as the use of ungrouped columns, before any source has a side effect.
-            if (describeQuery(translation.sql()).isEmpty()) {
-                var _ = describeQuery(Literals.replaceParametersWithNull(translation.sql()));
-            }
-            QueryVariants variants = QueryVariants.translateVariants(query, translation, this);
-            return CompiledSelect.findIntegerRow(query, translation.columns())
-                    .orElseGet(() -> new CompiledSelect(translation.columns(), variants::executeQuery));
-        });
+        return compileResolved(query);
+    }
+
+    /** As {@link #compileSelect}, for a query that reads no common table of another. */
+    CompiledSelect compileResolved(Node query) {
+        Optional<CompiledSelect> projection = CompiledSelect.findProjection(query, sources);
+        if (projection.isPresent()) {
+            return FragmentPlanner.moveWork(projection.get(), Optional.empty(), this);
+        }
+        QueryTranslator.Translation translation = QueryVariants.translateWithTextTimes(query, this);
+        // DuckDB checks the rest, such as the use of ungrouped columns, before any source has a side effect.
+        if (describeQuery(translation.sql()).isEmpty()) {
+            var _ = describeQuery(Literals.replaceParametersWithNull(translation.sql()));
+        }
+        QueryVariants variants = QueryVariants.translateVariants(query, translation, this);
+        return CompiledSelect.findIntegerRow(query, translation.columns())
+                .orElseGet(() -> FragmentPlanner.moveWork(
+                        new CompiledSelect(query, translation.columns(), variants::executeQuery),
+                        Optional.of(variants),
+                        this));
+    }
+
+    /** Returns the scan that the resolved FROM item {@code table} reads, if it reads one. */
+    Optional<TableSource> findTableSource(Node table) {
+        return sources.get(table.getText("source_name")) instanceof TableSource scan
+                ? Optional.of(scan)
+                : Optional.empty();
+    }
+
+    long countStoredRows(TableSource scan) {
+        return scope.getTables().getTable(scan.tableName()).storedRowCount();
+    }
+
+    boolean isLarge(TableSource scan) {
+        return FragmentPlanner.isLarge(scan, scope);
     }
 
     @Override
@@ -216,9 +241,10 @@ final class Compiler implements Environment {
             return findLiteral(expression);
         }
         return tryCompile(() -> {
-                    Execution execution = new Execution(database, scope, sources, List.of());
-                    execution.openSources();
-                    return constant.evaluate(execution);
+                    try (Execution execution = new Execution(database, scope, sources, List.of())) {
+                        execution.openSources();
+                        return constant.evaluate(execution);
+                    }
                 })
                 .or(() -> findLiteral(expression));
     }

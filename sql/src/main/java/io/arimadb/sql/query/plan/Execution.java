@@ -7,9 +7,14 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Sets;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.fragment.PipelineRun;
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.bound.Expressions;
 import io.arimadb.expression.bound.Value;
 import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.base.BaseViews;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Database;
@@ -19,6 +24,7 @@ import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.translate.Literals;
 import io.arimadb.sql.query.translate.TimeTexts;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -30,13 +36,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one execution of a statement. It opens each source at most once, so side effects happen once. */
-final class Execution {
+final class Execution implements AutoCloseable {
     private final Database database;
     private final StatementScope scope;
     private final Map<String, Source> sources;
     private final List<Value> parameters;
     private final Map<String, ScanSource> openSources = new HashMap<>();
     private final IdentityHashMap<Source, PgType> timeTypesBySource = new IdentityHashMap<>();
+    private final IdentityHashMap<FragmentSource, Optional<PipelineRun>> runsBySource = new IdentityHashMap<>();
+    private final List<Runnable> cleanups = new ArrayList<>();
     private final Map<String, ScanSource> baseViews = new ConcurrentHashMap<>();
 
     Execution(Database database, StatementScope scope, Map<String, Source> sources, List<Value> parameters) {
@@ -64,6 +72,66 @@ final class Execution {
     /** Opens the sources in the order of their registration, in which arguments precede the calls that use them. */
     void openSources() {
         sources.forEach((name, source) -> openSources.put(name, source.open(this)));
+    }
+
+    /** Returns the one run of {@code source} in this execution; see {@link FragmentSource#startRun}. */
+    Optional<PipelineRun> startPipeline(FragmentSource source) {
+        // The run's broadcasts can start other pipelines, which computeIfAbsent forbids.
+        if (!runsBySource.containsKey(source)) {
+            runsBySource.put(source, source.startRun(this));
+        }
+        return requireNonNull(runsBySource.get(source));
+    }
+
+    /** Returns a reservation of no bytes, which ends with this execution. */
+    MemoryBudget.Reservation openReservation(String purpose) {
+        MemoryBudget.Reservation reservation = scope.getCoordinator()
+                .getMemoryBudget()
+                .openReservation(scope.getContext().getUserIdentity(), purpose);
+        addCleanup(reservation::close);
+        return reservation;
+    }
+
+    void addCleanup(Runnable cleanup) {
+        cleanups.add(cleanup);
+    }
+
+    /** Returns {@code rows} as a cursor that also closes this execution. */
+    RowCursor attachTo(RowCursor rows) {
+        return new RowCursor() {
+            @Override
+            public boolean next() {
+                return rows.next();
+            }
+
+            @Override
+            public @Nullable Object getValue(int columnIndex) {
+                return rows.getValue(columnIndex);
+            }
+
+            @Override
+            public void close() {
+                try (var _ = Execution.this) {
+                    rows.close();
+                }
+            }
+        };
+    }
+
+    /** Releases what its fragments hold, here and on the workers. */
+    @Override
+    public void close() {
+        cleanups.forEach(Runnable::run);
+    }
+
+    /** Returns {@code expression} with the value of each parameter as a constant. */
+    BoundExpression bindParameters(BoundExpression expression) {
+        return Expressions.replaceLeaves(
+                expression,
+                leaf -> leaf instanceof BoundExpression.Parameter(String name, SqlType type)
+                        ? new BoundExpression.Constant(
+                                getNamedParameter(name).castTo(type.pgType(), getTimeZone()), type)
+                        : leaf);
     }
 
     void addTimeType(Source source, PgType type) {
@@ -96,8 +164,8 @@ final class Execution {
                 .collect(joining(","));
     }
 
-    private @Nullable String formatParameter(String name) {
-        Value value = switch (name) {
+    private Value getNamedParameter(String name) {
+        return switch (name) {
             case Literals.STATEMENT_TIME_PARAMETER -> new Value(PgType.TIMESTAMPTZ, scope.getStartTime());
             case Literals.TRANSACTION_TIME_PARAMETER ->
                 new Value(PgType.TIMESTAMPTZ, scope.getContext().getTransactionStartTime());
@@ -108,6 +176,10 @@ final class Execution {
                         formatTimeTypes(Integer.parseInt(name.substring(TimeTexts.TYPE_NAMES_PREFIX.length()))));
             default -> getParameter(Integer.parseInt(name.substring(Literals.PARAMETER_PREFIX.length())));
         };
+    }
+
+    private @Nullable String formatParameter(String name) {
+        Value value = getNamedParameter(name);
         Object object = value.object();
         return object == null ? null : DuckDbValues.formatValue(object, value.type());
     }

@@ -2,6 +2,7 @@ package io.arimadb.sql.query.plan;
 
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.expression.bound.Value;
+import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
@@ -12,6 +13,7 @@ import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.SqlParser;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class QueryPlan {
     private final List<String> unqualifiedNames;
     private final SignalUse signalUse;
     private final ParameterScales parameterScales;
+    private final List<TableSource> largeTables;
 
     /**
      * Compiles {@code sql} without side effects.
@@ -50,6 +53,7 @@ public final class QueryPlan {
         sources = compiler.getSources();
         parameterTypes = compiler.getParameterTypes();
         unqualifiedNames = compiler.getUnqualifiedNames();
+        largeTables = listLargeTables(scope);
     }
 
     /** Returns the scales, by parameter number, with which a plan computes exactly on {@code parameters}. */
@@ -86,15 +90,64 @@ public final class QueryPlan {
                                         && call.function().timeColumns() != null));
     }
 
-    /** Returns whether each table still has the schema that the plan was compiled for. */
+    /** Returns whether each table still has the schema that the plan was compiled for, and is still large or small. */
     public boolean isCurrent(StatementScope scope) {
         return getTableSources()
-                .allMatch(table ->
-                        scope.getTables().getTable(table.tableName()).schema().equals(table.schema()));
+                        .allMatch(table -> scope.getTables()
+                                .getTable(table.tableName())
+                                .schema()
+                                .equals(table.schema()))
+                && listLargeTables(scope).equals(largeTables);
     }
 
     /** Runs the statement's functions and starts its query. {@code scope} must outlive the cursor. */
     public RowCursor execute(List<@Nullable Object> parameters, Database database, StatementScope scope) {
+        Execution execution = createExecution(parameters, database, scope);
+        try {
+            execution.openSources();
+            return execution.attachTo(select.executor().apply(execution));
+        } catch (RuntimeException | Error e) {
+            execution.close();
+            throw e;
+        }
+    }
+
+    /** A function must run once, but a statement whose broadcast turns out too large runs again on the coordinator. */
+    public boolean canInsertOnWorkers(ColumnSelection selection) {
+        return !callsFunctions()
+                && select.wholeQuery()
+                        .flatMap(source -> source.findInsertion(selection))
+                        .isPresent();
+    }
+
+    /** See {@link io.arimadb.sql.query.PreparedQuery#insertOnWorkers}. */
+    public OptionalLong insertOnWorkers(
+            String tableName,
+            ColumnSelection selection,
+            List<@Nullable Object> parameters,
+            Database database,
+            StatementScope scope) {
+        if (!canInsertOnWorkers(selection)) {
+            return OptionalLong.empty();
+        }
+        try (Execution execution = createExecution(parameters, database, scope)) {
+            execution.openSources();
+            return select.wholeQuery().orElseThrow().insertRows(tableName, selection, execution);
+        }
+    }
+
+    public List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection) {
+        return new PlanPrinter(sources)
+                .describeStatement(select, tableName, selection != null && canInsertOnWorkers(selection));
+    }
+
+    private List<TableSource> listLargeTables(StatementScope scope) {
+        return getTableSources()
+                .filter(table -> FragmentPlanner.isLarge(table, scope))
+                .toList();
+    }
+
+    private Execution createExecution(List<@Nullable Object> parameters, Database database, StatementScope scope) {
         unqualifiedNames.forEach(scope.getContext()::checkUnqualifiedName);
         List<Value> values = IntStream.range(0, parameterTypes.size())
                 .mapToObj(index -> new Value(parameterTypes.get(index), parameters.get(index)))
@@ -103,9 +156,7 @@ public final class QueryPlan {
         if (callsFunctions() && sources.size() > 1) {
             scope.pinAllTables();
         }
-        Execution execution = new Execution(database, scope, sources, values);
-        execution.openSources();
-        return select.executor().apply(execution);
+        return new Execution(database, scope, sources, values);
     }
 
     private Stream<TableSource> getTableSources() {

@@ -127,7 +127,7 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
                 .filter(constant -> !mayBeOid || constant.type() != PgType.TEXT);
     }
 
-    private static Stream<Node> getConjuncts(Node condition) {
+    static Stream<Node> getConjuncts(Node condition) {
         return condition.hasType("CONJUNCTION_AND")
                 ? condition.getNodes("children").stream().flatMap(SelectBlock::getConjuncts)
                 : Stream.of(condition);

@@ -191,6 +191,18 @@ public final class Node {
         return new Node(json.deepCopy());
     }
 
+    /** Two nodes are equal if they are views of the same position in one tree. */
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Node node && node.json == json;
+    }
+
+    @Override
+    public int hashCode() {
+        return System.identityHashCode(json);
+    }
+
     @Override
     public String toString() {
         return json.toString();

@@ -22,7 +22,7 @@ public final class Nodes {
         return createLiteral("BOOLEAN", Boolean.toString(value));
     }
 
-    static Node createInteger(int value) {
+    public static Node createInteger(int value) {
         return createLiteral("INTEGER", Integer.toString(value));
     }
 
@@ -91,7 +91,20 @@ public final class Nodes {
         return select;
     }
 
-    private static Node createSubquery(Node select) {
+    /** Returns {@code SELECT * FROM table}. */
+    public static Node createSelectAll(Node table) {
+        return createSelect(createStar(), table, List.of());
+    }
+
+    /** Returns the modifier {@code ORDER BY key}. */
+    public static Node createOrder(Node key, boolean isDescending) {
+        Node term = Node.create()
+                .setField("type", isDescending ? "DESCENDING" : "ASCENDING")
+                .setField("expression", key);
+        return Node.create().setField("type", "ORDER_MODIFIER").setField("orders", List.of(term));
+    }
+
+    public static Node createSubquery(Node select) {
         return Node.create()
                 .setField("type", "SUBQUERY")
                 .setField("subquery", Node.create().setField("node", select));

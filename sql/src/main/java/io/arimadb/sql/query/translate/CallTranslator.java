@@ -10,6 +10,8 @@ import com.google.common.hash.Hashing;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.bound.Expressions;
 import io.arimadb.expression.function.DateTimeFields;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.type.PgType;
@@ -251,10 +253,11 @@ final class CallTranslator {
                 : value.type().isInteger() && comparedType.pgType() == PgType.NUMERIC
                         ? CastTranslator.castToNumeric(value)
                         : value;
+        Expr equality = Comparisons.compareValues(value, "=", other);
         return Expr.createTyped(
-                "CASE WHEN %s THEN NULL ELSE %s END"
-                        .formatted(Comparisons.compareValues(value, "=", other).sql(), result.sql()),
-                result.type());
+                        "CASE WHEN %s THEN NULL ELSE %s END".formatted(equality.sql(), result.sql()), result.type())
+                .withTree(Expressions.createCase(
+                        List.of(equality.tree(), new BoundExpression.Constant(null, result.type()), result.tree())));
     }
 
     private static Expr translateAggregate(Node call, List<Expr> directArguments, Scope scope) {

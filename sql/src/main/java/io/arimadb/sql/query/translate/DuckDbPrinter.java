@@ -11,6 +11,7 @@ import io.arimadb.expression.bound.BoundExpression.Comparison;
 import io.arimadb.expression.bound.BoundExpression.Constant;
 import io.arimadb.expression.bound.BoundExpression.FunctionCall;
 import io.arimadb.expression.bound.BoundExpression.In;
+import io.arimadb.expression.bound.BoundExpression.InputColumn;
 import io.arimadb.expression.bound.BoundExpression.IsNull;
 import io.arimadb.expression.bound.BoundExpression.Not;
 import io.arimadb.expression.bound.BoundExpression.Opaque;
@@ -70,6 +71,7 @@ final class DuckDbPrinter {
     private String formatNode(BoundExpression expression) {
         return switch (expression) {
             case ColumnReference column -> column.relationAlias() + "." + SqlQuoting.quoteIdentifier(column.name());
+            case InputColumn column -> "input_" + column.index();
             case Constant constant -> formatConstant(constant.value(), constant.type());
             case Parameter parameter -> formatParameter(parameter);
             case Cast cast ->

@@ -78,6 +78,11 @@ record Expr(
         return expressions.stream().map(Expr::sql).collect(joining(separator));
     }
 
+    /** Returns this expression with an equivalent tree that workers can evaluate. */
+    Expr withTree(BoundExpression newTree) {
+        return new Expr(sql, newTree, literal, fields, resolver);
+    }
+
     Expr withLiteral(@Nullable String newLiteral) {
         return new Expr(sql, tree, newLiteral, fields, resolver);
     }

@@ -26,7 +26,7 @@ final class ExpressionTranslator {
         Expr value = translateNode(node, scope);
         // A cast has no interval constant of its own, and must give the same text as an untyped literal.
         return value.type().hasIntervals() && !node.hasClass("COLUMN_REF") && !node.hasClass("CAST")
-                ? tagIntervals(value)
+                ? tagIntervals(value).withTree(value.tree())
                 : value;
     }
 
@@ -153,9 +153,10 @@ final class ExpressionTranslator {
             case "OPERATOR_COALESCE" -> {
                 checkNoSetReturningCall(node, "COALESCE");
                 List<Expr> values = Coercions.unifyValues(translateAll(children, scope), "COALESCE");
-                yield Expr.of(
-                        "coalesce(" + Expr.joinSql(values, ", ") + ")",
-                        values.getFirst().type());
+                SqlType type = values.getFirst().type();
+                yield Expr.of("coalesce(" + Expr.joinSql(values, ", ") + ")", type)
+                        .withTree(new BoundExpression.FunctionCall(
+                                "coalesce", Expr.getTrees(values), type, "coalesce({*})", 1));
             }
             case "GROUPING_FUNCTION" ->
                 Expr.createTyped(

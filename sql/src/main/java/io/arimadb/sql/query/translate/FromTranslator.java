@@ -36,6 +36,9 @@ public final class FromTranslator {
     /** A field of a source's table reference: the name of the {@link PgType} to which its time texts are cast. */
     public static final String CAST_TYPE = "cast_type";
 
+    /** A field of a source's table reference: whether its scan returns exact numerics as text. */
+    public static final String HAS_DECIMAL_TEXTS = "has_decimal_texts";
+
     private static final String IS_JOIN_INPUT = "is_join_input";
 
     private static final Pattern COLUMN_REFERENCE = Pattern.compile("relation_\\d+_\\d+\\.(\\w+|(\"[^\"]*+\")+)");
@@ -175,6 +178,10 @@ public final class FromTranslator {
                     .toList();
             String scan = ScanSource.FUNCTION_NAME + "(" + SqlQuoting.quoteString(sourceName) + ")";
             Query query = new Query("FROM " + scan, columns);
+            if (table.isTrue(HAS_DECIMAL_TEXTS) && query.getTypes().stream().anyMatch(SqlType::isDecimal)) {
+                return bindSubquery(
+                        table, query.convertColumns((column, _) -> Expr.createTyped(column.sql(), column.type())));
+            }
             if (!query.getTypes().contains(SqlType.TIME_TEXT)) {
                 return bindRelation(table, scan, query);
             }
@@ -259,12 +266,7 @@ public final class FromTranslator {
             return new Item(left.sql() + " CROSS JOIN " + rightSql, names, /* isJoin= */ true);
         }
         String joinType = join.getText("join_type");
-        List<String> keyNames = join.getText("ref_type").equals("NATURAL")
-                ? left.names().columns().stream()
-                        .map(Query.Column::name)
-                        .filter(right.names()::hasColumn)
-                        .toList()
-                : join.getTexts("using_columns");
+        List<String> keyNames = listMergedNames(join, left.names(), right.names());
         List<String> conditions = new ArrayList<>();
         join.findNode("condition")
                 .ifPresent(condition -> conditions.add(
@@ -338,6 +340,16 @@ public final class FromTranslator {
                         .formatted(Joiner.on(", ").withKeyValueSeparator(" AS ").join(namesBySql), join.sql(), alias),
                 names,
                 /* isJoin= */ false);
+    }
+
+    /** Returns the names of the columns that USING or NATURAL merges. */
+    static List<String> listMergedNames(Node join, Namespace left, Namespace right) {
+        return join.getText("ref_type").equals("NATURAL")
+                ? left.columns().stream()
+                        .map(Query.Column::name)
+                        .filter(right::hasColumn)
+                        .toList()
+                : join.getTexts("using_columns");
     }
 
     private static Expr getKey(Item item, String name) {

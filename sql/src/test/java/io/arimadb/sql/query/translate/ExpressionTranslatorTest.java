@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.bound.BoundExpression.InputColumn;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.base.BaseViews;
@@ -76,6 +77,7 @@ class ExpressionTranslatorTest {
     private static String formatTree(BoundExpression tree) {
         String typeName = tree.type().pgType().getCatalogName();
         return switch (tree) {
+            case InputColumn column -> "input " + column.index();
             case BoundExpression.ColumnReference column -> column.name();
             case BoundExpression.Constant constant -> constant.value() + ":" + typeName;
             case BoundExpression.Parameter parameter -> "$" + parameter.name() + ":" + typeName;

@@ -1,0 +1,55 @@
+package io.arimadb.coordinator.fragment;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.rpc.fragment.UnreadableSpoolException;
+import io.arimadb.rpc.proto.FragmentTask;
+import java.util.function.IntConsumer;
+
+/**
+ * The tasks that apply some operators to the parts of an input. The first result of each task counts. A result whose output is
+ * lost can be discarded, and the task then gives the same bytes again. Not thread-safe.
+ */
+final class Fragment {
+    /** Each round follows the failure of another worker, or of the same one again. */
+    private static final int MAX_RECOVERY_COUNT = 8;
+
+    private final FragmentStatement statement;
+    private final FragmentTask template;
+    private final FragmentInput input;
+    private final FragmentOutput output;
+
+    Fragment(FragmentStatement statement, FragmentTask template, FragmentInput input, FragmentOutput output) {
+        this.statement = statement;
+        this.template = template;
+        this.input = input;
+        this.output = output;
+    }
+
+    /** Runs the tasks that have no result, and first those of earlier fragments whose output is lost. */
+    void runTasks() {
+        runWithRecovery(input::recoverOutputs, () -> {
+            try {
+                statement
+                        .getScheduler()
+                        .runJob(new FragmentJob(statement, template, input, output), FragmentJob.RETRY_POLICY);
+            } catch (ArimadbException e) {
+                throw e.isRetryable() && !(e instanceof UnreadableSpoolException) ? input.explainFailure(e) : e;
+            }
+        });
+    }
+
+    /** Repeats {@code action} after passing the worker of its {@link UnreadableSpoolException} to {@code recovery}. */
+    static void runWithRecovery(IntConsumer recovery, Runnable action) {
+        for (int recoveryCount = 0; ; recoveryCount++) {
+            try {
+                action.run();
+                return;
+            } catch (UnreadableSpoolException e) {
+                if (recoveryCount == MAX_RECOVERY_COUNT) {
+                    throw new ArimadbException(e.getCode(), e.getMessage(), e);
+                }
+                recovery.accept(e.getWorkerId());
+            }
+        }
+    }
+}

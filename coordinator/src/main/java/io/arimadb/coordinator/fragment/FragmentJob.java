@@ -1,0 +1,177 @@
+package io.arimadb.coordinator.fragment;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.fragment.UnreadableSpoolException;
+import io.arimadb.rpc.proto.FragmentTask;
+import io.arimadb.rpc.proto.FragmentTaskResult;
+import io.arimadb.rpc.scheduler.Attempt;
+import io.arimadb.rpc.scheduler.Job;
+import io.arimadb.rpc.scheduler.JobState;
+import io.arimadb.rpc.scheduler.RetryPolicy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Runs the tasks of a fragment that have no result. A worker gets its next task when one ends, so a fast worker does more. */
+final class FragmentJob implements Job {
+    /** {@code DISK_FULL} is retried too, since another replica may have space. */
+    static final RetryPolicy RETRY_POLICY =
+            RetryPolicy.withBackoff(ArimadbException::isRetryable, Duration.ofSeconds(10));
+
+    /** An attempt is a straggler after this, plus a multiple of the longest successful one. */
+    private static final Duration MIN_HEDGE_DELAY = Duration.ofSeconds(2);
+
+    private static final int HEDGE_FACTOR = 3;
+
+    /** The hedge delay before any attempt has succeeded. */
+    private static final Duration INITIAL_HEDGE_DELAY = Duration.ofSeconds(10);
+
+    private final FragmentStatement statement;
+    private final FragmentTask template;
+    private final FragmentInput input;
+    private final FragmentOutput output;
+
+    /** The tasks that each worker is running. */
+    private final SetMultimap<Integer, Integer> tasksByWorker = HashMultimap.create();
+
+    /** The worker on which each task has last failed. */
+    private final Map<Integer, Integer> failedWorkersByTask = new HashMap<>();
+
+    private long longestNanos;
+
+    FragmentJob(FragmentStatement statement, FragmentTask template, FragmentInput input, FragmentOutput output) {
+        this.statement = statement;
+        this.template = template;
+        this.input = input;
+        this.output = output;
+    }
+
+    @Override
+    public int getTaskCount() {
+        return input.getTaskCount();
+    }
+
+    @Override
+    public boolean isDone(int taskIndex) {
+        return output.hasResult(taskIndex);
+    }
+
+    @Override
+    public List<? extends Attempt<?>> assignTasks(List<Integer> taskIndexes, JobState state) {
+        Map<Integer, Integer> capacitiesByWorker = statement.getCapacitiesByWorker();
+        List<Integer> liveIds = new ArrayList<>(capacitiesByWorker.keySet());
+        Collections.shuffle(liveIds, statement.getScheduler().getRandom());
+        Set<Integer> suspectIds = liveIds.stream()
+                .filter(id -> state.getAvoidedWorkerIds().contains(id)
+                        || statement.getScheduler().getHealth().isPenalized(id))
+                .collect(Collectors.toSet());
+        Predicate<Integer> hasCapacity = id -> tasksByWorker.get(id).size() < capacitiesByWorker.getOrDefault(id, 0);
+        long openWorkerCount = liveIds.stream().filter(hasCapacity).count();
+        List<TaskAttempt> attempts = new ArrayList<>();
+        for (int index = 0; index < taskIndexes.size() && openWorkerCount > 0; index++) {
+            int taskIndex = taskIndexes.get(index);
+            List<Integer> candidates = input.findCandidates(taskIndex).orElse(liveIds).stream()
+                    .filter(id -> capacitiesByWorker.containsKey(id) && !tasksByWorker.containsEntry(id, taskIndex))
+                    .toList();
+            Optional<Integer> workerId = removeIfOthersRemain(
+                            removeIfOthersRemain(candidates, id -> id.equals(failedWorkersByTask.get(taskIndex))),
+                            suspectIds::contains)
+                    .stream()
+                    .filter(hasCapacity)
+                    .min(Comparator.comparingDouble(
+                            id -> (double) tasksByWorker.get(id).size() / capacitiesByWorker.getOrDefault(id, 1)));
+            if (workerId.isPresent()) {
+                tasksByWorker.put(workerId.get(), taskIndex);
+                attempts.add(new TaskAttempt(workerId.get(), taskIndex));
+                openWorkerCount -= hasCapacity.test(workerId.get()) ? 0 : 1;
+            }
+        }
+        if (attempts.isEmpty() && tasksByWorker.keySet().stream().noneMatch(capacitiesByWorker::containsKey)) {
+            state.postponeAssignment(
+                    new ArimadbException(ErrorCode.UNAVAILABLE, "no live worker can run a part of the statement"));
+        }
+        return attempts;
+    }
+
+    private static List<Integer> removeIfOthersRemain(List<Integer> workerIds, Predicate<Integer> predicate) {
+        List<Integer> others = workerIds.stream().filter(predicate.negate()).toList();
+        return others.isEmpty() ? workerIds : others;
+    }
+
+    private final class TaskAttempt implements Attempt<FragmentTaskResult> {
+        private final int workerId;
+        private final int taskIndex;
+
+        TaskAttempt(int workerId, int taskIndex) {
+            this.workerId = workerId;
+            this.taskIndex = taskIndex;
+        }
+
+        @Override
+        public int getWorkerId() {
+            return workerId;
+        }
+
+        @Override
+        public List<Integer> getTaskIndexes() {
+            return List.of(taskIndex);
+        }
+
+        @Override
+        public ListenableFuture<FragmentTaskResult> startCall() {
+            FragmentTask.Builder task = template.toBuilder();
+            input.describeInput(taskIndex, task);
+            return statement.getScheduler().startBlockingCall(() -> {
+                output.describeOutput(taskIndex, task);
+                return statement.runTask(workerId, task.build());
+            });
+        }
+
+        @Override
+        public void acceptResult(FragmentTaskResult result, long elapsedNanos) {
+            tasksByWorker.remove(workerId, taskIndex);
+            if (isDone(taskIndex)) {
+                return;
+            }
+            if (result.hasUnreadableWorkerId()) {
+                throw new UnreadableSpoolException(result.getUnreadableWorkerId(), null);
+            }
+            longestNanos = Math.max(longestNanos, elapsedNanos);
+            output.acceptResult(taskIndex, workerId, result);
+        }
+
+        /** Only a task that needs more targets ends without a result, and their number is bounded. */
+        @Override
+        public boolean wasAssignmentOutdated() {
+            return true;
+        }
+
+        @Override
+        public void acceptFailure(ArimadbException failure) {
+            tasksByWorker.remove(workerId, taskIndex);
+            failedWorkersByTask.put(taskIndex, workerId);
+        }
+
+        @Override
+        public long getHedgeDelayNanos(long elapsedNanos) {
+            if (!statement.isLive(workerId)) {
+                return 0;
+            }
+            return longestNanos == 0
+                    ? INITIAL_HEDGE_DELAY.toNanos()
+                    : MIN_HEDGE_DELAY.toNanos() + HEDGE_FACTOR * longestNanos;
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.arimadb.coordinator.fragment;
+
+import io.arimadb.common.Memo;
+import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.coordinator.table.BlockClient;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.proto.BroadcastMessage;
+import io.arimadb.rpc.proto.FragmentServiceGrpc;
+import io.arimadb.rpc.proto.FragmentTask;
+import io.arimadb.rpc.proto.FragmentTaskResult;
+import io.arimadb.rpc.proto.ReleaseFragmentDataRequest;
+import io.arimadb.rpc.proto.SpoolOutput;
+import io.arimadb.rpc.scheduler.Scheduler;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/** What one execution of a pipeline keeps on the workers: its broadcasts and spools. Thread-safe. */
+final class FragmentStatement implements AutoCloseable {
+    private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
+
+    private final BlockClient client;
+    private final List<BroadcastMessage> broadcasts;
+    private final Set<String> dataIds = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> usedWorkerIds = ConcurrentHashMap.newKeySet();
+
+    /** A worker's tasks wait for one transfer of the broadcasts. */
+    private final Map<Integer, Memo<Boolean>> transfersByWorker = new ConcurrentHashMap<>();
+
+    FragmentStatement(BlockClient client, List<BroadcastMessage> broadcasts) {
+        this.client = client;
+        this.broadcasts = broadcasts;
+        broadcasts.forEach(broadcast -> dataIds.add(broadcast.getId()));
+    }
+
+    WorkerDirectory getWorkers() {
+        return client.directory();
+    }
+
+    Scheduler getScheduler() {
+        return client.directory().getScheduler();
+    }
+
+    boolean isLive(int workerId) {
+        return client.membership().isLive(workerId);
+    }
+
+    /** Returns for each live worker the number of tasks that keeps its cores busy, while some wait for I/O. */
+    Map<Integer, Integer> getCapacitiesByWorker() {
+        return client.membership().getWorkers().stream()
+                .filter(WorkerStatus::live)
+                .collect(Collectors.toMap(WorkerStatus::id, worker -> worker.coreCount() + 1 + worker.coreCount() / 4));
+    }
+
+    SpoolOutput createSpool(List<Integer> keyIndexes, int partitionCount) {
+        String id = UUID.randomUUID().toString();
+        dataIds.add(id);
+        return SpoolOutput.newBuilder()
+                .setSpoolId(id)
+                .addAllKeyIndexes(keyIndexes)
+                .setPartitionCount(partitionCount)
+                .build();
+    }
+
+    FragmentTaskResult runTask(int workerId, FragmentTask task) {
+        usedWorkerIds.add(workerId);
+        var stub = FragmentServiceGrpc.newBlockingStub(getWorkers().getChannel(workerId));
+        Memo<Boolean> transfer = transfersByWorker.computeIfAbsent(workerId, _ -> new Memo<>());
+        try {
+            var _ = transfer.get(() -> {
+                broadcasts.forEach(stub::storeBroadcast);
+                return true;
+            });
+            return stub.runFragmentTask(task);
+        } catch (RuntimeException e) {
+            // The worker may have restarted, or evicted a broadcast.
+            transfersByWorker.remove(workerId, transfer);
+            throw e;
+        }
+    }
+
+    /** Does not wait. A worker that misses the request removes the data when it has been idle. */
+    void releaseData(List<String> ids) {
+        ids.forEach(dataIds::remove);
+        var request = ReleaseFragmentDataRequest.newBuilder().addAllIds(ids).build();
+        for (int workerId : ids.isEmpty() ? Set.<Integer>of() : usedWorkerIds) {
+            var _ = getScheduler()
+                    .startBlockingCall(() -> FragmentServiceGrpc.newBlockingStub(
+                                    getWorkers().getChannel(workerId))
+                            .withDeadlineAfter(RELEASE_TIMEOUT)
+                            .releaseFragmentData(request));
+        }
+    }
+
+    @Override
+    public void close() {
+        releaseData(List.copyOf(dataIds));
+    }
+}

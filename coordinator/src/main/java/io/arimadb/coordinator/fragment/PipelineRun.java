@@ -1,0 +1,135 @@
+package io.arimadb.coordinator.fragment;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.table.TableBlocks;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.plan.Operator;
+import io.arimadb.expression.plan.Operator.Exchange;
+import io.arimadb.expression.plan.Operator.Window;
+import io.arimadb.expression.plan.Pipeline;
+import io.arimadb.rpc.fragment.OperatorMessages;
+import io.arimadb.rpc.proto.BroadcastMessage;
+import io.arimadb.rpc.proto.FragmentTask;
+import io.arimadb.storage.ColumnFilter;
+import io.arimadb.storage.TableSchema;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of a {@link Pipeline} on the workers. Each fragment but the last runs once, at the first need, and its output is
+ * kept until this is closed. Not thread-safe.
+ */
+public final class PipelineRun implements AutoCloseable {
+    /** A partition is the unit from which tasks are formed, and holds about half a task's rows if none are aggregated. */
+    private static final int ROWS_PER_PARTITION = 1 << 19;
+
+    private static final int MIN_PARTITION_COUNT = 16;
+    private static final int MAX_PARTITION_COUNT = 2048;
+
+    private final TableBlocks table;
+    private final List<ColumnFilter> filters;
+    private final FragmentTask template;
+    private final FragmentStatement statement;
+    private final Function<String, MemoryBudget.Reservation> reservationFactory;
+    private final MemoryBudget.Reservation indexReservation;
+    private @Nullable PartitionInput lastExchange;
+    private boolean hasLargeWindow;
+
+    /** @param reservationFactory opens a reservation of the statement's user for a purpose */
+    public PipelineRun(
+            TableBlocks table,
+            List<ColumnFilter> filters,
+            List<BroadcastMessage> broadcasts,
+            ZoneId timeZone,
+            Function<String, MemoryBudget.Reservation> reservationFactory) {
+        this.table = table;
+        this.filters = filters;
+        this.reservationFactory = reservationFactory;
+        template = FragmentTask.newBuilder()
+                .setTimeZone(timeZone.getId())
+                .addAllBroadcastIds(Lists.transform(broadcasts, BroadcastMessage::getId))
+                .build();
+        statement = new FragmentStatement(table.getClient(), broadcasts);
+        indexReservation = reservationFactory.apply("the index of an exchange");
+    }
+
+    /**
+     * Runs the fragments before the last exchange, unless they have run. All pipelines that are passed to one instance must be
+     * equal up to there.
+     *
+     * @return false if the rows of one partition of a window may exceed the memory of a task. The pipeline then cannot run
+     */
+    public boolean runExchanges(Pipeline pipeline) {
+        List<List<Operator>> fragments = pipeline.splitFragments();
+        if (lastExchange != null || hasLargeWindow) {
+            return !hasLargeWindow;
+        }
+        PartitionInput exchange = null;
+        for (int index = 0; index < fragments.size() - 1 && !hasLargeWindow; index++) {
+            exchange = runExchange(fragments.get(index), exchange == null ? createScan(pipeline) : exchange);
+            hasLargeWindow = fragments.get(index + 1).getFirst() instanceof Window && exchange.hasLargePartition();
+        }
+        lastExchange = exchange;
+        return !hasLargeWindow;
+    }
+
+    /** Starts reading the result. The reader must be closed before this. */
+    public ResultReader readRows(Pipeline pipeline) {
+        return new ResultReader(
+                statement,
+                createTemplate(pipeline.splitFragments().getLast()),
+                getLastInput(pipeline),
+                reservationFactory.apply("reading the workers' rows"));
+    }
+
+    /** Appends the result, which has the columns of {@code schema}, to a table. Returns the number of rows. */
+    public long writeRows(Pipeline pipeline, Transaction transaction, String tableName, TableSchema schema) {
+        WrittenBlocks blocks = new WrittenBlocks(transaction, tableName, schema);
+        new Fragment(statement, createTemplate(pipeline.splitFragments().getLast()), getLastInput(pipeline), blocks)
+                .runTasks();
+        return blocks.getRowCount();
+    }
+
+    @Override
+    public void close() {
+        statement.close();
+        indexReservation.close();
+    }
+
+    private FragmentInput getLastInput(Pipeline pipeline) {
+        checkState(runExchanges(pipeline), "a window's partition is too large for a task");
+        return lastExchange == null ? createScan(pipeline) : lastExchange;
+    }
+
+    private FragmentInput createScan(Pipeline pipeline) {
+        return new ScanInput(table, filters, pipeline.scannedColumns());
+    }
+
+    private PartitionInput runExchange(List<Operator> operators, FragmentInput input) {
+        List<Integer> keyIndexes = ((Exchange) operators.getLast()).keyIndexes();
+        int partitionCount = keyIndexes.isEmpty()
+                ? 1
+                : Math.clamp(table.getStoredRowCount() / ROWS_PER_PARTITION, MIN_PARTITION_COUNT, MAX_PARTITION_COUNT);
+        indexReservation.resize(
+                indexReservation.getByteCount() + (long) Long.BYTES * partitionCount * input.getTaskCount(),
+                SqlLimits.MEMORY_TIMEOUT);
+        SpooledOutputs outputs =
+                new SpooledOutputs(statement.createSpool(keyIndexes, partitionCount), input.getTaskCount());
+        Fragment fragment =
+                new Fragment(statement, createTemplate(operators.subList(0, operators.size() - 1)), input, outputs);
+        fragment.runTasks();
+        return new PartitionInput(fragment, outputs, statement.getScheduler().getHealth());
+    }
+
+    private FragmentTask createTemplate(List<Operator> operators) {
+        return template.toBuilder()
+                .addAllOperators(Lists.transform(operators, OperatorMessages::toMessage))
+                .build();
+    }
+}

@@ -1,0 +1,93 @@
+package io.arimadb.expression.evaluator;
+
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.bound.Expressions;
+import io.arimadb.expression.function.FunctionErrors;
+import io.arimadb.expression.vector.GroupTable;
+import io.arimadb.expression.vector.ValueVector;
+import io.arimadb.expression.vector.VectorBatch;
+import io.arimadb.expression.vector.VectorBuilder;
+import io.arimadb.storage.ColumnType;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Applies a {@link RowEvaluator} once to each distinct combination of the columns that it reads. Many series share their times,
+ * so a time zone conversion usually costs one lookup for a row. Not thread-safe.
+ */
+final class MemoizedFunction implements VectorEvaluator.VectorFunction {
+    /** Holds the half hours of six years. */
+    static final int MAX_BYTES = 4 << 20;
+
+    /** The heap of one batch's results is not reserved in advance, and some functions return a million characters. */
+    private static final int MAX_BATCH_CHAR_COUNT = 16 << 20;
+
+    private final RowEvaluator.RowFunction function;
+    private final ColumnType type;
+    private final List<Integer> columnIndexes;
+    private GroupTable arguments;
+    private VectorBuilder results;
+    private long resultBytes;
+
+    /** The rows since {@link #arguments} was empty. */
+    private long rowCount;
+
+    private boolean isBypassed;
+
+    MemoizedFunction(BoundExpression expression, ColumnType type, ZoneId timeZone) {
+        this.function = RowEvaluator.compileExpression(expression, timeZone);
+        this.type = type;
+        columnIndexes =
+                Expressions.findInputColumns(expression).stream().boxed().toList();
+        isBypassed = columnIndexes.size() > GroupTable.MAX_KEY_COUNT;
+        arguments = createTable();
+        results = new VectorBuilder(type, 0);
+    }
+
+    @Override
+    public ValueVector evaluateBatch(VectorBatch batch) {
+        if (arguments.estimateBytes() + resultBytes > MAX_BYTES) {
+            isBypassed = rowCount < 2L * arguments.getGroupCount();
+            arguments = createTable();
+            results = new VectorBuilder(type, 0);
+            resultBytes = 0;
+            rowCount = 0;
+        }
+        if (isBypassed) {
+            VectorBuilder values = new VectorBuilder(type, batch.getRowCount());
+            var _ = appendResults(batch, IntStream.range(0, batch.getRowCount()).toArray(), values);
+            return values.toVector();
+        }
+        int firstGroup = arguments.getGroupCount();
+        int[] groups = arguments.addGroups(batch.selectColumns(columnIndexes));
+        resultBytes += appendResults(batch, arguments.findFirstRows(groups, firstGroup), results);
+        rowCount += groups.length;
+        return results.toVector().selectRows(groups, groups.length);
+    }
+
+    private GroupTable createTable() {
+        return new GroupTable(isBypassed ? 0 : columnIndexes.size(), /* distinguishesBits= */ true, 0);
+    }
+
+    /** Returns the heap of the appended values. */
+    private long appendResults(VectorBatch batch, int[] rows, VectorBuilder values) {
+        long charCount = 0;
+        try {
+            for (int row : rows) {
+                Object value = function.evaluateRow(batch, row);
+                Values.appendValue(values, type, value);
+                charCount += value instanceof String text ? text.length() : 0;
+                SqlLimits.checkLimit(
+                        "the length of the texts that a worker computes at once, unless min_fragment_rows is -1,",
+                        charCount,
+                        MAX_BATCH_CHAR_COUNT);
+            }
+        } catch (ArithmeticException | DateTimeException | StackOverflowError e) {
+            throw FunctionErrors.translateFailure(e);
+        }
+        return 2 * charCount + (long) Long.BYTES * rows.length;
+    }
+}

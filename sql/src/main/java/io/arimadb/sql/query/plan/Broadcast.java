@@ -1,0 +1,122 @@
+package io.arimadb.sql.query.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.bound.Expressions;
+import io.arimadb.expression.evaluator.Values;
+import io.arimadb.expression.evaluator.VectorEvaluator;
+import io.arimadb.expression.type.SqlType;
+import io.arimadb.expression.vector.BatchCodec;
+import io.arimadb.expression.vector.ValueVector;
+import io.arimadb.expression.vector.VectorBatch;
+import io.arimadb.expression.vector.VectorBuilder;
+import io.arimadb.rpc.proto.BroadcastMessage;
+import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.storage.ColumnType;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The smaller side of a join. The coordinator computes its rows and sends them to each worker.
+ *
+ * @param keys expressions of its columns, whose indexes start at {@code firstColumnIndex}
+ */
+record Broadcast(
+        Node query,
+        String alias,
+        List<String> names,
+        List<SqlType> types,
+        int firstColumnIndex,
+        List<BoundExpression> keys) {
+    /** Every worker holds about three times this much for each running join. */
+    static final long MAX_BYTES = 32 << 20;
+
+    /** A broadcast whose query can run. */
+    record Compiled(Broadcast broadcast, CompiledSelect select) {
+        /** Returns empty if the columns in {@code usedColumns} and the keys exceed {@link #MAX_BYTES}. */
+        Optional<BroadcastMessage> createMessage(BitSet usedColumns, Execution execution) {
+            List<BoundExpression> keys =
+                    broadcast.keys().stream().map(execution::bindParameters).toList();
+            BitSet readColumns = (BitSet) usedColumns.clone();
+            keys.forEach(key -> readColumns.or(
+                    Expressions.findInputColumns(key).get(broadcast.firstColumnIndex(), Integer.MAX_VALUE)));
+            MemoryBudget.Reservation reservation = execution.openReservation("the smaller side of a join");
+            return readRows(readColumns, execution, reservation).map(rows -> {
+                VectorBatch keyed = rows.appendColumns(computeKeys(rows, keys, execution.getTimeZone()));
+                byte[] frame = new BatchCodec().encodeFrame(keyed);
+                reservation.shrinkTo(frame.length);
+                return BroadcastMessage.newBuilder()
+                        .setId(UUID.randomUUID().toString())
+                        .setFrame(UnsafeByteOperations.unsafeWrap(frame))
+                        .setKeyCount(keys.size())
+                        .setHeapBytes(keyed.estimateBytes())
+                        .build();
+            });
+        }
+
+        private Optional<VectorBatch> readRows(
+                BitSet columns, Execution execution, MemoryBudget.Reservation reservation) {
+            int[] indexes = columns.stream().toArray();
+            Map<Integer, VectorBuilder> builders = new HashMap<>();
+            ColumnType[] vectorTypes = Arrays.stream(indexes)
+                    .mapToObj(index ->
+                            Values.findVectorType(broadcast.types().get(index)).orElse(ColumnType.TEXT))
+                    .toArray(ColumnType[]::new);
+            for (int position = 0; position < indexes.length; position++) {
+                builders.put(indexes[position], new VectorBuilder(vectorTypes[position], 0));
+            }
+            int rowCount = 0;
+            long byteCount = 0;
+            try (RowCursor cursor = select.executor().apply(execution)) {
+                for (; cursor.next(); rowCount++) {
+                    for (int position = 0; position < indexes.length; position++) {
+                        Object value = cursor.getValue(indexes[position]);
+                        Values.appendValue(
+                                requireNonNull(builders.get(indexes[position])), vectorTypes[position], value);
+                        byteCount += ValueVector.estimateValueBytes(value instanceof String text ? text : null);
+                    }
+                    byteCount += (long) Long.BYTES * broadcast.keys().size();
+                    if (byteCount > MAX_BYTES) {
+                        reservation.close();
+                        return Optional.empty();
+                    }
+                    if (3 * byteCount > reservation.getByteCount()) {
+                        reservation.resize(Math.min(4 * byteCount, 3 * MAX_BYTES), SqlLimits.MEMORY_TIMEOUT);
+                    }
+                }
+            }
+            return Optional.of(new VectorBatch(
+                    broadcast.types().size(),
+                    rowCount,
+                    index -> columns.get(index)
+                            ? requireNonNull(builders.get(index)).toVector()
+                            : ValueVector.ABSENT));
+        }
+
+        private VectorBatch computeKeys(VectorBatch rows, List<BoundExpression> keys, ZoneId timeZone) {
+            if (rows.getRowCount() == 0) {
+                return new VectorBatch(Collections.nCopies(keys.size(), ValueVector.ABSENT), 0);
+            }
+            return new VectorEvaluator(timeZone)
+                    .compileProjection(keys)
+                    .apply(new VectorBatch(broadcast.firstColumnIndex(), rows.getRowCount(), _ -> ValueVector.ABSENT)
+                            .appendColumns(rows));
+        }
+    }
+
+    Compiled compile(Compiler compiler) {
+        return new Compiled(this, compiler.compileResolved(query.copyTree()));
+    }
+}

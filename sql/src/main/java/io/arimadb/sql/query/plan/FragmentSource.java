@@ -1,0 +1,157 @@
+package io.arimadb.sql.query.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.arimadb.coordinator.fragment.PipelineRun;
+import io.arimadb.coordinator.fragment.ResultReader;
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.copy.ColumnSelection;
+import io.arimadb.expression.evaluator.RowEvaluator;
+import io.arimadb.expression.evaluator.StrictFunctions;
+import io.arimadb.expression.evaluator.Values;
+import io.arimadb.expression.plan.Operator;
+import io.arimadb.expression.plan.Operator.Window;
+import io.arimadb.expression.plan.Pipeline;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.SqlType;
+import io.arimadb.rpc.proto.BroadcastMessage;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.duckdb.Scan;
+import io.arimadb.sql.query.duckdb.ScanSource;
+import io.arimadb.sql.query.translate.ColumnBindings;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The rows that the workers compute from a table.
+ *
+ * @param results expressions of the output of {@code operators}
+ */
+record FragmentSource(
+        TableSource scan,
+        List<Operator> operators,
+        List<Broadcast.Compiled> broadcasts,
+        List<ColumnBindings.NamedExpression> results)
+        implements Source {
+    /** An exact numeric is scanned as text. */
+    @Override
+    public List<ResultColumn> getColumns() {
+        return results.stream()
+                .map(result -> new ResultColumn(
+                        result.name(),
+                        ColumnTypes.toPgType(
+                                Values.findVectorType(result.expression().type())
+                                        .orElse(ColumnType.TEXT))))
+                .toList();
+    }
+
+    @Override
+    public List<SqlType> getTypes() {
+        return results.stream().map(result -> result.expression().type()).toList();
+    }
+
+    @Override
+    public ScanSource open(Execution execution) {
+        return new ScanSource(
+                getColumns(),
+                execution.getScope().getTables().getTable(scan.tableName()).storedRowCount(),
+                columnIndexes -> {
+                    ResultReader reader = execution
+                            .startPipeline(this)
+                            .orElseThrow()
+                            .readRows(bindPipeline(createPipeline(columnIndexes), execution));
+                    return Scan.ofBatches(Stream.generate(() -> Optional.ofNullable(reader.readBatch()))
+                            .takeWhile(Optional::isPresent)
+                            .map(Optional::get)
+                            .onClose(reader::close));
+                });
+    }
+
+    /** Returns whether only the rows can show that the workers are able to run this source. */
+    boolean dependsOnSizes() {
+        return !broadcasts.isEmpty() || operators.stream().anyMatch(Window.class::isInstance);
+    }
+
+    Pipeline createFullPipeline() {
+        return createPipeline(IntStream.range(0, results.size()).boxed().toList());
+    }
+
+    /** Sends the broadcasts and runs the exchanges. Returns empty if a broadcast or a window's partition is too large. */
+    Optional<PipelineRun> startRun(Execution execution) {
+        Pipeline pipeline = bindPipeline(createFullPipeline(), execution);
+        List<BroadcastMessage> messages = new ArrayList<>();
+        for (Broadcast.Compiled broadcast : broadcasts) {
+            Optional<BroadcastMessage> message = broadcast.createMessage(
+                    requireNonNull(pipeline.broadcastColumns().get(messages.size())), execution);
+            if (message.isEmpty()) {
+                return Optional.empty();
+            }
+            messages.add(message.get());
+        }
+
+        KeySelection selection = scan.evaluateSelection(execution);
+        PipelineRun run = new PipelineRun(
+                execution.getScope().getTables().listBlocks(scan.tableName(), selection.keys()),
+                selection.filters(),
+                messages,
+                execution.getTimeZone(),
+                execution::openReservation);
+        execution.addCleanup(run::close);
+        return Optional.of(run).filter(_ -> run.runExchanges(pipeline));
+    }
+
+    /** Returns the pipeline whose results are the columns of the selection's table, if the workers can write that. */
+    Optional<Pipeline> findInsertion(ColumnSelection selection) {
+        TableSchema schema = selection.schema();
+        List<BoundExpression> values = new ArrayList<>();
+        for (Column column : schema.columns()) {
+            int fieldIndex = selection.columnIndexes().indexOf(values.size());
+            values.add(
+                    fieldIndex < 0
+                            ? new BoundExpression.Constant(null, SqlType.of(ColumnTypes.toPgType(column.type())))
+                            : StrictFunctions.createAssignment(
+                                    results.get(fieldIndex).expression(), column));
+        }
+        // Rows of a table with series or a primary key pass through the transaction, which numbers the series and
+        // checks the key.
+        return schema.hasSeriesColumn()
+                        || schema.hasPrimaryKey()
+                        || !values.stream().allMatch(RowEvaluator::canEvaluate)
+                ? Optional.empty()
+                : Optional.of(Pipeline.create(operators, values));
+    }
+
+    /** Has the workers append the results to a table, and returns their count. Returns empty, without writing, if they cannot. */
+    OptionalLong insertRows(String tableName, ColumnSelection selection, Execution execution) {
+        return findInsertion(selection)
+                .flatMap(pipeline -> execution
+                        .startPipeline(this)
+                        .map(run -> OptionalLong.of(run.writeRows(
+                                bindPipeline(pipeline, execution),
+                                execution.getScope().getTransaction(),
+                                tableName,
+                                selection.schema()))))
+                .orElse(OptionalLong.empty());
+    }
+
+    private Pipeline createPipeline(List<Integer> columnIndexes) {
+        return Pipeline.create(
+                operators,
+                columnIndexes.stream()
+                        .map(index -> WorkerRelation.toVectorForm(
+                                        results.get(index).expression())
+                                .orElseThrow())
+                        .toList());
+    }
+
+    private static Pipeline bindPipeline(Pipeline pipeline, Execution execution) {
+        return pipeline.mapExpressions(execution::bindParameters);
+    }
+}

@@ -1,0 +1,149 @@
+package io.arimadb.testing.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.ProcessNode;
+import io.arimadb.testing.TestLaunchSettings;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Statements whose workers fail give the same bits as undisturbed ones, and write each row once. */
+@Tag("process")
+class FragmentFaultTest {
+    private static final int ROW_COUNT = 3_000_000;
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+    /** Its groups pass through two exchanges, and its sums depend on the order of their terms. */
+    private static final String QUERY = """
+            SELECT ts % 7, count(*), sum(total), var_pop(total)
+            FROM (SELECT ts % 400000 AS ts, sum(value / 3) AS total FROM readings GROUP BY 1) AS totals GROUP BY 1 ORDER BY 1""";
+
+    private static ProcessCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws SQLException {
+        cluster = ProcessCluster.start(
+                new ClusterOptions(0, 1, 3, 2, 2, ProcessCluster.CHUNK_ROWS), new TestLaunchSettings());
+        try (Connection connection = cluster.connect()) {
+            var _ = queryRows(connection, "SELECT * FROM arima_generate('readings', %d)".formatted(ROW_COUNT));
+        }
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    /** The transaction holds one snapshot, so that clustering cannot change the blocks between the executions. */
+    @Test
+    void repeatsTheTasksOfAKilledWorker() throws Exception {
+        try (Connection connection = cluster.connect();
+                var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            connection.setAutoCommit(false);
+            connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+            List<String> expected = queryRows(connection, QUERY);
+            ProcessNode worker = cluster.getWorkers().getFirst();
+            double taskCount = getMetric(worker, "arimadb_fragment_tasks_total");
+            AtomicBoolean isKilled = new AtomicBoolean();
+            Future<?> queries = executor.submit(() -> {
+                while (!isKilled.get()) {
+                    assertThat(queryRows(connection, QUERY)).isEqualTo(expected);
+                }
+                return true;
+            });
+            await().atMost(TIMEOUT)
+                    .pollInterval(Duration.ofMillis(5))
+                    .until(() -> queries.isDone() || getMetric(worker, "arimadb_fragment_tasks_total") > taskCount);
+            worker.kill();
+            isKilled.set(true);
+            queries.get();
+            assertThat(queryRows(connection, QUERY)).isEqualTo(expected);
+        } finally {
+            cluster.startStoppedNodes();
+        }
+    }
+
+    /** The cursor's first rows show that all tasks have run. Each worker then loses its spools in turn. */
+    @Test
+    void recomputesLostOutputsUnderAnOpenCursor() throws Exception {
+        try (Connection connection = cluster.connect();
+                var statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            statement.setFetchSize(10_000);
+            BitSet keys = new BitSet();
+            long rowCount = 0;
+            try (ResultSet result =
+                    statement.executeQuery("SELECT ts / 3, sum(value), count(*) FROM readings GROUP BY 1")) {
+                while (result.next()) {
+                    if (rowCount == 0) {
+                        for (ProcessNode worker : cluster.getWorkers().subList(1, 3)) {
+                            worker.kill();
+                            cluster.startStoppedNodes();
+                        }
+                    }
+                    assertThat(keys.get(result.getInt(1))).isFalse();
+                    keys.set(result.getInt(1));
+                    rowCount += result.getLong(3);
+                }
+            }
+            assertThat(rowCount).isEqualTo(ROW_COUNT);
+            connection.commit();
+            await().atMost(TIMEOUT)
+                    .until(() -> cluster.getWorkers().stream()
+                            .allMatch(worker -> getMetric(worker, "arimadb_spool_bytes") == 0));
+        }
+    }
+
+    @Test
+    void writesEachRowOnceWhileAWorkerIsPaused() throws Exception {
+        ProcessNode worker = cluster.getWorkers().getLast();
+        try (Connection connection = cluster.connect();
+                var statement = connection.createStatement()) {
+            worker.pause();
+            try {
+                assertThat(statement.executeUpdate(
+                                "CREATE TABLE copy AS SELECT DISTINCT ON (ts / 2) * FROM readings ORDER BY ts / 2, ts"))
+                        .isEqualTo(ROW_COUNT / 2);
+            } finally {
+                worker.resume();
+            }
+            String summary = "SELECT count(*), sum(ts), min(value), max(value) FROM ";
+            assertThat(queryRows(connection, summary + "copy"))
+                    .isEqualTo(queryRows(connection, summary + "readings WHERE ts % 2 = 0"));
+        }
+    }
+
+    private static double getMetric(ProcessNode node, String name) {
+        return node.fetchMetrics()
+                .map(metrics -> metrics.getOrDefault(name, 0.0))
+                .orElse(Double.NaN);
+    }
+
+    private static List<String> queryRows(Connection connection, String sql) throws SQLException {
+        try (var statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
+            List<String> values = new ArrayList<>();
+            while (result.next()) {
+                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                    values.add(result.getString(column));
+                }
+            }
+            return values;
+        }
+    }
+}

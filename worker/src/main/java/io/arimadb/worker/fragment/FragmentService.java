@@ -1,0 +1,214 @@
+package io.arimadb.worker.fragment;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.UnsafeByteOperations;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.expression.vector.BatchCodec;
+import io.arimadb.expression.vector.VectorBatch;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.block.BlockWriter;
+import io.arimadb.rpc.fragment.OperatorMessages;
+import io.arimadb.rpc.fragment.UnreadableSpoolException;
+import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.BroadcastMessage;
+import io.arimadb.rpc.proto.FragmentServiceGrpc;
+import io.arimadb.rpc.proto.FragmentTask;
+import io.arimadb.rpc.proto.FragmentTaskResult;
+import io.arimadb.rpc.proto.OperatorMessage;
+import io.arimadb.rpc.proto.ReadSpoolRequest;
+import io.arimadb.rpc.proto.ReleaseFragmentDataRequest;
+import io.arimadb.rpc.proto.SpoolData;
+import io.arimadb.worker.block.BlockService;
+import io.arimadb.worker.block.BlockStore;
+import io.arimadb.worker.fragment.operator.BatchSource;
+import io.arimadb.worker.fragment.operator.BroadcastTable;
+import io.arimadb.worker.fragment.operator.OperatorFactory;
+import io.grpc.stub.StreamObserver;
+import io.micrometer.core.instrument.Metrics;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+
+/** The gRPC handlers of fragments.proto. */
+public final class FragmentService extends FragmentServiceGrpc.FragmentServiceImplBase implements AutoCloseable {
+    /** All statements share one queue and one user, so together they get the processor time and the memory of one search. */
+    private static final String WORK_KEY = "(fragments)";
+
+    /** A task returns its compute thread this often. */
+    private static final long STEP_NANOS = Duration.ofMillis(10).toNanos();
+
+    /** The timeout restarts whenever another task ends. */
+    private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(2);
+
+    /** A broadcast's hash table, its sorted row indexes, and the rows. */
+    private static final int BROADCAST_HEAP_FACTOR = 3;
+
+    private final BlockStore blocks;
+    private final WorkerDirectory workers;
+    private final FairExecutor executor;
+    private final MemoryBudget budget;
+    private final SpoolStore spools;
+    private final BudgetedCache broadcasts;
+
+    /** @param directories those of the segments, which also hold the spools */
+    public FragmentService(
+            BlockStore blocks,
+            List<Path> directories,
+            WorkerDirectory workers,
+            FairExecutor executor,
+            MemoryBudget budget) {
+        this.blocks = blocks;
+        this.workers = workers;
+        this.executor = executor;
+        this.budget = budget;
+        spools = new SpoolStore(
+                directories,
+                () -> blocks.getBudgetBytes()
+                        - IntStream.range(0, directories.size())
+                                .mapToLong(blocks::getUsedBytes)
+                                .sum(),
+                budget);
+        broadcasts = new BudgetedCache(budget, "the broadcasts of joins", budget.getMaxShareBytes() / 2);
+    }
+
+    @Override
+    public void runFragmentTask(FragmentTask request, StreamObserver<FragmentTaskResult> observer) {
+        RpcCalls.respondInterruptibly(observer, () -> {
+            try {
+                return runTask(request);
+            } catch (UnreadableSpoolException e) {
+                return FragmentTaskResult.newBuilder()
+                        .setUnreadableWorkerId(e.getWorkerId())
+                        .build();
+            }
+        });
+    }
+
+    @Override
+    public void storeBroadcast(BroadcastMessage request, StreamObserver<Acknowledgement> observer) {
+        RpcCalls.respondInterruptibly(observer, () -> {
+            var _ = broadcasts.getValue(
+                    request.getId(),
+                    BROADCAST_HEAP_FACTOR * request.getHeapBytes(),
+                    () -> executor.call(
+                            WORK_KEY,
+                            () -> new BroadcastTable(
+                                    new BatchCodec()
+                                            .decodeFrame(ByteBuffer.wrap(
+                                                    request.getFrame().toByteArray())),
+                                    request.getKeyCount())));
+            return Acknowledgement.getDefaultInstance();
+        });
+    }
+
+    @Override
+    public void readSpool(ReadSpoolRequest request, StreamObserver<SpoolData> observer) {
+        // The caller holds a reservation on its own worker, so two workers that waited here could deadlock.
+        long byteCount = request.getByteCountsList().stream()
+                .mapToLong(Integer::longValue)
+                .sum();
+        try (var _ = budget.chargeBytes("(transfers)", "sending a spool", byteCount)) {
+            RpcCalls.respond(observer, () -> {
+                SpoolData.Builder response = SpoolData.newBuilder();
+                BlockService.runOnDiskThread(() -> response.setData(UnsafeByteOperations.unsafeWrap(
+                        spools.getSpool(request.getSpoolId()).readRanges(request))));
+                return response.build();
+            });
+        }
+    }
+
+    @Override
+    public void releaseFragmentData(ReleaseFragmentDataRequest request, StreamObserver<Acknowledgement> observer) {
+        RpcCalls.respond(observer, () -> {
+            broadcasts.removeValues(request.getIdsList()::contains);
+            BlockService.runOnDiskThread(() -> request.getIdsList().forEach(spools::removeSpool));
+            return Acknowledgement.getDefaultInstance();
+        });
+    }
+
+    @Override
+    public void close() {
+        spools.close();
+        broadcasts.close();
+    }
+
+    private FragmentTaskResult runTask(FragmentTask task) {
+        TaskInput input = task.hasBlockInput()
+                ? new BlockScanInput(
+                        blocks.open(
+                                BlockMessages.getBlockId(task.getBlockInput().getBlock())),
+                        task.getBlockInput())
+                : new SpoolInput(workers, task.getExchangeInput());
+        TaskOutput output = task.hasSpoolOutput()
+                ? new PartitionedOutput(spools, task.getSpoolOutput())
+                : new TableOutput(new BlockWriter(workers), task.getBlockOutput());
+        OperatorFactory factory = new OperatorFactory(
+                ZoneId.of(task.getTimeZone()),
+                Lists.transform(task.getBroadcastIdsList(), this::getBroadcast),
+                task.getExchangeInput().getHeapBytes());
+        BatchSource rows = input;
+        for (OperatorMessage operator : task.getOperatorsList()) {
+            rows = factory.createOperator(OperatorMessages.fromMessage(operator), rows);
+        }
+        long byteCount = input.estimateBytes() + factory.estimateBytes() + output.estimateBytes();
+        // On a small heap, a task of more than this runs alone.
+        long reservedBytes = Math.min(byteCount, budget.getMaxShareBytes() / 8 * 5);
+        try (var _ = budget.reserveBytes(WORK_KEY, "a part of a statement", reservedBytes, MEMORY_TIMEOUT)) {
+            runSteps(input, rows, output);
+            Metrics.counter("arimadb.fragment.tasks").increment();
+            return output.createResult();
+        }
+    }
+
+    /** Alternates between computing on a compute thread, and I/O on the calling one. */
+    private void runSteps(TaskInput input, BatchSource rows, TaskOutput output) {
+        AtomicBoolean isFinished = new AtomicBoolean();
+        while (!isFinished.get()) {
+            input.fetchBatches();
+            var _ = executor.call(
+                    WORK_KEY,
+                    Executors.callable(
+                            () -> FairExecutor.runCancelably(() -> isFinished.set(runStep(input, rows, output)))));
+            if (output.needsWrite() && !output.writeEncodedRows()) {
+                return;
+            }
+        }
+    }
+
+    /** Returns whether all rows are encoded. */
+    private static boolean runStep(TaskInput input, BatchSource rows, TaskOutput output) {
+        long startNanos = System.nanoTime();
+        do {
+            VectorBatch batch = rows.readBatch();
+            if (batch == null) {
+                output.encodeBufferedRows();
+                return true;
+            }
+            if (batch.getRowCount() > 0) {
+                output.acceptBatch(batch);
+            }
+        } while (input.isReady() && !output.needsWrite() && System.nanoTime() - startNanos < STEP_NANOS);
+        return false;
+    }
+
+    private BroadcastTable getBroadcast(String id) {
+        return (BroadcastTable)
+                broadcasts
+                        .findValue(id)
+                        .orElseThrow(
+                                () -> new ArimadbException(
+                                        ErrorCode.OUT_OF_MEMORY,
+                                        "a worker has no memory for the smaller side of a join; give it a larger heap, or SET min_fragment_rows = -1"));
+    }
+}

@@ -1,0 +1,24 @@
+package io.arimadb.worker.fragment;
+
+import io.arimadb.expression.vector.VectorBatch;
+import io.arimadb.rpc.proto.FragmentTaskResult;
+
+/** Receives the rows of a task. Its methods that encode run on a compute thread, and do no I/O. */
+interface TaskOutput {
+    /** Returns the heap that its buffers need. */
+    long estimateBytes();
+
+    /** Takes a batch that has rows. */
+    void acceptBatch(VectorBatch batch);
+
+    /** Encodes the rows that are still buffered. */
+    void encodeBufferedRows();
+
+    /** Returns whether {@link #writeEncodedRows} should run before more rows are accepted. */
+    boolean needsWrite();
+
+    /** Returns false if the task cannot continue, which {@link #createResult} then reports. */
+    boolean writeEncodedRows();
+
+    FragmentTaskResult createResult();
+}

@@ -1,0 +1,70 @@
+package io.arimadb.worker.fragment.operator;
+
+import com.google.common.collect.AbstractIterator;
+import io.arimadb.expression.plan.Operator.Join;
+import io.arimadb.expression.vector.ValueVector;
+import io.arimadb.expression.vector.VectorBatch;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** See {@link Join}. It keeps the order of its input, and that of the broadcast among a row's matches. */
+final class JoinOperator extends BufferingOperator {
+    private final Join plan;
+    private final UnaryOperator<VectorBatch> keyFunction;
+    private final BroadcastTable broadcast;
+
+    JoinOperator(BatchSource input, Join plan, UnaryOperator<VectorBatch> keyFunction, BroadcastTable broadcast) {
+        super(input);
+        this.plan = plan;
+        this.keyFunction = keyFunction;
+        this.broadcast = broadcast;
+    }
+
+    @Override
+    Iterator<VectorBatch> acceptBatch(VectorBatch batch) {
+        int[] groups = broadcast.findGroups(keyFunction.apply(batch));
+        int[] starts = broadcast.getRowsByGroup().starts();
+        int[] groupedRows = broadcast.getRowsByGroup().rows();
+        return new AbstractIterator<>() {
+            private int row;
+
+            /** The matches of {@code row} that earlier batches have returned. */
+            private int returnedCount;
+
+            @Override
+            protected @Nullable VectorBatch computeNext() {
+                int[] inputRows = new int[VectorBatch.TARGET_ROW_COUNT];
+                int[] matches = new int[inputRows.length];
+                int count = 0;
+                while (row < groups.length && count < inputRows.length) {
+                    int group = groups[row];
+                    if (group >= 0 || plan.isOuter()) {
+                        inputRows[count] = row;
+                        matches[count++] = group < 0 ? -1 : groupedRows[starts[group] + returnedCount++];
+                    }
+                    if (group < 0 || starts[group] + returnedCount == starts[group + 1]) {
+                        row++;
+                        returnedCount = 0;
+                    }
+                }
+                return count == 0
+                        ? endOfData()
+                        : batch.selectRows(inputRows, count).appendColumns(selectMatches(matches, count));
+            }
+        };
+    }
+
+    @Override
+    Iterator<VectorBatch> finishInput() {
+        return Collections.emptyIterator();
+    }
+
+    private VectorBatch selectMatches(int[] matches, int count) {
+        return new VectorBatch(plan.columnCount(), count, index -> {
+            ValueVector column = broadcast.getRows().getColumn(index);
+            return plan.isOuter() ? column.selectRowsOrNull(matches, count) : column.selectRows(matches, count);
+        });
+    }
+}

@@ -1,0 +1,46 @@
+package io.arimadb.worker.fragment.operator;
+
+import io.arimadb.expression.plan.Operator.Window;
+import io.arimadb.expression.vector.BatchBuilder;
+import io.arimadb.expression.vector.VectorBatch;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+
+/** See {@link Window}. It holds all rows of its task, and returns them by partition and in the window's order. */
+final class WindowOperator extends BufferingOperator {
+    private final Window plan;
+    private final BatchBuilder rows = new BatchBuilder();
+
+    WindowOperator(BatchSource input, Window plan) {
+        super(input);
+        this.plan = plan;
+    }
+
+    @Override
+    Iterator<VectorBatch> acceptBatch(VectorBatch batch) {
+        rows.appendBatch(batch);
+        return Collections.emptyIterator();
+    }
+
+    @Override
+    Iterator<VectorBatch> finishInput() {
+        VectorBatch batch = rows.takeBatch();
+        if (batch.getRowCount() == 0) {
+            return Collections.emptyIterator();
+        }
+        SortedPartitions partitions = new SortedPartitions(batch, plan.keyIndexes(), new RowComparator(plan.order()));
+        List<WindowFunction> functions = plan.calls().stream()
+                .map(call -> new WindowFunction(call, partitions))
+                .toList();
+        return generateSlices(batch.getRowCount(), start -> {
+            int end = Math.min(batch.getRowCount(), start + VectorBatch.TARGET_ROW_COUNT);
+            return partitions
+                    .selectPositions(start, end)
+                    .appendColumns(new VectorBatch(
+                            functions.size(),
+                            end - start,
+                            index -> functions.get(index).computeValues(start, end)));
+        });
+    }
+}
