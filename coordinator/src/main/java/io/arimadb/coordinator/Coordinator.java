@@ -1,6 +1,7 @@
 package io.arimadb.coordinator;
 
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.batch.SeriesBatches;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.catalog.raft.RaftCatalog;
@@ -18,7 +19,6 @@ import io.arimadb.coordinator.membership.HeartbeatMembership;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.MembershipService;
 import io.arimadb.coordinator.placement.ReplicaPolicy;
-import io.arimadb.coordinator.series.SeriesBatches;
 import io.arimadb.coordinator.series.ShortSearchClient;
 import io.arimadb.coordinator.table.BlockClient;
 import io.arimadb.coordinator.table.ReplicatedTables;
@@ -87,8 +87,8 @@ public final class Coordinator implements AutoCloseable {
                     config.fitWaitTimeout(),
                     new CrashHistory(config.dataDirectory()));
             SeriesBatches batches = new SeriesBatches(chunkCluster, memoryBudget);
-            seriesSearches = new SeriesSearches(batches, config.fitWaitTimeout());
-            seriesAnalyses = new SeriesAnalyses(batches, config.fitWaitTimeout());
+            seriesSearches = new SeriesSearches(batches, fits, config.fitWaitTimeout());
+            seriesAnalyses = new SeriesAnalyses(batches, fits, config.fitWaitTimeout());
             services.addAll(fits.getRpcServices());
             closeActions.push(fits::stopDriver);
             closeActions.push(new ClusterMetrics(catalog, membership, maintenance, fits::getAssignerStatus)::close);

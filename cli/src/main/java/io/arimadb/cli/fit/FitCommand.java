@@ -2,6 +2,7 @@ package io.arimadb.cli.fit;
 
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
+import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.client.ResultTable;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.expression.token.SqlQuoting;
@@ -11,6 +12,7 @@ import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,6 +30,13 @@ public final class FitCommand implements Callable<Integer> {
             description = "Reads the rows and fits them in this process, on one thread. Stores nothing.")
     boolean sequential;
 
+    @Option(
+            names = "--output-table",
+            paramLabel = "TABLE",
+            description = "Fits each series of the table apart, and stores the fits in this new table.")
+    @Nullable
+    String outputTable;
+
     @Option(names = "--json", description = "Prints the rows of arima_fits as a JSON array.")
     boolean json;
 
@@ -41,6 +50,18 @@ public final class FitCommand implements Callable<Integer> {
                     + SqlQuoting.quoteString(TimeGrid.formatZone(SearchCommandOptions.getSessionZone())));
             search.table = client.resolveTableName(search.table);
             TableSchema schema = client.getSchema(search.table);
+            if (sequential && (outputTable != null || schema.hasSeriesColumn())) {
+                throw new InvalidInputException(
+                        "--sequential fits a table of one series, and takes no --output-table; copy a series with CREATE TABLE ... AS SELECT");
+            }
+            if (outputTable != null) {
+                ResultTable summary = EachCommands.fitEachSeries(client, search.toSqlArguments(schema), outputTable);
+                System.out.println(json ? summary.toJson() : summary.toText());
+                return summary.getColumn("series_count", Long.class)
+                                .equals(summary.getColumn("failed_series_count", Long.class))
+                        ? 1
+                        : 0;
+            }
             ResultTable fits = sequential
                     ? SequentialSearch.run(
                             client,

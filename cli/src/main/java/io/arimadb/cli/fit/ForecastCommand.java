@@ -30,8 +30,17 @@ import picocli.CommandLine.Option;
 /** {@code arimadb forecast}. */
 @Command(name = "forecast", description = "Prints the forecast of a fitted model, and optionally draws it.")
 public final class ForecastCommand implements Callable<Integer> {
-    /** The two ways to choose the model. */
+    /** The ways to choose the model. */
     static final class ModelSelection {
+        @Option(
+                names = "--model-table",
+                required = true,
+                paramLabel = "TABLE",
+                description =
+                        "Instead of --fit-id: the output of 'arimadb fit --output-table'. Prints every series as CSV.")
+        @Nullable
+        String modelTable;
+
         @Option(names = "--fit-id", required = true, paramLabel = "N", description = "A fit_id from arima_fits.")
         @Nullable
         Long fitId;
@@ -107,6 +116,10 @@ public final class ForecastCommand implements Callable<Integer> {
     public Integer call() throws SQLException, IOException {
         UsageException.checkOptions(this::validateOptions);
         try (Client client = connectionOptions.connect()) {
+            if (selection.modelTable != null) {
+                return forecastEachSeries(
+                        client, "model_table => " + quoteString(client.resolveTableName(selection.modelTable)));
+            }
             Map<String, @Nullable Object> fit = findFit(client);
             System.err.printf(
                     "Forecast of column \"%s\" of table \"%s\" by fit %s, ARIMA%s, of user \"%s\"%n",
@@ -115,6 +128,9 @@ public final class ForecastCommand implements Callable<Integer> {
                     fit.get("fit_id"),
                     fit.get("model"),
                     Objects.requireNonNullElse(fit.get("owner"), "(dropped)"));
+            if (fit.get("series_mode") != null) {
+                return forecastEachSeries(client, "fit_id => " + fit.get("fit_id"));
+            }
             ResultTable forecast = computeForecast(client, fit);
             System.out.println(json ? forecast.toJson() : forecast.toText());
             if (plotFile != null) {
@@ -138,8 +154,25 @@ public final class ForecastCommand implements Callable<Integer> {
             throw new InvalidInputException("--plot writes PNG, so %s must end with .png", plotFile);
         }
         if (selection.table == null && valueColumn != null) {
-            throw new InvalidInputException("--value-column goes with --table, not with --fit-id");
+            throw new InvalidInputException("--value-column goes with --table, not with --fit-id or --model-table");
         }
+    }
+
+    private int forecastEachSeries(Client client, String modelArgument) throws SQLException, IOException {
+        if (json || plotFile != null || futureTable != null) {
+            throw new InvalidInputException(
+                    "the forecasts of many series are printed as CSV, so --json, --plot and --future-table do not apply");
+        }
+        EachCommands.printForecasts(
+                client,
+                "%s, steps => %s, level => %s, from_newest_rows => %s, variance => %s"
+                        .formatted(
+                                modelArgument,
+                                stepCount,
+                                level,
+                                fromNewestRows,
+                                varianceMode == null ? "NULL" : quoteString(varianceMode)));
+        return 0;
     }
 
     private ResultTable computeForecast(Client client, Map<String, @Nullable Object> fit) throws SQLException {
@@ -240,7 +273,7 @@ public final class ForecastCommand implements Callable<Integer> {
             return new ResultTable(List.of());
         }
         return client.executeQuery(
-                "SELECT %1$s AS \"time\", %2$s AS reading FROM %3$s WHERE %1$s < %4$s ORDER BY %1$s DESC LIMIT %5$s"
+                "SELECT %1$s AS \"time\", %2$s AS reading FROM %3$s WHERE %1$s < %4$s%6$s ORDER BY %1$s DESC LIMIT %5$s"
                         .formatted(
                                 quoteIdentifier(schema.get().getTimeColumn().name()),
                                 quoteIdentifier(String.valueOf(fit.get("value_column"))),
@@ -248,6 +281,14 @@ public final class ForecastCommand implements Callable<Integer> {
                                 quoteString(forecast.getColumn("time", Object.class)
                                         .getFirst()
                                         .toString()),
-                                requireNonNullElse(historyCount, Math.max(48, 3 * stepCount))));
+                                requireNonNullElse(historyCount, Math.max(48, 3 * stepCount)),
+                                fit.get("series_ids") instanceof List<?> ids
+                                        ? " AND %s = %s"
+                                                .formatted(
+                                                        quoteIdentifier(schema.get()
+                                                                .getSeriesColumn()
+                                                                .name()),
+                                                        quoteString(String.valueOf(ids.getFirst())))
+                                        : ""));
     }
 }

@@ -14,7 +14,7 @@ final class OptionMessages {
     private static final Pattern ARGUMENT = Pattern.compile("\"[^\"]*\""
             + "|\\b(" + String.join("|", Lists.transform(SearchOptions.ALL, SearchOption::name))
             + "|(?:steps|level)(?= is )|variance(?= => ))\\b(?: => ('[\\w/+-]+'(?:(?:,| or) '\\w+')*))?"
-            + "|\\barima_fit\\b|\\bfrom_newest_rows => true");
+            + "|\\barima_fit(?:_each)?\\b|\\bfrom_newest_rows => true");
 
     private OptionMessages() {}
 
@@ -37,6 +37,7 @@ final class OptionMessages {
     private static String toOption(MatchResult match) {
         if (match.group(1) == null) {
             return switch (match.group()) {
+                case "arima_fit_each" -> "arimadb fit --output-table";
                 case "arima_fit" -> "arimadb fit";
                 case "from_newest_rows => true" -> "--from-newest-rows";
                 default -> match.group();

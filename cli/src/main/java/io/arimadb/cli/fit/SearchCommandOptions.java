@@ -105,7 +105,9 @@ final class SearchCommandOptions {
     private Map<String, String> getOptionTexts() {
         Map<String, String> texts = new LinkedHashMap<>(
                 Maps.filterValues(Maps.transformValues(specsByName, OptionSpec::<String>getValue), Objects::nonNull));
-        texts.computeIfPresent(SearchOptions.REGRESSORS.name(), (_, names) -> "{" + names + "}");
+        SearchOptions.ALL.stream()
+                .filter(option -> option.type().sqlType() == PgType.TEXT_ARRAY)
+                .forEach(option -> texts.computeIfPresent(option.name(), (_, names) -> "{" + names + "}"));
         return texts;
     }
 

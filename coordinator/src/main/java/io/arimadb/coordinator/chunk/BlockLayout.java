@@ -24,6 +24,10 @@ public record BlockLayout(TableSnapshot table, Function<BlockId, List<Integer>> 
 
     /** Returns, for each chunk that is clustered or was loaded in time order, the replicas of its {@linkplain BaseBlocks base or main block}. */
     Map<Chunk, List<Integer>> findReplicas(Collection<Chunk> chunks) {
+        if (table.schema().hasSeriesColumn()) {
+            // Its chunks are derived, and have a part of many blocks.
+            return Map.of();
+        }
         List<CountedInterval> intervals = chunks.stream()
                 .map(chunk -> new CountedInterval(chunk.interval, chunk.storedRowCount))
                 .sorted(Comparator.comparingLong(interval -> interval.range().firstKey()))

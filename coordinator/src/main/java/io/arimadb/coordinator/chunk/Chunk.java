@@ -44,6 +44,9 @@ public final class Chunk {
     long validVersion;
     /** Includes rows whose value is NULL. 0 until a plan has used a chunk that was found on a worker. */
     int storedRowCount;
+    /** Null for a chunk of storage keys, and like {@link #storedRowCount} until a plan has used the chunk. */
+    volatile @Nullable ChunkDerivation derivation;
+
     /** The number of open series that use the chunk. */
     int useCount;
 
@@ -94,7 +97,13 @@ public final class Chunk {
         bootIdsByHolder.put(worker.id(), worker.bootId());
     }
 
+    boolean isDerived() {
+        return !id.getDerivationDigest().isEmpty();
+    }
+
     long estimateBytes() {
-        return BASE_BYTES + results.getByteCount();
+        return BASE_BYTES
+                + results.getByteCount()
+                + (derivation instanceof ChunkDerivation known ? known.estimateBytes() : 0);
     }
 }

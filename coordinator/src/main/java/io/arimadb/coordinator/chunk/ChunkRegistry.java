@@ -1,17 +1,22 @@
 package io.arimadb.coordinator.chunk;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Table;
+import com.google.protobuf.ByteString;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TimeRange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -61,14 +66,25 @@ public final class ChunkRegistry implements AutoCloseable {
         Changes untilNow = new Changes(current);
         List<Chunk> acquired = new ArrayList<>();
         for (CountedInterval interval : intervals) {
-            Position position = new Position(snapshot.id(), columns, interval.range());
+            Position position = new Position(
+                    snapshot.id(),
+                    columns,
+                    interval.range(),
+                    interval.derivation() == null
+                            ? ByteString.EMPTY
+                            : interval.derivation().digest());
+            // A chunk that was found on a worker needs its series for the comparison of versions.
+            chunks.get(position).stream()
+                    .filter(candidate -> candidate.derivation == null)
+                    .forEach(candidate -> candidate.derivation = interval.derivation());
             Chunk chunk = chunks.get(position).stream()
                     .filter(candidate -> candidate.id.getVersion() <= snapshot.version()
-                            ? untilSnapshot.isUnchanged(candidate.interval, candidate.validVersion)
+                            ? untilSnapshot.isUnchanged(candidate, candidate.validVersion)
                             : candidate.id.getVersion() <= current.version()
-                                    && untilNow.isUnchanged(candidate.interval, snapshot.version()))
+                                    && untilNow.isUnchanged(candidate, snapshot.version()))
                     .findFirst()
                     .orElseGet(() -> addChunk(position, createChunkId(position, snapshot.version())));
+            chunk.derivation = interval.derivation();
             chunk.storedRowCount = Math.toIntExact(interval.rowCount());
             chunk.useCount++;
             chunk.isRecentlyAcquired = true;
@@ -122,7 +138,7 @@ public final class ChunkRegistry implements AutoCloseable {
             // The change log is bounded, so each chunk keeps up with it.
             boolean isCurrent = changes != null
                     && chunk.advanceValidVersion(
-                            changes.table.version(), version -> changes.isUnchanged(chunk.interval, version));
+                            changes.table.version(), version -> changes.isUnchanged(chunk, version));
             if (!isCurrent && chunk.useCount == 0) {
                 outdated.add(chunk);
             }
@@ -169,6 +185,7 @@ public final class ChunkRegistry implements AutoCloseable {
                 .setTableId(position.tableId)
                 .setInterval(BlockMessages.toMessage(position.interval))
                 .setVersion(version)
+                .setDerivationDigest(position.derivationDigest)
                 .build();
     }
 
@@ -220,23 +237,40 @@ public final class ChunkRegistry implements AutoCloseable {
                 .forEach(workerId -> removedIds.put(workerId, chunk.id));
     }
 
-    private record Position(long tableId, ChunkColumns columns, KeyRange interval) {
+    private record Position(long tableId, ChunkColumns columns, KeyRange interval, ByteString derivationDigest) {
         static Position of(ChunkId id) {
-            return new Position(id.getTableId(), ChunkColumns.of(id), BlockMessages.fromMessage(id.getInterval()));
+            return new Position(
+                    id.getTableId(),
+                    ChunkColumns.of(id),
+                    BlockMessages.fromMessage(id.getInterval()),
+                    id.getDerivationDigest());
         }
     }
 
-    private record Changes(TableSnapshot table, Map<Long, KeyRangeSet> rangesByVersion) {
+    private record Changes(
+            TableSnapshot table,
+            Map<Long, KeyRangeSet> rangesByVersion,
+            Table<Long, TimeRange, KeyRangeSet> ordinalsByVersion) {
         Changes(TableSnapshot table) {
-            this(table, new HashMap<>());
+            this(table, new HashMap<>(), HashBasedTable.create());
         }
 
-        /** Returns whether no commit after {@code version}, up to the table's version, touched the interval. */
-        boolean isUnchanged(KeyRange interval, long version) {
-            return version >= table.version()
-                    || !rangesByVersion
-                            .computeIfAbsent(version, table::getRangesChangedSince)
-                            .overlaps(interval);
+        /** Returns whether no commit after {@code version}, up to the table's version, touched the rows that {@code chunk} reads. */
+        boolean isUnchanged(Chunk chunk, long version) {
+            if (version >= table.version()) {
+                return true;
+            }
+            KeyRangeSet keys = rangesByVersion.computeIfAbsent(version, table::getRangesChangedSince);
+            if (!chunk.isDerived()) {
+                return !keys.overlaps(chunk.interval);
+            }
+            return chunk.derivation instanceof ChunkDerivation derivation
+                    && !derivation.readsAny(ordinalsByVersion
+                            .row(version)
+                            .computeIfAbsent(
+                                    derivation.getTimes(),
+                                    times -> SeriesRanges.findOrdinals(
+                                            table.schema().getKeyCodec(), keys, times)));
         }
     }
 }

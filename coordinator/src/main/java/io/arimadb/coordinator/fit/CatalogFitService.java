@@ -122,6 +122,7 @@ public final class CatalogFitService implements FitService {
                 .flatMap(requestId -> state.findSearchOfRequest(request.owner(), requestId))
                 .orElseGet(() -> {
                     SearchDefinitions.checkRegressorTable(request, state);
+                    request.series().selection().checkSingleSequence(state.getTable(request.tableName()));
                     long searchId = catalog.execute(CatalogCommands.submitSearch(
                             SearchDefinitions.createDefinition(request, state.getTable(request.tableName()))));
                     return catalog.getLocalState().getSearch(searchId);
@@ -199,7 +200,7 @@ public final class CatalogFitService implements FitService {
             @Nullable VarianceMode varianceMode,
             Consumer<String> warningListener) {
         Forecaster.checkArguments(stepCount, level);
-        FitRow fit = getCompleteFit(fitId);
+        FitRow fit = getFitWithTimes(fitId);
         FitResult result = requireNonNull(fit.result());
         Forecast forecast;
         RecentVariance variance;
@@ -239,7 +240,7 @@ public final class CatalogFitService implements FitService {
             Backtest backtest,
             @Nullable VarianceMode varianceMode,
             Consumer<String> warningListener) {
-        FitRow fit = getCompleteFit(fitId);
+        FitRow fit = getFitWithTimes(fitId);
         AnalysisRequest.Builder request = buildAnalysis(user, fit, getRangeEnd(fit));
         request.getBacktestBuilder()
                 .setHorizon(buildHorizon(backtest.stepCount(), backtest.level()))
@@ -274,7 +275,7 @@ public final class CatalogFitService implements FitService {
 
     @Override
     public long writeResiduals(UserIdentity user, long fitId, Transaction transaction, String tableName) {
-        FitRow fit = getCompleteFit(fitId);
+        FitRow fit = getFitWithTimes(fitId);
         AnalysisRequest.Builder request = buildResidualAnalysis(user, fit);
         Column timeColumn = getSourceTable(fit).schema().getTimeColumn();
         transaction.createTable(
@@ -296,6 +297,25 @@ public final class CatalogFitService implements FitService {
 
     private Leadership startLeadership(long epoch) {
         return new Leadership(catalog, epoch, localDriver, driver);
+    }
+
+    DriverClient getDriverClient() {
+        return driver;
+    }
+
+    SeriesSource getSeriesSource() {
+        return localDriver.getSeriesSource();
+    }
+
+    private FitRow getFitWithTimes(long fitId) {
+        FitRow fit = getCompleteFit(fitId);
+        if (fit.request().series().selection().mode() != null) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "fit_id %d has a series_mode, so it is a model of many series; pass it to arima_forecast_each or arima_backtest_each as fit_id"
+                            .formatted(fitId));
+        }
+        return fit;
     }
 
     private CatalogState readSearches(FitFilter filter) {
@@ -334,10 +354,12 @@ public final class CatalogFitService implements FitService {
         return buildAnalysis(user, fit, getRangeEnd(fit));
     }
 
-    /** Returns the fit's {@code time_to}, or without one the time of its last reading. */
+    /** Returns the fit's {@code time_to}, or without one the time of its last reading. Merged series have no such time. */
     private static long getRangeEnd(FitRow fit) {
         long timeTo = fit.request().series().timeRange().lastTime();
-        return timeTo == Long.MAX_VALUE ? requireNonNull(fit.result()).rows().lastKey() : timeTo;
+        return timeTo == Long.MAX_VALUE && fit.request().series().selection().mode() == null
+                ? requireNonNull(fit.result()).rows().lastKey()
+                : timeTo;
     }
 
     /** Selects the rows from the start of the fit's range to {@code lastTime}. */

@@ -32,7 +32,7 @@ final class SearchDefinitions {
 
     /** Validates {@code request} against {@code table}, and resolves its defaults. */
     static SearchDefinition createDefinition(SearchRequest request, TableSnapshot table) {
-        SeriesRequest.checkSingleSeries(table);
+
         checkValueColumn(table, request.valueColumn());
         checkSourceRegressors(table, request);
         return encodeRequest(request)
@@ -110,6 +110,12 @@ final class SearchDefinitions {
     private static void checkSourceRegressors(TableSnapshot table, SearchRequest request) {
         RegressionSpec regression = request.regression();
         List<String> names = regression == null ? List.of() : regression.listSourceColumnNames();
+        if (!names.isEmpty() && table.schema().hasSeriesColumn()) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "table \"%s\" has many series, so its columns cannot be regressors; put them in a regressor_table"
+                            .formatted(table.name()));
+        }
         var _ = RegressorTables.findColumnIndexes(table.name(), table.schema(), names);
         if (names.contains(request.valueColumn())
                 || names.contains(table.schema().getTimeColumn().name())) {

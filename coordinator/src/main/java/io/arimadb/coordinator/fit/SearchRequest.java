@@ -2,6 +2,7 @@ package io.arimadb.coordinator.fit;
 
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
+import io.arimadb.coordinator.layout.SeriesSelection;
 import io.arimadb.coordinator.option.OptionValues;
 import io.arimadb.coordinator.option.SearchOption;
 import io.arimadb.coordinator.option.SearchOptions;
@@ -32,7 +33,10 @@ public record SearchRequest(
                         options.getValue(SearchOptions.ON_DUPLICATE),
                         options.findValue(SearchOptions.ON_GAP).orElse(null))
                 .withGrid(getGridOptions())
-                .withRegression(regression());
+                .withRegression(regression())
+                .withSelection(new SeriesSelection(
+                        options.findValue(SearchOptions.SERIES_IDS).orElse(null),
+                        options.findValue(SearchOptions.SERIES_MODE).orElse(null)));
     }
 
     public @Nullable RegressionSpec regression() {
@@ -61,6 +65,14 @@ public record SearchRequest(
 
     public <T> SearchRequest withArgument(SearchOption<T> option, T value) {
         return new SearchRequest(owner, tableName, valueColumn, orders, options.withArgument(option, value));
+    }
+
+    SearchRequest withSelection(SeriesSelection selection) {
+        OptionValues values =
+                options.withoutArgument(SearchOptions.SERIES_IDS).withoutArgument(SearchOptions.SERIES_MODE);
+        values = selection.ids() == null ? values : values.withArgument(SearchOptions.SERIES_IDS, selection.ids());
+        values = selection.mode() == null ? values : values.withArgument(SearchOptions.SERIES_MODE, selection.mode());
+        return new SearchRequest(owner, tableName, valueColumn, orders, values);
     }
 
     private GridOptions getGridOptions() {

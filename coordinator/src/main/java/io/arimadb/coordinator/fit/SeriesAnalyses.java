@@ -3,12 +3,19 @@ package io.arimadb.coordinator.fit;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterators;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.batch.SeriesBatches;
+import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.coordinator.catalog.TableCodec;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
-import io.arimadb.coordinator.series.SeriesBatches;
+import io.arimadb.coordinator.layout.SeriesSchemas;
+import io.arimadb.coordinator.layout.SeriesSelection;
+import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
@@ -17,25 +24,29 @@ import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.search.FitResult;
 import io.arimadb.model.search.FittedRows;
+import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.AnalysisResult;
-import io.arimadb.rpc.proto.RowOptionsMessage;
+import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesItem;
+import io.arimadb.rpc.proto.SeriesModel;
+import io.arimadb.rpc.proto.SeriesResiduals;
 import io.arimadb.rpc.proto.SeriesResult;
 import io.arimadb.rpc.proto.StoredFit;
 import io.arimadb.rpc.proto.StoredSeriesModel;
+import io.arimadb.rpc.search.AnalysisMessages;
 import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.SeriesDictionary;
+import io.arimadb.storage.TableSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,25 +59,56 @@ public final class SeriesAnalyses {
     /** A model and an error message. */
     private static final long BYTES_PER_SERIES = 16 << 10;
 
-    /** A step as a message and as a record. */
+    /** A step or a residual, as a message and as the row of a result. */
     private static final long BYTES_PER_STEP = 200;
 
+    private static final long BYTES_PER_RESIDUAL = 96;
+
+    /** The residuals of a series must fit in one message. */
+    private static final int MAX_RESIDUAL_COUNT = 1 << 21;
+
     private final SeriesBatches batches;
+    private final CatalogFitService fits;
     private final Duration waitTimeout;
 
     /** The value of one series, or if that is null, its error. */
     public record Result<T>(
             Object seriesId, @Nullable T value, @Nullable String error) {}
 
-    /** A row of a table of models. {@code seriesId} is a Long or a String. */
+    /** A series, and the model that is applied to it. {@code seriesId} is a Long or a String. */
     public record Model(Object seriesId, StoredSeriesModel stored) {}
 
-    /** The series' item of a task, or if that is null, why there is none. */
-    private record Target(Object seriesId, @Nullable SeriesItem item, String error) {}
+    /** The column that an analysis reads, on behalf of {@code user}. */
+    public record Source(UserIdentity user, TableSnapshot table, String valueColumn) {}
 
-    public SeriesAnalyses(SeriesBatches batches, Duration waitTimeout) {
+    private sealed interface Target {}
+
+    /** @param request selects the rows, and has the model's order */
+    private record Series(Object seriesId, SearchRequest request, SeriesItem item) implements Target {}
+
+    private record Refusal(Object seriesId, String error) implements Target {}
+
+    public SeriesAnalyses(SeriesBatches batches, CatalogFitService fits, Duration waitTimeout) {
         this.batches = batches;
+        this.fits = fits;
         this.waitTimeout = waitTimeout;
+    }
+
+    /** Returns the model of a complete {@code fit} of {@code search}, for series that it has merged. */
+    public static StoredSeriesModel toModel(Search search, FitRow fit) {
+        return StoredSeriesModel.newBuilder()
+                .setDefinition(search.definition().toBuilder()
+                        .clearOrders()
+                        .addOrders(fit.order().toString())
+                        .removeArguments(SearchOptions.SERIES_IDS.name()))
+                .setSnapshotVersion(search.snapshotVersion())
+                .setOutcome(FitOutcome.newBuilder()
+                        .setResult(StoredFits.toMessage(requireNonNull(fit.result())).toBuilder()
+                                .clearLastValues()
+                                .clearLastResiduals()
+                                .build()
+                                .toByteString()))
+                .build();
     }
 
     /** Forecasts from the end of the rows that {@code model} was fitted on. It needs neither the table nor a worker. */
@@ -91,27 +133,36 @@ public final class SeriesAnalyses {
                 null);
     }
 
-    /** Forecasts from each series' newest rows, without refitting. */
+    /** Forecasts from each series' newest rows, or else from the end of its current rows in the fitted range, without refitting. */
     public Stream<Result<Forecast>> forecastFromRows(
-            Source source, Iterator<Model> models, int stepCount, double level, VarianceMode varianceMode) {
-        SeriesBatchRequest.Builder template = SeriesBatchRequest.newBuilder();
+            Source source,
+            Iterator<Model> models,
+            boolean fromNewestRows,
+            int stepCount,
+            double level,
+            VarianceMode varianceMode) {
+        SeriesBatchRequest.Builder template = createTemplate(source);
         template.getForecastBuilder().setStepCount(stepCount).setLevel(level);
         return analyzeSeries(
                 source,
                 template,
                 BYTES_PER_STEP * stepCount,
-                Iterators.transform(models, model -> createTarget(source, model, true)),
-                result -> scaleIntervals(
-                        AnalysisResults.toForecast(result.getForecast()),
-                        StoredFits.toRecentVariance(result.getForecast().getRecentVariance()),
-                        level,
-                        varianceMode));
+                Iterators.transform(models, model -> createTarget(source, model, fromNewestRows)),
+                result -> {
+                    AnalysisResult.Forecast forecast =
+                            result.getAnalysis().getResult().getForecast();
+                    return scaleIntervals(
+                            AnalysisResults.toForecast(forecast),
+                            StoredFits.toRecentVariance(forecast.getRecentVariance()),
+                            level,
+                            varianceMode);
+                });
     }
 
     /** Tests each model's forecasts on its series' rows after the fitted range. */
     public Stream<Result<BacktestResult>> runBacktests(
             Source source, Iterator<Model> models, Backtest backtest, VarianceMode varianceMode) {
-        SeriesBatchRequest.Builder template = SeriesBatchRequest.newBuilder();
+        SeriesBatchRequest.Builder template = createTemplate(source);
         template.getBacktestBuilder()
                 .setOriginCount(backtest.originCount())
                 .setNaivePeriod(backtest.naivePeriod())
@@ -124,45 +175,63 @@ public final class SeriesAnalyses {
                 template,
                 0,
                 Iterators.transform(models, model -> createTarget(source, model, false)),
-                result -> AnalysisResults.toBacktest(result.getBacktest()));
+                result -> AnalysisResults.toBacktest(
+                        result.getAnalysis().getResult().getBacktest()));
     }
 
-    /** Returns the first {@code maxCount} gaps of each series that has rows, in the order of their ids. */
+    /** Returns the residuals of the conditional sum of squares. The rows of each model must count as consecutive. */
+    public Stream<Result<SeriesResiduals>> computeResiduals(Source source, Iterator<Model> models) {
+        long meanRowCount =
+                source.table.sumStoredRows() / Math.max(1, source.table.series().size());
+        return analyzeSeries(
+                source,
+                createTemplate(source).setComputeResiduals(true).setMaxRowCount(MAX_RESIDUAL_COUNT),
+                BYTES_PER_RESIDUAL * meanRowCount,
+                Iterators.transform(models, model -> createTarget(source, model, false)),
+                SeriesResult::getResiduals);
+    }
+
+    /** Returns the first {@code maxCount} gaps of each selected series that has rows, in the order of their ids. */
     public Stream<Result<SeriesDefects>> listDefects(SearchRequest request, TableSnapshot table, int maxCount) {
         // This checks the value column.
-        var _ = SearchDefinitions.createDefinition(request, table);
+        var _ = SearchDefinitions.createDefinition(request.withSelection(SeriesSelection.NONE), table);
         SeriesDescriptor series = request.series();
-        SeriesBatchRequest.Builder template = SeriesBatchRequest.newBuilder().setMaxDefectCount(maxCount);
+        Source source = new Source(request.owner(), table, request.valueColumn());
+        SeriesBatchRequest.Builder template = createTemplate(source).setMaxDefectCount(maxCount);
         template.getModelBuilder()
                 .setOrder(request.orders())
-                .setRowOptions(toMessage(series.withGrid(series.grid().withoutRequiredGrid())));
-        Iterator<Target> targets = Arrays.stream(table.series().sortOrdinalsById())
-                .mapToObj(ordinal -> new Target(
-                        table.series()
-                                .getId(ordinal, table.schema().getSeriesColumn().type()),
-                        SeriesItem.newBuilder().setOrdinal(ordinal).build(),
-                        ""))
+                .setRowOptions(SeriesMessages.toMessage(
+                        series.withGrid(series.grid().withoutRequiredGrid()).toReadingOptions()));
+        Iterator<Target> targets = Arrays.stream(series.selection().listOrdinalsById(table))
+                .<Target>mapToObj(ordinal -> new Series(
+                        SeriesSelection.getId(table, ordinal),
+                        request,
+                        SeriesItem.newBuilder().setOrdinal(ordinal).build()))
                 .iterator();
         return analyzeSeries(
-                new Source(request.owner(), table, request.valueColumn()),
+                source,
                 template,
                 0,
                 targets,
-                result -> AnalysisResults.toDefects(result.getDefects()));
+                result -> AnalysisResults.toDefects(
+                        result.getAnalysis().getResult().getDefects()));
     }
 
-    /** The column that an analysis reads, on behalf of {@code user}. */
-    public record Source(UserIdentity user, TableSnapshot table, String valueColumn) {}
+    private SeriesBatchRequest.Builder createTemplate(Source source) {
+        TableSchema schema = source.table.schema();
+        return SeriesBatchRequest.newBuilder()
+                .setColumns(SeriesSchemas.toMessage(schema, schema.getColumnIndex(source.valueColumn)))
+                .setMaxRowCount(batches.getMaxChunkRowCount());
+    }
 
     private <T> Stream<Result<T>> analyzeSeries(
             Source source,
             SeriesBatchRequest.Builder template,
             long resultBytes,
             Iterator<Target> targets,
-            Function<AnalysisResult, T> decoder) {
+            Function<SeriesResult, T> decoder) {
         SeriesBatches.Operation operation = new SeriesBatches.Operation(
                 new SeriesContext(source.table, source.user, waitTimeout, _ -> {}),
-                source.table.schema().getColumnIndex(source.valueColumn),
                 template.build(),
                 BYTES_PER_SERIES + resultBytes);
         return batches.mapBatches(
@@ -174,74 +243,116 @@ public final class SeriesAnalyses {
     }
 
     private <T> List<Result<T>> analyzeBatch(
-            SeriesBatches.Operation operation, List<Target> targets, Function<AnalysisResult, T> decoder) {
+            SeriesBatches.Operation operation, List<Target> targets, Function<SeriesResult, T> decoder) {
         Iterator<SeriesResult> responses = batches.runBatch(
                         operation,
                         targets.stream()
-                                .map(Target::item)
-                                .filter(Objects::nonNull)
+                                .filter(Series.class::isInstance)
+                                .map(target -> ((Series) target).item)
                                 .toList())
                 .iterator();
         List<Result<T>> results = new ArrayList<>();
         for (Target target : targets) {
-            SeriesResult response = target.item == null ? null : responses.next();
-            if (response == null) {
-                results.add(new Result<>(target.seriesId, null, target.error));
-            } else if (response.getIsTooLong()) {
-                results.add(new Result<>(target.seriesId, null, "the series has more rows than one chunk"));
-            } else if (response.getRowCount() > 0) {
-                AnalysisResponse analysis = response.getAnalysis();
-                results.add(
-                        analysis.hasResult()
-                                ? new Result<>(target.seriesId, decoder.apply(analysis.getResult()), null)
-                                : new Result<>(target.seriesId, null, analysis.getErrorMessage()));
-            } else if (!operation.template().hasModel()) {
-                results.add(new Result<>(
-                        target.seriesId,
-                        null,
-                        describeAbsentSeries(operation.context().getSnapshot())));
+            switch (target) {
+                case Refusal refusal -> results.add(new Result<>(refusal.seriesId, null, refusal.error));
+                case Series series -> {
+                    SeriesResult response = responses.next();
+                    if (response.getRowCount() > 0) {
+                        SeriesResult result = response.getIsTooLong()
+                                ? SeriesResult.newBuilder()
+                                        .setAnalysis(analyzeLongSeries(operation, series))
+                                        .build()
+                                : response;
+                        String error = result.getAnalysis().getErrorMessage();
+                        results.add(
+                                error.isEmpty()
+                                        ? new Result<>(series.seriesId, decoder.apply(result), null)
+                                        : new Result<>(series.seriesId, null, error));
+                    } else if (series.item.hasModel() && !series.item.getModel().getInfersGrid()) {
+                        // Without a model of its own, a series without rows is only an entry of the dictionary.
+                        results.add(new Result<>(
+                                series.seriesId,
+                                null,
+                                describeAbsentSeries(operation.context().getSnapshot())));
+                    }
+                }
             }
         }
         return results;
     }
 
+    /** Has a driver analyze the series' chunks. */
+    private AnalysisResponse analyzeLongSeries(SeriesBatches.Operation operation, Series series) {
+        TableSnapshot table = operation.context().getSnapshot();
+        AnalysisRequest.Builder request = AnalysisRequest.newBuilder()
+                .setTable(new TableCodec().encodeTable(table))
+                .setSeries(SearchDefinitions.createDefinition(
+                        series.request.withSelection(SeriesSelection.ofOrdinal(table, series.item.getOrdinal())),
+                        table));
+        SeriesModel model = series.item.getModel();
+        if (model.hasFit()) {
+            request.setFit(
+                    model.getInfersGrid()
+                            ? model.getFit().toBuilder().clearGrid().build()
+                            : model.getFit());
+        }
+        SeriesBatchRequest template = operation.template();
+        try {
+            return fits.getDriverClient()
+                    .runAnalysis((switch (template.getOperationCase()) {
+                                case FORECAST -> request.setForecast(template.getForecast());
+                                case BACKTEST -> request.setBacktest(template.getBacktest());
+                                case MAX_DEFECT_COUNT -> request.setMaxDefectCount(template.getMaxDefectCount());
+                                default ->
+                                    throw new ArimadbException(
+                                            ErrorCode.LIMIT_EXCEEDED,
+                                            "it has over %d rows, or more than a worker's memory budget holds"
+                                                    .formatted(template.getMaxRowCount()));
+                            })
+                            .build());
+        } catch (ArimadbException e) {
+            return AnalysisMessages.toResponse(SeriesSearches.checkSeriesFailure(e));
+        }
+    }
+
     private static Target createTarget(Source source, Model model, boolean readsNewestRows) {
         StoredSeriesModel stored = model.stored;
         SearchDefinition definition = stored.getDefinition();
-        if (definition.getTableId() != source.table.id()
+        if (!definition.getTableName().equals(source.table.name())
+                || definition.getTimeTypeCode()
+                        != source.table.schema().getTimeColumn().type().getCode()
                 || !definition.getValueColumn().equals(source.valueColumn)) {
-            return new Target(
+            return new Refusal(
                     model.seriesId,
-                    null,
                     "the model is of another table or column than the first one of model_table, which is of column \"%s\" of table \"%s\""
                             .formatted(source.valueColumn, source.table.name()));
         }
+        if (!stored.getOutcome().getErrorCode().isEmpty()) {
+            return new Refusal(model.seriesId, describeFailedFit(stored));
+        }
         int ordinal = source.table.series().findOrdinal(model.seriesId);
-        if (!stored.getOutcome().getErrorCode().isEmpty() || ordinal == SeriesDictionary.NOT_FOUND) {
-            return new Target(
-                    model.seriesId,
-                    null,
-                    ordinal == SeriesDictionary.NOT_FOUND
-                            ? describeAbsentSeries(source.table)
-                            : describeFailedFit(stored));
+        if (ordinal == SeriesDictionary.NOT_FOUND) {
+            return new Refusal(model.seriesId, describeAbsentSeries(source.table));
         }
         StoredFit fit = StoredFits.parseOutcome(stored.getOutcome());
-        SeriesDescriptor series = SearchDefinitions.toRequest(definition).series();
+        SearchRequest fitted = SearchDefinitions.toRequest(definition);
+        SeriesDescriptor series = fitted.series();
+        boolean isMerged = series.selection().mode() != null;
         long timeTo = series.timeRange().lastTime();
-        long rangeEnd = timeTo == Long.MAX_VALUE ? fit.getLastKey() : timeTo;
+        long rangeEnd = timeTo == Long.MAX_VALUE && !isMerged ? fit.getLastKey() : timeTo;
+        // A fit's gap policy is for its estimation.
+        SearchRequest request = new SearchRequest(
+                        source.user, fitted.tableName(), fitted.valueColumn(), fitted.orders(), fitted.options())
+                .withArgument(SearchOptions.TIME_TO, readsNewestRows ? Long.MAX_VALUE : rangeEnd)
+                .withArgument(
+                        SearchOptions.ON_GAP, series.onGap() == OnGap.CONSECUTIVE ? OnGap.CONSECUTIVE : OnGap.DEFAULT);
         SeriesItem.Builder item = SeriesItem.newBuilder().setOrdinal(ordinal);
         item.getModelBuilder()
                 .setOrder(definition.getOrders(0))
                 .setFit(fit)
-                .setRowOptions(toMessage(series.withLastTime(readsNewestRows ? Long.MAX_VALUE : rangeEnd)));
-        return new Target(model.seriesId, item.build(), "");
-    }
-
-    /** Selects the readings alone, since a fit's gap policy is for its estimation. */
-    private static RowOptionsMessage toMessage(SeriesDescriptor series) {
-        return SeriesMessages.toMessage(
-                series.withOnGap(series.onGap() == OnGap.CONSECUTIVE ? OnGap.CONSECUTIVE : OnGap.IGNORE)
-                        .toRowOptions());
+                .setInfersGrid(isMerged)
+                .setRowOptions(SeriesMessages.toMessage(request.series().toReadingOptions()));
+        return new Series(model.seriesId, request, item.build());
     }
 
     private static Forecast scaleIntervals(

@@ -1,14 +1,16 @@
 package io.arimadb.coordinator.fit;
 
-import com.google.common.collect.ContiguousSet;
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.Priority;
+import io.arimadb.coordinator.batch.SeriesBatches;
+import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.SeriesContext;
-import io.arimadb.coordinator.series.SeriesBatches;
+import io.arimadb.coordinator.layout.SeriesSchemas;
+import io.arimadb.coordinator.layout.SeriesSelection;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.search.FitResult;
@@ -16,22 +18,22 @@ import io.arimadb.model.search.SearchSpec;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
-import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesResult;
 import io.arimadb.rpc.proto.StoredSeriesModel;
-import io.arimadb.rpc.search.FitRecorder;
 import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.StoredFits;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Random;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
 /**
  * Runs one search on each series of a table. The caller's statement drives it and stores the results, so the catalog and the leader
@@ -44,16 +46,21 @@ public final class SeriesSearches {
     /** The state of the best fit, as numbers and as text. */
     private static final long BYTES_PER_LAG = 128;
 
+    /** Each has a thread for every order on this coordinator. */
+    private static final int MAX_CONCURRENT_LONG_SERIES = 4;
+
     private final SeriesBatches batches;
+    private final CatalogFitService fits;
     private final Duration waitTimeout;
 
-    public SeriesSearches(SeriesBatches batches, Duration waitTimeout) {
+    public SeriesSearches(SeriesBatches batches, CatalogFitService fits, Duration waitTimeout) {
+        this.fits = fits;
         this.batches = batches;
         this.waitTimeout = waitTimeout;
     }
 
-    /** The results of one task, and how many series it has examined, including those without rows. */
-    public record Batch<T>(int seriesCount, T value) {}
+    /** The results of one task, and how many series it has examined, of how many. Both include those without rows. */
+    public record Batch<T>(int seriesCount, int totalSeriesCount, T value) {}
 
     /**
      * Returns what {@code mapper} makes of the series that have rows, a few at a time and in no particular order. It is called from many
@@ -62,29 +69,27 @@ public final class SeriesSearches {
     public <T> Stream<Batch<T>> searchSeries(
             SearchRequest request, TableSnapshot table, Function<List<SeriesFits>, T> mapper) {
         Run run = new Run(request, table);
-        int batchSize = batches.chooseBatchSize(run.operation);
-        List<List<Integer>> ordinalGroups = new ArrayList<>(Lists.partition(
-                ContiguousSet.closedOpen(0, table.series().size()).asList(), batchSize));
-        // Consecutive ordinals are in the same blocks, whose replicas would serve all running tasks.
-        Collections.shuffle(ordinalGroups, new Random(0));
-        return batches.mapBatches(
+        List<Integer> ordinals = Ints.asList(request.series().selection().listOrdinals(table));
+        return batches.mapSeries(
                 run.operation,
-                ordinalGroups.iterator(),
-                false,
-                ordinals -> new Batch<>(
+                ordinals,
+                results -> new Batch<>(
+                        results.size(),
                         ordinals.size(),
-                        mapper.apply(batches
-                                .runBatch(
-                                        run.operation,
-                                        Lists.transform(
-                                                ordinals,
-                                                ordinal -> SeriesItem.newBuilder()
-                                                        .setOrdinal(ordinal)
-                                                        .build()))
-                                .stream()
+                        mapper.apply(results.stream()
                                 .filter(result -> result.getRowCount() > 0)
                                 .map(run::toFits)
                                 .toList())));
+    }
+
+    /** Returns {@code failure} if it is a result of the series. One that the cluster's state has caused fails the statement instead. */
+    static ArimadbException checkSeriesFailure(ArimadbException failure) {
+        if (failure.isRetryable()
+                || failure.getCode() == ErrorCode.QUERY_CANCELED
+                || failure.getCode() == ErrorCode.SERIALIZATION_FAILURE) {
+            throw failure;
+        }
+        return failure;
     }
 
     private final class Run {
@@ -93,13 +98,14 @@ public final class SeriesSearches {
         private final SearchDefinition definition;
         private final SearchSpec spec;
         private final SeriesBatches.Operation operation;
+        private final Semaphore longSeriesPermits = new Semaphore(MAX_CONCURRENT_LONG_SERIES);
         private final Instant startTime = Instant.now();
 
         Run(SearchRequest request, TableSnapshot table) {
 
             this.request = request;
             this.table = table;
-            definition = SearchDefinitions.createDefinition(request, table);
+            definition = SearchDefinitions.createDefinition(request.withSelection(SeriesSelection.NONE), table);
             List<Order> orders = OrderList.parse(request.orders());
             spec = new SearchSpec(
                     orders,
@@ -114,15 +120,18 @@ public final class SeriesSearches {
                     * BYTES_PER_LAG;
             operation = new SeriesBatches.Operation(
                     new SeriesContext(table, request.owner(), Priority.BATCH, waitTimeout, _ -> {}),
-                    table.schema().getColumnIndex(request.valueColumn()),
                     SeriesBatchRequest.newBuilder()
                             .setSearch(SeriesMessages.toMessage(spec))
+                            .setColumns(SeriesSchemas.toMessage(
+                                    table.schema(), table.schema().getColumnIndex(request.valueColumn())))
+                            .setMaxRowCount(batches.getMaxChunkRowCount())
                             .build(),
                     BYTES_PER_FIT * orders.size() + stateBytes);
         }
 
         SeriesFits toFits(SeriesResult result) {
-            List<FitOutcome> outcomes = result.getIsTooLong() ? fitLongSeries() : result.getOutcomesList();
+            List<FitOutcome> outcomes =
+                    result.getIsTooLong() ? fitLongSeries(result.getOrdinal()) : result.getOutcomesList();
             List<@Nullable FitResult> results = new ArrayList<>();
             for (FitOutcome outcome : outcomes) {
                 results.add(
@@ -134,10 +143,7 @@ public final class SeriesSearches {
             int[] ranks = FitResult.computeRanks(results);
             int modelIndex = Math.max(0, Ints.indexOf(ranks, 1));
             return new SeriesFits(
-                    table.series()
-                            .getId(
-                                    result.getOrdinal(),
-                                    table.schema().getSeriesColumn().type()),
+                    SeriesSelection.getId(table, result.getOrdinal()),
                     IntStream.range(0, ranks.length)
                             .mapToObj(index -> createRow(index, outcomes.get(index), results.get(index), ranks[index]))
                             .toList(),
@@ -152,13 +158,35 @@ public final class SeriesSearches {
                             .build());
         }
 
-        private List<FitOutcome> fitLongSeries() {
-            return IntStream.range(0, spec.orders().size())
-                    .mapToObj(index -> new FitRecorder(index, spec.orders().get(index))
-                            .createFailure(new ArimadbException(
-                                    ErrorCode.LIMIT_EXCEEDED,
-                                    "the series has more rows than one chunk; narrow time_from and time_to")))
-                    .toList();
+        /** Runs the optimizers on this coordinator, and their passes on the series' chunks. */
+        private List<FitOutcome> fitLongSeries(int ordinal) {
+            SearchRequest single = request.withSelection(SeriesSelection.ofOrdinal(table, ordinal));
+            Search search = new Search(
+                    0, 0, SearchDefinitions.createDefinition(single, table), table.version(), 0, TreePMap.empty());
+            Map<Long, FitOutcome> outcomes = new ConcurrentSkipListMap<>();
+            Blocking.acquire(longSeriesPermits, 1);
+            try {
+                RunningFit.groupBySeries(search, search.getRunningFitIds())
+                        .forEach((key, group) -> new FitGroup(
+                                        group,
+                                        single.createFitter(),
+                                        outcome -> outcomes.put(outcome.getFitId(), outcome))
+                                .runFits(listener -> fits.getSeriesSource()
+                                        .open(
+                                                SearchDefinitions.toSeriesRequest(
+                                                        single, table, key, waitTimeout, listener),
+                                                Priority.BATCH)));
+            } finally {
+                longSeriesPermits.release();
+            }
+            Blocking.checkInterrupted();
+            for (FitOutcome outcome : outcomes.values()) {
+                if (!outcome.getErrorCode().isEmpty()) {
+                    var _ = checkSeriesFailure(
+                            new ArimadbException(ErrorCode.valueOf(outcome.getErrorCode()), outcome.getErrorMessage()));
+                }
+            }
+            return List.copyOf(outcomes.values());
         }
 
         private FitRow createRow(int index, FitOutcome outcome, @Nullable FitResult result, int rank) {

@@ -42,6 +42,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a fit's row options across chunks: the distributed counterpart of {@code Readings.toSeries}. A chunk that they
@@ -69,7 +70,8 @@ final class SeriesAssembler {
             SeriesContext context,
             SeriesMemory memory,
             SeriesRequest request,
-            List<Chunk> storedChunks) {
+            List<Chunk> storedChunks,
+            @Nullable MergedRows merged) {
         this.dispatcher = dispatcher;
         this.context = context;
         this.memory = memory;
@@ -77,7 +79,9 @@ final class SeriesAssembler {
         // RowSelection and DefectQuery carry one range of keys.
         selectedKeys = requireNonNull(
                 Iterables.getOnlyElement(request.getSelectedKeys().ranges()));
-        columns = SeriesSchemas.describeColumns(context.getSnapshot().schema(), request.valueColumnIndex());
+        columns = merged != null
+                ? MergedRows.COLUMNS
+                : SeriesSchemas.describeColumns(context.getSnapshot().schema(), request.valueColumnIndex());
         chunks = selectRows(storedChunks);
         ReadingStatistics statistics = chunks.stream()
                 .map(SelectedChunk::statistics)
@@ -89,7 +93,7 @@ final class SeriesAssembler {
                 dispatcher,
                 context,
                 Lists.transform(chunks, chunk -> SeriesPart.of(chunk.reference, chunk.statistics)));
-        plan = SeriesPlan.create(
+        SeriesPlan keyPlan = SeriesPlan.create(
                 statistics,
                 keys::readKeys,
                 options,
@@ -97,6 +101,7 @@ final class SeriesAssembler {
                 request.modelGrid(),
                 (grid, fill) -> scanChunks(grid, fill).stream()
                         .reduce(GridStatistics.EMPTY, (first, next) -> first.append(next, grid, fill)));
+        plan = merged == null ? keyPlan : merged.describePlan(keyPlan);
     }
 
     SeriesPlan getPlan() {

@@ -9,6 +9,7 @@ import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.grid.GridOptions;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.SeriesMode;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TimeRange;
@@ -32,11 +33,21 @@ public record SeriesDescriptor(
         @Nullable OnGap onGap,
         GapFill fill,
         GridOptions grid,
-        @Nullable RegressionSpec regression) {
+        @Nullable RegressionSpec regression,
+        SeriesSelection selection) {
 
     public SeriesDescriptor(
             String tableName, String valueColumn, TimeRange timeRange, OnDuplicate onDuplicate, @Nullable OnGap onGap) {
-        this(tableName, valueColumn, timeRange, onDuplicate, onGap, GapFill.NONE, GridOptions.NONE, null);
+        this(
+                tableName,
+                valueColumn,
+                timeRange,
+                onDuplicate,
+                onGap,
+                GapFill.NONE,
+                GridOptions.NONE,
+                null,
+                SeriesSelection.NONE);
     }
 
     /** Names a whole column with the default options. */
@@ -48,21 +59,31 @@ public record SeriesDescriptor(
     public SeriesDescriptor resolveFor(Order order) {
         OnGap policy = requireNonNullElse(onGap, OnGap.DEFAULT);
         return new SeriesDescriptor(
-                tableName, valueColumn, timeRange, onDuplicate, policy, GapFill.of(policy, order), grid, regression);
+                tableName,
+                valueColumn,
+                timeRange,
+                onDuplicate,
+                policy,
+                GapFill.of(selection.mode() == SeriesMode.POOL ? OnGap.LIKELIHOOD : policy, order),
+                grid,
+                regression,
+                selection);
     }
 
     /** A policy that fills gaps also needs {@link #resolveFor}. */
     public SeriesDescriptor withOnGap(OnGap policy) {
         return new SeriesDescriptor(
-                tableName, valueColumn, timeRange, onDuplicate, policy, GapFill.NONE, grid, regression);
+                tableName, valueColumn, timeRange, onDuplicate, policy, GapFill.NONE, grid, regression, selection);
     }
 
     public SeriesDescriptor withGrid(GridOptions value) {
-        return new SeriesDescriptor(tableName, valueColumn, timeRange, onDuplicate, onGap, fill, value, regression);
+        return new SeriesDescriptor(
+                tableName, valueColumn, timeRange, onDuplicate, onGap, fill, value, regression, selection);
     }
 
     public SeriesDescriptor withRegression(@Nullable RegressionSpec value) {
-        return new SeriesDescriptor(tableName, valueColumn, timeRange, onDuplicate, onGap, fill, grid, value);
+        return new SeriesDescriptor(
+                tableName, valueColumn, timeRange, onDuplicate, onGap, fill, grid, value, selection);
     }
 
     /** Returns the clock of times of {@code timeType}. */
@@ -72,7 +93,26 @@ public record SeriesDescriptor(
 
     public SeriesDescriptor withLastTime(long lastTime) {
         return new SeriesDescriptor(
-                tableName, valueColumn, timeRange.withLastTime(lastTime), onDuplicate, onGap, fill, grid, regression);
+                tableName,
+                valueColumn,
+                timeRange.withLastTime(lastTime),
+                onDuplicate,
+                onGap,
+                fill,
+                grid,
+                regression,
+                selection);
+    }
+
+    public SeriesDescriptor withSelection(SeriesSelection value) {
+        return new SeriesDescriptor(
+                tableName, valueColumn, timeRange, onDuplicate, onGap, fill, grid, regression, value);
+    }
+
+    /** Returns the options that select the readings of one series, and fill no gap. */
+    public RowOptions toReadingOptions() {
+        return withOnGap(onGap == OnGap.CONSECUTIVE || onGap == OnGap.ERROR ? onGap : OnGap.IGNORE)
+                .toRowOptions();
     }
 
     /** The gap policy must be resolved. */

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns table snapshots into sorted, distributed series, for one driver. Thread-safe. */
 public final class SeriesProvider implements SeriesSource {
@@ -49,6 +50,7 @@ public final class SeriesProvider implements SeriesSource {
     private final ChunkDispatcher dispatcher;
     private final ChunkMaintenance maintenance;
     private final PlanCache plans;
+    private final DerivedLayouts derivedLayouts;
     private final SortedRanges sortedRanges;
 
     /** Makes the ids of this driver's passes differ from those of all others. */
@@ -64,6 +66,7 @@ public final class SeriesProvider implements SeriesSource {
         startNanos = cluster.getScheduler().getClock().getNanos();
         statistics = new BudgetedCache(budget, "the summaries of series", budget.getMaxShareBytes() / 4);
 
+        derivedLayouts = new DerivedLayouts(cluster, budget, statistics);
         ledger = new SeriesLedger(budget, statistics);
         registry = new ChunkRegistry(cluster.catalog(), budget);
         dispatcher = new ChunkDispatcher(cluster, registry, sortedRanges);
@@ -133,7 +136,9 @@ public final class SeriesProvider implements SeriesSource {
     private TableSeries openLayout(
             SeriesRequest request, SeriesContext context, SeriesMemory memory, Demand unmetDemand) {
         context.startPhase(SeriesPhase.Step.PLANNING);
-        List<CountedInterval> intervals = planIntervals(context, request);
+        DerivedLayout derived =
+                request.snapshot().schema().hasSeriesColumn() ? derivedLayouts.getLayout(context, request) : null;
+        List<CountedInterval> intervals = planIntervals(context, request, derived);
         long rowCount = ChunkPlanner.sumRowCounts(intervals);
         memory.waitForAdmission(rowCount, intervals.size(), unmetDemand);
         Collection<WorkerStatus> workers =
@@ -144,8 +149,11 @@ public final class SeriesProvider implements SeriesSource {
         Runnable closeAction = sortedRanges.openSeries();
         try {
             context.startPhase(SeriesPhase.Step.REDISTRIBUTING);
-            dispatcher.prepareChunks(context, chunks);
-            SeriesAssembler assembler = new SeriesAssembler(dispatcher, context, memory, request, chunks);
+            if (derived == null) {
+                dispatcher.prepareChunks(context, chunks);
+            }
+            SeriesAssembler assembler = new SeriesAssembler(
+                    dispatcher, context, memory, request, chunks, derived == null ? null : derived.merged());
             context.startPhase(SeriesPhase.Step.FITTING);
             Duration passDuration = estimatePassDuration(rowCount, chunks.size(), workers);
             return DistributedSeries.create(
@@ -159,7 +167,8 @@ public final class SeriesProvider implements SeriesSource {
                                 memory,
                                 workers.size(),
                                 countCores(workers),
-                                () -> defaultRowCounts.get(() -> countDefaultChunkRows(context, assembler, sequence)),
+                                () -> defaultRowCounts.get(
+                                        () -> countDefaultChunkRows(context, assembler, sequence, derived)),
                                 series -> Optional.ofNullable(request.key().regression())
                                         .map(spec -> RegressionSeries.of(series, series.getPlan(), spec, regressors)));
                     },
@@ -178,11 +187,15 @@ public final class SeriesProvider implements SeriesSource {
     }
 
     /** {@code sequence} has the rows that the estimator sees. */
-    private int[] countDefaultChunkRows(SeriesContext context, SeriesAssembler assembler, ChunkSequence sequence) {
+    private int[] countDefaultChunkRows(
+            SeriesContext context, SeriesAssembler assembler, ChunkSequence sequence, @Nullable DerivedLayout derived) {
         if (cluster.catalog().getLocalState().getChunkRows() == ChunkBoundaries.DEFAULT_CHUNK_ROWS) {
             return IntStream.range(0, sequence.getChunks().size())
                     .map(sequence::getChunkRowCount)
                     .toArray();
+        }
+        if (derived != null) {
+            return assembler.countRows(derived.defaultBoundaries().apply(context));
         }
         return assembler.countRows(new ChunkBoundaries(planTable(context, ChunkBoundaries.DEFAULT_CHUNK_ROWS).stream()
                 .filter(interval -> interval.rowCount() > 0)
@@ -197,13 +210,15 @@ public final class SeriesProvider implements SeriesSource {
                         () -> plans.getPlan(context.getSnapshot(), context.getQueueKey(), chunkRows));
     }
 
-    private List<CountedInterval> planIntervals(SeriesContext context, SeriesRequest request) {
+    private List<CountedInterval> planIntervals(
+            SeriesContext context, SeriesRequest request, @Nullable DerivedLayout derived) {
         KeyRangeSet selectedKeys = request.getSelectedKeys();
-        List<CountedInterval> intervals = planTable(
-                        context, cluster.catalog().getLocalState().getChunkRows())
+        List<CountedInterval> intervals = (derived == null
+                        ? planTable(context, cluster.catalog().getLocalState().getChunkRows())
+                        : derived.intervals())
                 .stream()
-                .filter(interval -> interval.rowCount() > 0 && selectedKeys.overlaps(interval.range()))
-                .toList();
+                        .filter(interval -> interval.rowCount() > 0 && selectedKeys.overlaps(interval.range()))
+                        .toList();
         for (CountedInterval interval : intervals) {
             if (interval.rowCount() > ChunkLimits.MAX_ROW_COUNT) {
                 TableSchema schema = request.snapshot().schema();

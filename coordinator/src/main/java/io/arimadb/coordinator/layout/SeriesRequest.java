@@ -1,16 +1,16 @@
 package io.arimadb.coordinator.layout;
 
 import com.google.common.collect.Lists;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.ChunkColumns;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.readings.SeriesMode;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.rpc.proto.RegressorColumns;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRangeSet;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -64,31 +64,23 @@ public record SeriesRequest(
     }
 
     public SeriesRequest {
-        checkSingleSeries(snapshot);
-    }
-
-    /** Throws if the rows of {@code table} are not one series. */
-    public static void checkSingleSeries(TableSnapshot table) {
-        if (table.schema().hasSeriesColumn()) {
-            throw new ArimadbException(
-                    ErrorCode.FEATURE_NOT_SUPPORTED,
-                    "table \"%1$s\" has a series for each value of \"%2$s\", and this function reads one; copy it with CREATE TABLE ... AS SELECT ... WHERE %2$s = ..."
-                            .formatted(
-                                    table.name(),
-                                    table.schema().getSeriesColumn().name()));
-        }
+        key.selection().checkSingleSequence(snapshot);
     }
 
     public int valueColumnIndex() {
         return snapshot.schema().getColumnIndex(key.valueColumn());
     }
 
-    /** Returns the storage keys of the selected times. */
+    /** Returns the selected keys of the chunks, which are times or the positions of a merged series. */
     KeyRangeSet getSelectedKeys() {
-        return snapshot.schema().getKeyCodec().encodeRange(key.timeRange());
+        return key.selection().mode() == null ? KeyCodec.IDENTITY.encodeRange(key.timeRange()) : KeyRangeSet.ALL;
     }
 
     public RowOptions rowOptions() {
-        return key.toRowOptions().withGrid(checksRows ? key.grid() : key.grid().withoutRequiredGrid());
+        RowOptions options =
+                key.toRowOptions().withGrid(checksRows ? key.grid() : key.grid().withoutRequiredGrid());
+        return key.selection().mode() instanceof SeriesMode mode
+                ? MergedRows.toPositionOptions(options, mode)
+                : options;
     }
 }

@@ -2,6 +2,8 @@ package io.arimadb.coordinator.layout;
 
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.SeriesColumns.KeyType;
+import io.arimadb.rpc.proto.SeriesColumnsMessage;
+import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
@@ -16,6 +18,13 @@ public final class SeriesSchemas {
 
     public static KeyType toKeyType(ColumnType timeType) {
         return timeType.isInteger() ? KeyType.INTEGER : KeyType.valueOf(timeType.name());
+    }
+
+    public static SeriesColumnsMessage toMessage(TableSchema schema, int valueColumnIndex) {
+        return SeriesMessages.toMessage(
+                describeColumns(schema, valueColumnIndex),
+                schema.getTimeColumn().type(),
+                valueColumnIndex);
     }
 
     public static SeriesColumns describeColumns(TableSchema schema, int valueColumnIndex) {

@@ -9,8 +9,10 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.SqlLimits;
 import io.arimadb.model.Transform;
 import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.SeriesMode;
 import io.arimadb.model.regression.FourierTerms;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.storage.ColumnType;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * @param defaults those of the other options at the submission, so that a later release or session does not change the search
  */
 public record OptionValues(ImmutableMap<String, String> arguments, ImmutableMap<String, String> defaults) {
+    /** The catalog stores the ids with the search. */
+    private static final int MAX_SERIES_ID_COUNT = 10_000;
+
     /** Validates a client's {@code texts}, by option name, and adds the defaults. */
     public static OptionValues parse(Map<String, String> texts, OptionContext sessionContext) {
         String zoneText = texts.get(TIME_ZONE.name());
@@ -52,6 +57,7 @@ public record OptionValues(ImmutableMap<String, String> arguments, ImmutableMap<
                             .formatted(texts.get(TIME_FROM.name()), texts.get(TIME_TO.name())));
         }
         values.checkRegression();
+        values.checkSeries();
         return values;
     }
 
@@ -101,6 +107,11 @@ public record OptionValues(ImmutableMap<String, String> arguments, ImmutableMap<
                 defaults);
     }
 
+    public OptionValues withoutArgument(SearchOption<?> option) {
+        return new OptionValues(
+                ImmutableMap.copyOf(Maps.filterKeys(arguments, name -> !name.equals(option.name()))), defaults);
+    }
+
     public OptionValues withoutDefault(SearchOption<?> option) {
         return new OptionValues(
                 arguments, ImmutableMap.copyOf(Maps.filterKeys(defaults, name -> !name.equals(option.name()))));
@@ -111,6 +122,26 @@ public record OptionValues(ImmutableMap<String, String> arguments, ImmutableMap<
         return SearchOptions.ALL.stream()
                 .filter(option -> hasArgument(option) || other.hasArgument(option))
                 .allMatch(option -> findValue(option).equals(other.findValue(option)));
+    }
+
+    private void checkSeries() {
+        SqlLimits.checkLimit(
+                "the length of series_ids",
+                findValue(SearchOptions.SERIES_IDS).orElse(List.of()).size(),
+                MAX_SERIES_ID_COUNT);
+        SeriesMode mode = findValue(SearchOptions.SERIES_MODE).orElse(null);
+        OnGap onGap = findValue(SearchOptions.ON_GAP).orElse(OnGap.DEFAULT);
+        if (mode == SeriesMode.POOL
+                && !EnumSet.of(OnGap.LIKELIHOOD, OnGap.ERROR, OnGap.CONSECUTIVE).contains(onGap)) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "series_mode => 'pool' maximizes the likelihood of the readings, so set on_gap => 'likelihood', 'error' or 'consecutive'");
+        }
+        if (mode != null && getRegression() != null) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "series_mode cannot be combined with regressors, fourier or transform; select one series with series_ids");
+        }
     }
 
     private void checkRegression() {

@@ -14,6 +14,7 @@ import io.arimadb.model.Transform;
 import io.arimadb.model.grid.TimeInterval;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.SeriesMode;
 import io.arimadb.model.regression.FourierTerms;
 import io.arimadb.model.regression.RegressionSpec;
 import java.time.ZoneId;
@@ -131,6 +132,15 @@ public final class SearchOptions {
             Scope.SEARCH,
             "least_squares estimates the regressors' coefficients before the others. Default: joint.");
 
+    public static final SearchOption<List<String>> SERIES_IDS = new SearchOption<>(
+            "series_ids", OptionTypes.NAMES, Scope.TIMES, "The series of a table that has many. Default: all.");
+
+    public static final SearchOption<SeriesMode> SERIES_MODE = new SearchOption<>(
+            "series_mode",
+            createEnum(SeriesMode.class),
+            Scope.VALUES,
+            "Fits one model to several series: concatenate joins them end to end, and pool treats them as independent.");
+
     /** Add new options at the end: this is the order of positional arguments and of columns. */
     public static final ImmutableList<SearchOption<?>> ALL = ImmutableList.of(
             INCLUDE_MEAN,
@@ -149,7 +159,9 @@ public final class SearchOptions {
             REGRESSOR_TABLE,
             FOURIER,
             TRANSFORM,
-            REGRESSION);
+            REGRESSION,
+            SERIES_IDS,
+            SERIES_MODE);
 
     private SearchOptions() {}
 }

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.series;
 
+import io.arimadb.coordinator.batch.SeriesWorkers;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.SeriesContext;
@@ -40,10 +41,7 @@ public final class ShortSearchClient implements ShortSearchRunner {
         TableSchema schema = context.getSnapshot().schema();
         ShortSearchRequest template = ShortSearchRequest.newBuilder()
                 .setMaxRowCount(Math.toIntExact(context.getSnapshot().sumStoredRows()))
-                .setColumns(SeriesMessages.toMessage(
-                        SeriesSchemas.describeColumns(schema, valueColumnIndex),
-                        schema.getTimeColumn().type(),
-                        valueColumnIndex))
+                .setColumns(SeriesSchemas.toMessage(schema, valueColumnIndex))
                 .setSpec(SeriesMessages.toMessage(spec))
                 .addAllOrderIndexes(orderIndexes)
                 .build();

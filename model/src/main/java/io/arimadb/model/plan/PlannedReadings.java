@@ -5,6 +5,7 @@ import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.grid.KeySample;
 import io.arimadb.model.readings.KeyRuns;
+import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.TimeGrid;
@@ -13,6 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The readings of a whole series that its {@code plan} keeps: one for each grid time that has one. */
 public record PlannedReadings(Readings readings, SeriesPlan plan) {
+    /** Returns whether the readings have times on a grid. Otherwise they count as consecutive. */
+    public boolean isOnGrid() {
+        return plan.onGap() != OnGap.CONSECUTIVE && plan.grid().kind() != TimeGrid.Kind.NONE;
+    }
+
+    /** Returns how many grid times the reading at {@code index} is after the first. */
+    public long getPosition(int index) {
+        return plan.statistics().missingCount() == 0
+                ? index
+                : plan.grid().getIndex(readings.keys()[index]) - plan.grid().getIndex(readings.keys()[0]);
+    }
+
     /** Applies the row options and infers the grid, or throws {@code INVALID_SERIES}. */
     public static PlannedReadings create(Readings readings, RowOptions options, SeriesColumns columns) {
         return create(readings, options, columns, null);

@@ -47,13 +47,14 @@ public record FitResult(
         return ranks;
     }
 
-    /** Returns the model with a residual variance that interpolated rows do not dilute, as prediction intervals need. */
-    public FittedModel getForecastModel() {
-        return toForecastModel(model, rows.readingCount());
+    FitResult withEndState(Forecaster.EndState state) {
+        return new FitResult(
+                model, rankScores, rows, state.filteredState(), state.recentVariance(), chunkCount, bytesRedistributed);
     }
 
-    static FittedModel toForecastModel(FittedModel model, long readingCount) {
-        return model.withRowCount(Math.max(readingCount, model.order().getConditioningRowCount() + 1L));
+    /** Returns the model with a residual variance that interpolated rows do not dilute, as prediction intervals need. */
+    public FittedModel getForecastModel() {
+        return model.withRowCount(Math.max(rows.readingCount(), model.order().getConditioningRowCount() + 1L));
     }
 
     /** Returns {@code requestedMode}, or by default the mode of the release that stored this fit. */

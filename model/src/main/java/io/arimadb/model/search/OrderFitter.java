@@ -18,12 +18,16 @@ import io.arimadb.model.regression.RegressionSource;
 import io.arimadb.model.regression.TimedErrors;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Turns an order of a search into its complete result. An instance serves one search on one series. Thread-safe. */
 public final class OrderFitter {
     private final Estimator estimator;
     private final CommonRows commonRows;
     private final FitOptions.Method method;
+
+    /** A {@code result} that can be ranked but not forecast, and the {@code completion} that computes the complete one. */
+    public record Estimate(FitResult result, Supplier<FitResult> completion) {}
 
     /** @param orders all orders of the search, including those that have a result already or read another series */
     public OrderFitter(List<Order> orders, FitOptions options) {
@@ -38,31 +42,47 @@ public final class OrderFitter {
      * @param rows the rows that the plan of {@code readings} gives the estimator. If {@code readings} is a {@link RegressionSource} with a regression, the result is that of the regression
      */
     public FitResult fitOrder(ChunkedSeries rows, TimedSeries readings, Order order, FitListener listener) {
+        return estimateOrder(rows, readings, order, listener).completion.get();
+    }
+
+    /** As {@link #fitOrder}, but defers the state from which forecasts start, which can cost more than the estimation. */
+    public Estimate estimateOrder(ChunkedSeries rows, TimedSeries readings, Order order, FitListener listener) {
         RegressionSeries regression = readings instanceof RegressionSource source
                 ? source.findRegression().map(series -> series.withRows(rows)).orElse(null)
                 : null;
-        try {
-            SeriesPlan plan = readings.getPlan();
+        SeriesPlan plan = readings.getPlan();
+        boolean canDraw = rows.getFilledRowCount() > 0 && regression == null;
+        FitResult result = callWithAdvice(canDraw, () -> {
             FittedModel model = plan.adjustRowCount(
                     regression == null
                             ? estimator.fitOrder(rows, order, listener)
                             : estimator.fitRegression(regression, order, listener));
             ChunkedSeries modeledRows = regression == null ? rows : regression.getErrors(model);
-            Forecaster.EndState endState = Forecaster.computeEndState(
-                    FitResult.toForecastModel(model, plan.statistics().readingCount()),
-                    regression == null ? readings : TimedErrors.of(readings, regression, model),
-                    method);
             return new FitResult(
                     model,
                     RankScores.compute(
                             model, commonRows.computeSumsOfSquares(model, modeledRows, plan.getDrawnRowCount())),
                     FittedRows.of(plan, ScheduleCache.inferSchedule(readings)),
-                    endState.filteredState(),
-                    endState.recentVariance(),
+                    null,
+                    null,
                     rows.getChunkCount(),
                     0);
+        });
+        return new Estimate(
+                result,
+                () -> callWithAdvice(
+                        canDraw,
+                        () -> result.withEndState(Forecaster.computeEndState(
+                                result.getForecastModel(),
+                                regression == null ? readings : TimedErrors.of(readings, regression, result.model()),
+                                method))));
+    }
+
+    private static FitResult callWithAdvice(boolean canDraw, Supplier<FitResult> step) {
+        try {
+            return step.get();
         } catch (ArimadbException e) {
-            if (e.getCode() == ErrorCode.LIMIT_EXCEEDED && rows.getFilledRowCount() > 0 && regression == null) {
+            if (e.getCode() == ErrorCode.LIMIT_EXCEEDED && canDraw) {
                 throw new ArimadbException(
                         e.getCode(), e.getMessage() + "; on_gap => 'draw' may need less, but is biased", e);
             }

@@ -54,12 +54,17 @@ public final class ShortSearch {
 
     /** @throws ArimadbException if the row options refuse the readings, or the order cannot be fitted to them */
     public FitResult fitOrder(int orderIndex, FitListener listener) {
+        return estimateOrder(orderIndex, listener).completion().get();
+    }
+
+    /** See {@link OrderFitter#estimateOrder}. */
+    public OrderFitter.Estimate estimateOrder(int orderIndex, FitListener listener) {
         RowOptions options = spec.rowOptions().get(orderIndex);
         Group group = groups.computeIfAbsent(options, _ -> new Memo<>())
                 .get(() -> new Group(
                         new ShortSeries(PlannedReadings.create(readings, options, columns), resources),
                         new OrderFitter(spec.orders(), spec.fitOptions())));
-        return group.fitter.fitOrder(
+        return group.fitter.estimateOrder(
                 group.series.getFilledRows().withListener(listener),
                 group.series,
                 spec.orders().get(orderIndex),

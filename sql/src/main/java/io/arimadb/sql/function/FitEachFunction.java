@@ -1,7 +1,6 @@
 package io.arimadb.sql.function;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -52,11 +51,19 @@ final class FitEachFunction {
             SearchOptions.METHOD,
             SearchOptions.TIME_ZONE,
             SearchOptions.TIME_INTERVAL,
-            SearchOptions.TIME_ORIGIN);
+            SearchOptions.TIME_ORIGIN,
+            SearchOptions.SERIES_IDS);
 
-    /** The columns of {@code arima_fits} that describe a record of the catalog. */
-    private static final ImmutableSet<String> CATALOG_COLUMNS =
-            ImmutableSet.of("fit_id", "search_id", "phase", "source_table_dropped");
+    /** The columns of {@code arima_fits} that describe a record of the catalog, a regression or all series. */
+    private static final ImmutableSet<String> OMITTED_COLUMNS = ImmutableSet.of(
+            "fit_id",
+            "search_id",
+            "phase",
+            "source_table_dropped",
+            "series_ids",
+            "regressor_names",
+            "regressor_params",
+            "regressor_std_errors");
 
     static final SqlFunction<Summary> FIT_EACH = new SqlFunction<>(
             "arima_fit_each",
@@ -85,6 +92,13 @@ final class FitEachFunction {
         private long count;
         private byte[] firstId = {};
         private String firstMessage = "";
+
+        void sendWarning(QueryContext context, long seriesCount, String property) {
+            if (count > 0) {
+                context.sendWarning("%d of %d series %s %s, such as %s"
+                        .formatted(count, seriesCount, count == 1 ? "has" : "have", property, firstMessage));
+            }
+        }
 
         void addSeries(Object seriesId, String message) {
             byte[] id = SeriesDictionary.encodeId(seriesId);
@@ -117,24 +131,9 @@ final class FitEachFunction {
         }
 
         synchronized void sendWarnings(QueryContext context) {
-            ImmutableMap.of(
-                            "no model",
-                            failedSeries,
-                            "orders that failed",
-                            partlyFailedSeries,
-                            "a warning",
-                            warnedSeries)
-                    .forEach((property, series) -> {
-                        if (series.count > 0) {
-                            context.sendWarning("%d of %d series %s %s, such as %s"
-                                    .formatted(
-                                            series.count,
-                                            seriesCount,
-                                            series.count == 1 ? "has" : "have",
-                                            property,
-                                            series.firstMessage));
-                        }
-                    });
+            failedSeries.sendWarning(context, seriesCount, "no model");
+            partlyFailedSeries.sendWarning(context, seriesCount, "orders that failed");
+            warnedSeries.sendWarning(context, seriesCount, "a warning");
         }
     }
 
@@ -164,8 +163,8 @@ final class FitEachFunction {
                 SeriesSearches.Batch<T> batch = iterator.next();
                 writer.accept(batch.value());
                 examinedCount += batch.seriesCount();
-                notices.reportProgress("%s: %d of %d series fitted"
-                        .formatted(source.name(), examinedCount, source.series().size()));
+                notices.reportProgress(
+                        "%s: %d of %d series fitted".formatted(source.name(), examinedCount, batch.totalSeriesCount()));
             }
         }
         tally.sendWarnings(scope.getContext());
@@ -214,7 +213,7 @@ final class FitEachFunction {
                 .withColumn("order_number", PgType.INT4, row -> row.orderIndex + 1)
                 .withColumns(
                         FitColumns.ROW_TYPE,
-                        name -> !CATALOG_COLUMNS.contains(name) && !otherOptions.contains(name),
+                        name -> !OMITTED_COLUMNS.contains(name) && !otherOptions.contains(name),
                         row -> row.series.fits().get(row.orderIndex))
                 .withColumn(
                         ModelTable.STATE_COLUMN,

@@ -13,7 +13,6 @@ import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.VarianceMode;
-import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredSeriesModel;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
@@ -33,21 +32,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The functions that forecast each series of a table. Their rows are computed as they are read. A series that fails is one row with its error. */
 final class ForecastEachFunctions {
-    private static final Parameter MODEL_TABLE = Parameter.createRequired("model_table", PgType.TEXT);
+    private static final Parameter MODEL_TABLE = Parameter.createOptional("model_table", PgType.TEXT);
+    private static final Parameter FIT_ID = Parameter.createOptional("fit_id", PgType.INT8);
 
     private static final ImmutableSet<String> SHARED_PARAMETERS =
             ImmutableSet.of("steps", "origin_count", "level", "from_newest_rows", "naive_period", "variance");
 
     static final SqlFunction<StepRow> FORECAST_EACH = new SqlFunction<>(
             "arima_forecast_each",
-            new FunctionAccess(
-                    false, call -> ForecastFunctions.isFromNewestRows(call) ? findSourceName(call) : Optional.empty()),
+            new FunctionAccess(false, call -> readsRows(call) ? findSourceName(call) : Optional.empty()),
             replaceFitId(ForecastFunctions.FORECAST),
             createForecastType(PgType.TEXT, PgType.TEXT),
             new SqlFunction.TimeColumns<>(
                     ForecastEachFunctions::getTimeType,
                     timeType -> createForecastType(PgType.TEXT, timeType),
-                    call -> createForecastType(openModels(call).getIdType(), getTimeType(call))),
+                    call -> createForecastType(openModels(call).getIdType(), getTimeType(call)),
+                    List.of(MODEL_TABLE, FIT_ID)),
             ForecastEachFunctions::forecastSeries);
 
     static final SqlFunction<SeriesAnalyses.Result<BacktestResult>> BACKTEST_EACH = new SqlFunction<>(
@@ -58,7 +58,8 @@ final class ForecastEachFunctions {
             new SqlFunction.TimeColumns<>(
                     ForecastEachFunctions::getTimeType,
                     _ -> createBacktestType(PgType.TEXT),
-                    call -> createBacktestType(openModels(call).getIdType())),
+                    call -> createBacktestType(openModels(call).getIdType()),
+                    List.of(MODEL_TABLE, FIT_ID)),
             ForecastEachFunctions::backtestSeries);
 
     record StepRow(
@@ -68,59 +69,39 @@ final class ForecastEachFunctions {
 
     private ForecastEachFunctions() {}
 
-    /** Returns the current table and column of the fits in {@code models}, of which {@code first} is one. */
-    static SeriesAnalyses.Source pinSource(StatementScope scope, ModelTable models, StoredSeriesModel first) {
-        SearchDefinition definition = first.getDefinition();
-        if (scope.getTables().getTable(definition.getTableName()).id() != definition.getTableId()) {
-            throw new ArimadbException(
-                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "the source table of model_table \"%s\" was dropped, and \"%s\" is now another table; fit it again"
-                            .formatted(models.table().name(), definition.getTableName()));
-        }
-        return new SeriesAnalyses.Source(
-                scope.getContext().getUserIdentity(),
-                FitEachFunction.pinKeyedTable(scope, definition.getTableName()),
-                definition.getValueColumn());
-    }
-
-    /** Applies {@code analysis} to one scan of {@code models}, which ends when the result is closed. */
-    static <T> Stream<T> analyzeModels(
-            ModelTable models, Function<Iterator<SeriesAnalyses.Model>, Stream<T>> analysis) {
-        Stream<SeriesAnalyses.Model> scan = models.scanModels();
-        try {
-            return analysis.apply(scan.iterator()).onClose(scan::close);
-        } catch (RuntimeException e) {
-            scan.close();
-            throw e;
-        }
-    }
-
     private static SqlFunction.Rows<StepRow> forecastSeries(FunctionCall call) {
         StatementScope scope = call.scope();
         int stepCount = ForecastFunctions.getStepCount(call);
         double level = ForecastFunctions.getLevel(call);
         Forecaster.checkArguments(stepCount, level);
         VarianceMode varianceMode = getVarianceMode(call);
-        ModelTable models = openModels(call);
-        StoredSeriesModel first = models.findFirstModel().orElse(null);
-        if (first == null) {
-            return SqlFunction.Rows.of(List.of());
-        }
+        SeriesModels models = openModels(call);
         Function<Iterator<SeriesAnalyses.Model>, Stream<SeriesAnalyses.Result<Forecast>>> analysis;
-        if (ForecastFunctions.isFromNewestRows(call)) {
-            SeriesAnalyses.Source source = pinSource(scope, models, first);
-            analysis = rows -> scope.getCoordinator()
-                    .getSeriesAnalyses()
-                    .forecastFromRows(source, rows, stepCount, level, varianceMode);
+        if (readsRows(call)) {
+            SeriesAnalyses.Source source =
+                    models.pinSource(scope.getContext().getUserIdentity()).orElse(null);
+            boolean fromNewestRows = ForecastFunctions.isFromNewestRows(call);
+            analysis = rows -> source == null
+                    ? Stream.empty()
+                    : scope.getCoordinator()
+                            .getSeriesAnalyses()
+                            .forecastFromRows(source, rows, fromNewestRows, stepCount, level, varianceMode);
         } else {
-            findChangeWarning(scope.getTables(), first).ifPresent(scope.getContext()::sendWarning);
+            models.findFirstModel()
+                    .flatMap(first -> findChangeWarning(models.view(), first))
+                    .ifPresent(scope.getContext()::sendWarning);
             analysis = rows -> Streams.stream(rows)
                     .map(model -> SeriesAnalyses.forecastFromFit(model, stepCount, level, varianceMode));
         }
         ZoneId zone = scope.getContext().getTimeZone();
         return new SqlFunction.Rows<>(
-                models.table().storedRowCount() * stepCount,
-                () -> analyzeModels(models, analysis).flatMap(result -> listSteps(result, zone)));
+                models.estimateSeriesCount() * stepCount,
+                () -> models.analyzeModels(analysis).flatMap(result -> listSteps(result, zone)));
+    }
+
+    /** A merged fit does not store where each series ends. */
+    private static boolean readsRows(FunctionCall call) {
+        return ForecastFunctions.isFromNewestRows(call) || call.arguments().containsKey(FIT_ID.name());
     }
 
     private static Stream<StepRow> listSteps(SeriesAnalyses.Result<Forecast> result, ZoneId zone) {
@@ -134,14 +115,13 @@ final class ForecastEachFunctions {
     private static SqlFunction.Rows<SeriesAnalyses.Result<BacktestResult>> backtestSeries(FunctionCall call) {
         Backtest backtest = ForecastFunctions.createBacktest(call);
         VarianceMode varianceMode = getVarianceMode(call);
-        ModelTable models = openModels(call);
+        SeriesModels models = openModels(call);
         SeriesAnalyses analyses = call.scope().getCoordinator().getSeriesAnalyses();
-        return models.findFirstModel()
-                .map(first -> pinSource(call.scope(), models, first))
+        return models.pinSource(call.scope().getContext().getUserIdentity())
                 .map(source -> new SqlFunction.Rows<>(
-                        source.table().series().size(),
-                        () -> analyzeModels(
-                                models, rows -> analyses.runBacktests(source, rows, backtest, varianceMode))))
+                        models.estimateSeriesCount(),
+                        () -> models.analyzeModels(
+                                rows -> analyses.runBacktests(source, rows, backtest, varianceMode))))
                 .orElseGet(() -> SqlFunction.Rows.of(List.of()));
     }
 
@@ -155,22 +135,28 @@ final class ForecastEachFunctions {
                                 .formatted(table.name()));
     }
 
+    /** Puts {@code model_table} in the position of {@code fit_id}, which becomes the last parameter. */
     private static List<Parameter> replaceFitId(SqlFunction<?> function) {
-        return Stream.concat(
+        return Streams.concat(
                         Stream.of(MODEL_TABLE),
                         function.parameters().stream()
-                                .filter(parameter -> SHARED_PARAMETERS.contains(parameter.name())))
+                                .filter(parameter -> SHARED_PARAMETERS.contains(parameter.name())),
+                        Stream.of(FIT_ID))
                 .toList();
     }
 
-    private static ModelTable openModels(FunctionCall call) {
-        return ModelTable.open(call.scope().getTables(), call.getArgument(MODEL_TABLE.name(), String.class));
+    private static SeriesModels openModels(FunctionCall call) {
+        Optional<String> tableName = call.findArgument(MODEL_TABLE.name(), String.class);
+        if (tableName.isPresent() == call.arguments().containsKey(FIT_ID.name())) {
+            throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "pass either model_table or fit_id");
+        }
+        return tableName.isPresent()
+                ? ModelTable.open(call.scope().getTables(), tableName.get())
+                : MergedFitModels.open(call.scope(), ForecastFunctions.getFitId(call));
     }
 
     private static Optional<String> findSourceName(FunctionCall call) {
-        return openModels(call)
-                .findFirstModel()
-                .map(model -> model.getDefinition().getTableName());
+        return openModels(call).findSourceName();
     }
 
     private static PgType getTimeType(FunctionCall call) {

@@ -1,14 +1,21 @@
 package io.arimadb.sql.function;
 
+import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.ChunkDerivation;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.Forecast;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.rpc.search.SeriesRanges;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TimeRange;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,7 +37,7 @@ final class ForecastWarnings {
                             .formatted(table.name(), fit.fitId()));
         }
         TimeRange fittedRange = fit.request().series().timeRange();
-        if (!fromNewestRows && table.hasChangedRowsSince(fit.snapshotVersion(), fittedRange)) {
+        if (!fromNewestRows && hasChangedRows(table, fit)) {
             return Optional.of(
                     "table \"%s\" has changed since fit_id %d, and the forecast continues the rows as they were; set from_newest_rows => true, or fit again"
                             .formatted(table.name(), fit.fitId()));
@@ -63,12 +70,30 @@ final class ForecastWarnings {
                                         forecast.timeColumnType().formatKey(firstTime)));
     }
 
+    private static boolean hasChangedRows(TableSnapshot table, FitRow fit) {
+        SeriesDescriptor series = fit.request().series();
+        if (!table.schema().hasSeriesColumn()) {
+            return table.hasChangedRowsSince(fit.snapshotVersion(), series.timeRange());
+        }
+        KeyRangeSet changed = SeriesRanges.findOrdinals(
+                table.schema().getKeyCodec(),
+                table.getRowRangesChangedSince(fit.snapshotVersion()),
+                series.timeRange());
+        return Arrays.stream(series.selection().listOrdinals(table)).anyMatch(changed::contains);
+    }
+
     private static long countNulls(ReadView tables, TableSnapshot table, FitRow fit, TimeRange times) {
-        return table.schema().hasSeriesColumn()
-                ? 0
-                : table.schema().getKeyCodec().encodeRange(times).ranges().stream()
-                        .mapToLong(keys -> countNullsInKeyRange(tables, table, fit, keys))
-                        .sum();
+        KeyCodec codec = table.schema().getKeyCodec();
+        List<KeyRange> ranges = codec.isPacked()
+                ? SeriesRanges.listRanges(
+                        codec,
+                        ChunkDerivation.listExtents(table),
+                        Ints.asList(fit.request().series().selection().listOrdinals(table)),
+                        times)
+                : codec.encodeRange(times).ranges();
+        return ranges.stream()
+                .mapToLong(keys -> countNullsInKeyRange(tables, table, fit, keys))
+                .sum();
     }
 
     /** Asks the workers only if a block reaches into {@code range}. */

@@ -44,7 +44,8 @@ final class GapsFunction {
             new SqlFunction.TimeColumns<>(
                     call -> ColumnTypes.toPgType(getKeyType(call)),
                     timeType -> createRowType(timeType, PgType.TEXT),
-                    GapsFunction::resolveRowType),
+                    GapsFunction::resolveRowType,
+                    List.of()),
             call -> getSchema(call).hasSeriesColumn() ? streamSeriesRows(call) : SqlFunction.Rows.of(listRows(call)));
 
     record Row(@Nullable Object seriesId, Defect defect, TimeConverter converter) {

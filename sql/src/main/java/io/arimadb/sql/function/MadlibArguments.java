@@ -14,6 +14,7 @@ import io.arimadb.expression.token.Tokenizer;
 import io.arimadb.expression.type.TextValues;
 import io.arimadb.model.Order;
 import io.arimadb.sql.query.relation.FunctionCall;
+import io.arimadb.storage.TableSchema;
 import java.util.List;
 import java.util.Map;
 
@@ -41,15 +42,15 @@ final class MadlibArguments {
         return tokens.getLast().value();
     }
 
+    static boolean isGrouped(FunctionCall call) {
+        return !call.findArgument("grouping_columns", String.class).orElse("").isBlank();
+    }
+
     static SearchRequest createRequest(FunctionCall call) {
-        if (!call.findArgument("grouping_columns", String.class).orElse("").isBlank()) {
-            throw new ArimadbException(
-                    ErrorCode.FEATURE_NOT_SUPPORTED,
-                    "grouping_columns is not supported (MADlib ignores it and fits one model); pass NULL, and keep each series in its own table");
-        }
         checkOptimizerParameters(call);
         TableDescription table = call.scope().getTables().getTable(getIdentifier(call, "input_table"));
         checkTimeColumn(table, getIdentifier(call, "timestamp_column"));
+        checkGrouping(call, table);
         List<Integer> orders =
                 call.findArray("non_seasonal_orders", Integer.class).orElse(List.of(1, 1, 1));
         if (orders.size() != 3) {
@@ -74,6 +75,19 @@ final class MadlibArguments {
                         new FunctionCall(call.scope(), arguments),
                         Order.of(orders.get(0), orders.get(1), orders.get(2)).toString())
                 .withoutDefault(SearchOptions.TIME_ZONE);
+    }
+
+    private static void checkGrouping(FunctionCall call, TableDescription table) {
+        TableSchema schema = table.schema();
+        if (isGrouped(call)
+                && !(schema.hasSeriesColumn()
+                        && !call.getArgument("grouping_columns", String.class).contains(",")
+                        && schema.getSeriesColumn().name().equals(getIdentifier(call, "grouping_columns")))) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "grouping_columns must be the one column before the time in the PRIMARY KEY of table \"%s\"; create the table with such a key, or pass NULL"
+                            .formatted(table.name()));
+        }
     }
 
     private static void checkTimeColumn(TableDescription table, String columnName) {

@@ -15,9 +15,6 @@ import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.type.PgType;
-import io.arimadb.model.FittedModel;
-import io.arimadb.model.Order;
-import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
@@ -27,7 +24,6 @@ import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -50,8 +46,7 @@ final class MadlibFunctions {
 
     static final SqlFunction<String> FORECAST = new SqlFunction<>(
             "madlib.arima_forecast",
-            FunctionAccess.CHANGES_STATE.withSourceTable(
-                    call -> ForecastFunctions.getFittedTableName(call.scope(), readFitId(call))),
+            new FunctionAccess(true, MadlibFunctions::findInputTableName),
             List.of(
                     createRequired("model_table", PgType.TEXT),
                     createRequired("output_table", PgType.TEXT),
@@ -68,6 +63,10 @@ final class MadlibFunctions {
         String modelTable = getOutputName(call, "");
         String summaryTable = getOutputName(call, "_summary");
         String residualTable = getOutputName(call, "_residual");
+        if (MadlibArguments.isGrouped(call)) {
+            MadlibGroups.trainModels(scope, request, modelTable, summaryTable, residualTable);
+            return VOID_RESULT;
+        }
         long searchId = SearchFunctions.submitSearch(scope, request);
         // The statement's snapshot precedes the search's, and so may lack fitted rows.
         try (ReadView view = transaction.openView()) {
@@ -81,12 +80,16 @@ final class MadlibFunctions {
                 throw new ArimadbException(requireNonNull(fit.errorCode()), requireNonNull(fit.error()));
             }
             Optional.ofNullable(fit.getWarning()).ifPresent(scope.getContext()::sendWarning);
-            FittedModel model = fit.result().model();
-            writeFitTable(transaction, modelTable, createModelColumns(model), fit);
+
+            writeFitTable(
+                    transaction,
+                    modelTable,
+                    MadlibColumns.createModelColumns(fit.result().model().getSpec()),
+                    fit);
             writeFitTable(
                     transaction,
                     summaryTable,
-                    createSummaryColumns(model, MadlibArguments.getIdentifier(call, "timestamp_column")),
+                    MadlibColumns.createSummaryColumns(MadlibArguments.getIdentifier(call, "timestamp_column")),
                     fit);
             fits.writeResiduals(scope.getContext().getUserIdentity(), fit.fitId(), transaction, residualTable);
             if (fits.hasChangedRows(fit.fitId())) {
@@ -102,6 +105,12 @@ final class MadlibFunctions {
     private static List<String> writeForecast(FunctionCall call) {
         StatementScope scope = call.scope();
         String outputTable = getOutputName(call, "");
+        Optional<ModelTable> groups = findGroups(call);
+        if (groups.isPresent()) {
+            MadlibGroups.writeForecasts(
+                    scope, groups.get(), outputTable, call.getArgument("steps_ahead", Integer.class));
+            return VOID_RESULT;
+        }
         long fitId = readFitId(call);
         Forecast forecast = ForecastFunctions.computeForecast(
                 scope,
@@ -110,15 +119,27 @@ final class MadlibFunctions {
                 ForecastFunctions.DEFAULT_LEVEL,
                 true,
                 VarianceMode.POOLED);
-        RowType<ForecastStep> columns = new RowType<ForecastStep>()
-                .withColumn("steps_ahead", PgType.INT4, ForecastStep::step)
-                .withColumn("forecast_value", PgType.FLOAT8, ForecastStep::forecast);
-        writeTable(scope.getTransaction(), outputTable, columns, "steps_ahead", forecast.steps());
+        writeTable(
+                scope.getTransaction(), outputTable, MadlibColumns.FORECAST_COLUMNS, "steps_ahead", forecast.steps());
         return VOID_RESULT;
     }
 
     private static String getOutputName(FunctionCall call, String suffix) {
         return CreatedTable.checkNewName(call.scope(), MadlibArguments.getIdentifier(call, "output_table") + suffix);
+    }
+
+    /** Returns the model table if it has a model for each series. */
+    private static Optional<ModelTable> findGroups(FunctionCall call) {
+        ReadView tables = call.scope().getTables();
+        return Optional.of(MadlibArguments.getIdentifier(call, "model_table"))
+                .filter(name -> ModelTable.hasStateColumn(tables.getTable(name).schema()))
+                .map(name -> ModelTable.open(tables, name));
+    }
+
+    private static Optional<String> findInputTableName(FunctionCall call) {
+        return findGroups(call)
+                .map(ModelTable::findSourceName)
+                .orElseGet(() -> Optional.of(ForecastFunctions.getFittedTableName(call.scope(), readFitId(call))));
     }
 
     private static long readFitId(FunctionCall call) {
@@ -134,49 +155,6 @@ final class MadlibFunctions {
         throw new ArimadbException(
                 ErrorCode.INVALID_PARAMETER_VALUE,
                 "model_table \"%s\" is not an output of madlib.arima_train".formatted(modelTable));
-    }
-
-    private static RowType<FitRow> createModelColumns(FittedModel model) {
-        RowType<FitRow> columns = new RowType<>();
-        // A table needs a visible column.
-        if (model.order().getArLag() > 0 || (model.order().getMaLag() == 0 && !model.hasMean())) {
-            columns = columns.withColumn("ar_params", PgType.FLOAT8_ARRAY, _ -> model.getArCoefficients(0))
-                    .withColumn("ar_std_errors", PgType.FLOAT8_ARRAY, _ -> model.getArStandardErrors(0));
-        }
-        if (model.order().getMaLag() > 0) {
-            columns = columns.withColumn("ma_params", PgType.FLOAT8_ARRAY, _ -> model.getMaCoefficients(0))
-                    .withColumn("ma_std_errors", PgType.FLOAT8_ARRAY, _ -> model.getMaStandardErrors(0));
-        }
-        if (model.hasMean()) {
-            columns = columns.withColumn("mean", PgType.FLOAT8, _ -> model.getMean())
-                    .withColumn("mean_std_error", PgType.FLOAT8, _ -> model.getMeanStandardError());
-        }
-        return columns;
-    }
-
-    private static RowType<FitRow> createSummaryColumns(FittedModel model, String timeColumn) {
-        Order.Factor order = model.order().factors().getFirst();
-        return new RowType<FitRow>()
-                .withColumn(
-                        "input_table",
-                        PgType.TEXT,
-                        fit -> fit.request().series().tableName())
-                .withColumn("timestamp_col", PgType.TEXT, _ -> timeColumn)
-                .withColumn(
-                        "timeseries_col",
-                        PgType.TEXT,
-                        fit -> fit.request().series().valueColumn())
-                .withColumn("non_seasonal_orders", PgType.INT4_ARRAY, _ -> List.of(order.p(), order.d(), order.q()))
-                .withColumn("include_mean", PgType.BOOL, _ -> model.hasMean())
-                .withColumn("residual_variance", PgType.FLOAT8, _ -> model.getResidualVariance())
-                .withColumn("log_likelihood", PgType.FLOAT8, _ -> model.getLogLikelihood())
-                .withColumn("iter_num", PgType.INT4, _ -> model.iterationCount())
-                .withColumn(
-                        "exec_time (s)",
-                        PgType.FLOAT8,
-                        fit -> Duration.between(fit.submittedAt(), fit.finishedAt())
-                                        .toMillis()
-                                / 1e3);
     }
 
     private static void writeFitTable(Transaction transaction, String tableName, RowType<FitRow> columns, FitRow fit) {

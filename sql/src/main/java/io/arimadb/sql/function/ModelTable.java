@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * A table with a model for each series, as a statement reads it. Its first column is the series' id. The column {@value #STATE_COLUMN} of
  * one row of each series has all that its forecasts need, so any copy or part of such a table is one too.
  */
-record ModelTable(ReadView view, TableDescription table) {
+record ModelTable(ReadView view, TableDescription table) implements SeriesModels {
     static final String STATE_COLUMN = "model_state";
 
     /** The rest is a {@link StoredSeriesModel} and its CRC-32C, in Base64. */
@@ -62,18 +62,19 @@ record ModelTable(ReadView view, TableDescription table) {
                                 message, Hashing.crc32c().hashBytes(message).asBytes()));
     }
 
-    PgType getIdType() {
+    @Override
+    public PgType getIdType() {
         return ColumnTypes.toPgType(table.schema().columns().getFirst().type());
     }
 
-    Optional<StoredSeriesModel> findFirstModel() {
-        try (Stream<SeriesAnalyses.Model> models = scanModels()) {
-            return models.findFirst().map(SeriesAnalyses.Model::stored);
-        }
+    @Override
+    public long estimateSeriesCount() {
+        return table.storedRowCount();
     }
 
-    /** Returns the models in the order of the table's key. The stream must be closed. */
-    Stream<SeriesAnalyses.Model> scanModels() {
+    /** Returns the models in the order of the table's key.  */
+    @Override
+    public Stream<SeriesAnalyses.Model> scanModels() {
         var cursor = view.scanRows(new ScanRequest(
                 table.name(),
                 List.of(0, table.schema().getColumnIndex(STATE_COLUMN)),

@@ -73,6 +73,37 @@ class MadlibFunctionsTest extends SqlTestBase {
     }
 
     @Test
+    void fitsAndForecastsEachGroupAsATableOfItsRows() throws SQLException {
+        execute("DROP TABLE t; SELECT arima_generate('meters', 3000, series_count => 3, ar => ARRAY[0.5], d => 1)");
+        try {
+            execute(
+                    "INSERT INTO meters VALUES (9, 0, 1); CREATE TABLE t AS SELECT ts, value FROM meters WHERE series_id = 2");
+            execute(
+                    "SELECT madlib.arima_train('t', 'u', 'ts', 'value'); SELECT madlib.arima_forecast('u', 'u_forecast', 4)");
+            execute(
+                    "SELECT madlib.arima_train('meters', 'g', 'ts', 'value', 'series_id'); SELECT madlib.arima_forecast('g', 'g_forecast', 4)");
+
+            assertThat(listColumns("g"))
+                    .containsExactly(
+                            "series_id", "ar_params", "ar_std_errors", "ma_params", "ma_std_errors", "model_state");
+            assertThat(queryRows("SELECT series_id, ar_params IS NULL FROM g ORDER BY 1"))
+                    .containsExactly("1|f", "2|f", "3|f", "9|t");
+            for (String query : List.of(
+                    "ar_params, ma_std_errors FROM %s%s",
+                    "log_likelihood, iter_num FROM %s_summary%s",
+                    "ts, round(residual::numeric, 9) FROM %s_residual%s ORDER BY 1",
+                    "steps_ahead, forecast_value FROM %s_forecast%s ORDER BY 1")) {
+                assertThat(queryRows("SELECT " + query.formatted("g", " WHERE series_id = 2")))
+                        .isNotEmpty()
+                        .isEqualTo(queryRows("SELECT " + query.formatted("u", "")));
+            }
+            assertThat(queryRows("SELECT count(*) FROM g_residual")).containsExactly("3000");
+        } finally {
+            execute("DROP TABLE IF EXISTS meters, g, g_summary, g_residual, g_forecast, u_forecast");
+        }
+    }
+
+    @Test
     void createsNoTableIfTheCallFails() throws SQLException {
         assertSqlError("0A000", () -> execute("SELECT madlib.arima_train('t', 'u', 'ts', 'value', 'site')"))
                 .hasMessageContaining("grouping_columns");

@@ -97,6 +97,36 @@ class FitCommandTest {
     }
 
     @Test
+    void fitsAndForecastsATableOfManySeries() throws IOException, SQLException {
+        try (Connection connection = ProcessCluster.getShared().connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute(
+                    "SELECT * FROM arima_generate('command_meters', 450, series_count => 3, ar => ARRAY[0.5])");
+        }
+        String fit = "fit --table command_meters --value-column value --orders (0..1,0,0) ";
+
+        assertThat(runCommand(fit.strip()).stderr())
+                .contains("--series-ids", "--series-mode concatenate", "arimadb fit --output-table");
+        assertThat(Arimadb.parseRows(runCommand(fit + "--json --output-table command_models"))
+                        .getFirst()
+                        .get("row_count")
+                        .getAsInt())
+                .isEqualTo(6);
+        assertThat(runCommand("forecast --model-table command_models --steps 2")
+                        .checkSuccess()
+                        .lines())
+                .hasSize(7)
+                .startsWith("series_id,step,time,forecast,std_error,lower_bound,upper_bound,error");
+        runCommand(fit + "--series-ids 1,3 --series-mode pool").checkSuccess();
+        assertThat(runCommand("forecast --table command_meters --steps 1")
+                        .checkSuccess()
+                        .lines()
+                        .skip(1)
+                        .map(line -> line.substring(0, 2)))
+                .containsExactly("1,", "3,");
+    }
+
+    @Test
     void forecastIgnoresTheModelOfAFormerTableOfThatName() throws IOException, SQLException {
         try (Connection connection = ProcessCluster.getShared().connect();
                 Statement statement = connection.createStatement()) {

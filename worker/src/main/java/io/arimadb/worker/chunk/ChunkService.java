@@ -111,12 +111,14 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
                         buffers.openLease(sizeListener)));
         RangeExchange exchange = new RangeExchange(sliceReader, fetcher, executor, budget, buffers);
         this.overlayCache = new OverlayCache(blockOpener, exchange);
-        this.loader = new ChunkLoader(
-                store,
-                new RegressionChunks(store, new ChunkBuilder(store, exchange, overlayCache)::buildChunks, executor)
-                        ::buildChunks);
-        this.rangeSorter = new RangeSorter(exchange, blockSink);
         this.readingsReader = new ReadingsReader(exchange);
+        DerivedChunks builder = new DerivedChunks(
+                store,
+                new DerivedChunkReader(readingsReader, executor),
+                executor.getThreadCount() + 1,
+                new ChunkBuilder(store, exchange, overlayCache)::buildChunks);
+        this.loader = new ChunkLoader(store, new RegressionChunks(store, builder::buildChunks, executor)::buildChunks);
+        this.rangeSorter = new RangeSorter(exchange, blockSink);
     }
 
     public ReadingsReader getReadingsReader() {

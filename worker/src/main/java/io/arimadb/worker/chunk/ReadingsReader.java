@@ -9,6 +9,7 @@ import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.KeyValueSorter;
 import io.arimadb.storage.codec.ByteReader;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Reads one numeric column in key ranges, from this worker's blocks and its peers', without building a chunk. Thread-safe. */
 public final class ReadingsReader {
@@ -23,13 +24,19 @@ public final class ReadingsReader {
         return exchange.reserveMemory(createTemplate(source).build(), byteCount);
     }
 
-    /** Returns the non-NULL readings of each range of {@code source}, by storage key. The caller has reserved them. */
-    public List<Readings> readRanges(RowSource source, int columnIndex) {
+    /** Returns the non-NULL readings of each range of {@code source}, by storage key. The caller has reserved them.
+     *
+     * @param fetchListener receives, from any thread, the bytes that came from other workers
+     */
+    public List<Readings> readRanges(RowSource source, int columnIndex, LongConsumer fetchListener) {
         return exchange.processRanges(
                 createTemplate(source).addColumnIndexes(columnIndex).build(),
                 source.getSourcesList(),
                 source.getWorkerId(),
-                ReadingsReader::decodeReadings);
+                slices -> {
+                    fetchListener.accept(slices.remoteByteCount());
+                    return decodeReadings(slices);
+                });
     }
 
     private static FetchRowsRequest.Builder createTemplate(RowSource source) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import io.arimadb.common.Blocking;
@@ -18,6 +19,7 @@ import io.arimadb.rpc.proto.SeriesBatchResponse;
 import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesResult;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.worker.chunk.KeyedRows;
 import io.arimadb.worker.chunk.ReadingsReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,8 +89,14 @@ final class SeriesBatch {
                 .summaryStatistics();
         try (MemoryBudget.Reservation _ =
                 rows.reader().reserveMemory(rows.source(), estimateBytes(rowCounts.getSum(), rowCounts.getMax()))) {
-            Map<Integer, Readings> readings =
-                    rows.readSeries(ordinals, parts, request.getColumns().getValueColumnIndex());
+            Map<Integer, Readings> readings = rows.readSeries(
+                    ordinals.stream()
+                            .flatMap(ordinal -> parts.get(ordinal).stream())
+                            .map(KeyedRows.Part::keys)
+                            .toList(),
+                    Maps.asMap(ordinals, ordinal -> KeyedRows.sumRowCounts(parts.get(ordinal))),
+                    request.getColumns().getValueColumnIndex(),
+                    _ -> {});
             List<SeriesResult> results = slicer.call(
                     rows.source().getQueueKey(),
                     () -> itemIndexes.stream()

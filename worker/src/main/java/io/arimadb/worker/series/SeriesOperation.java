@@ -1,5 +1,10 @@
 package io.arimadb.worker.series;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
@@ -15,17 +20,21 @@ import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.search.FitResult;
+import io.arimadb.model.search.OrderFitter;
 import io.arimadb.model.search.SearchResources;
 import io.arimadb.model.search.SearchSpec;
 import io.arimadb.model.search.ShortSearch;
 import io.arimadb.model.search.ShortSeries;
+import io.arimadb.model.summary.Residuals;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
+import io.arimadb.rpc.proto.SeriesExtent;
 import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesModel;
+import io.arimadb.rpc.proto.SeriesResiduals;
 import io.arimadb.rpc.proto.SeriesResult;
 import io.arimadb.rpc.proto.StoredFit;
 import io.arimadb.rpc.search.AnalysisMessages;
@@ -35,8 +44,12 @@ import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TimeRange;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -70,56 +83,87 @@ final class SeriesOperation {
             return SeriesResult.newBuilder()
                     .addAllOutcomes(runSearch(new ShortSearch(readings, columns, spec, resources), spec.orders()));
         }
-        AnalysisResponse response;
         try {
-            response = runAnalysis(getModel(item), readings, resources);
+            SeriesResult.Builder result = SeriesResult.newBuilder();
+            return switch (request.getOperationCase()) {
+                case DESCRIBE_EXTENT -> result.setExtent(describeExtent(readings));
+                case COMPUTE_RESIDUALS -> result.setResiduals(computeResiduals(getModel(item), readings, resources));
+                default -> result.setAnalysis(runAnalysis(getModel(item), readings, resources));
+            };
         } catch (RuntimeException e) {
-            response = AnalysisMessages.toResponse(TaskResources.checkFinalFailure(e));
+            return SeriesResult.newBuilder()
+                    .setAnalysis(AnalysisMessages.toResponse(TaskResources.checkFinalFailure(e)));
         }
-        return SeriesResult.newBuilder().setAnalysis(response);
+    }
+
+    private SeriesResiduals computeResiduals(SeriesModel model, Readings readings, SearchResources resources) {
+        Order order = Order.parse(model.getOrder());
+        PlannedReadings planned =
+                PlannedReadings.create(readings, SeriesMessages.toRowOptions(model.getRowOptions(), order), columns);
+        int count = planned.readings().count();
+        double[] residuals = new Residuals(
+                        StoredFits.toResult(order, model.getFit()).model(),
+                        new ShortSeries(planned, resources).getValues())
+                .readValues(0, count);
+        return SeriesResiduals.newBuilder()
+                .addAllTimes(Longs.asList(planned.readings().keys()).subList(0, count))
+                .addAllValues(Doubles.asList(residuals))
+                .build();
+    }
+
+    private SeriesExtent describeExtent(Readings readings) {
+        PlannedReadings planned = PlannedReadings.create(
+                readings, SeriesMessages.toRowOptions(request.getModel().getRowOptions(), Order.of(0, 0, 0)), columns);
+        SeriesPlan plan = planned.plan();
+        int count = planned.readings().count();
+        return SeriesExtent.newBuilder()
+                .setReadingCount(count)
+                .setPositionCount(count == 0 ? 0 : planned.getPosition(count - 1) + 1)
+                .setGapCount(plan.statistics().gaps().count())
+                .setInterval(planned.isOnGrid() ? plan.columns().formatInterval(plan.grid()) : "")
+                .setWarning(plan.warning())
+                .build();
     }
 
     private SeriesModel getModel(SeriesItem item) {
         return item.hasModel() ? item.getModel() : request.getModel();
     }
 
+    /** Completes only the best fit. If that fails, the next one is the best. */
     private static List<FitOutcome> runSearch(ShortSearch search, List<Order> orders) {
-        List<@Nullable FitResult> results = new ArrayList<>();
-        List<FitOutcome> outcomes = new ArrayList<>();
-        for (int index = 0; index < orders.size(); index++) {
-            FitResult result = null;
-            FitOutcome outcome = FitOutcome.newBuilder().setFitId(index).build();
+        List<@Nullable FitResult> results = new ArrayList<>(Collections.nCopies(orders.size(), null));
+        FitOutcome[] outcomes = new FitOutcome[orders.size()];
+        Map<Integer, OrderFitter.Estimate> estimates = new HashMap<>();
+        BiPredicate<Integer, Supplier<FitResult>> step = (index, computation) -> {
+            FitRecorder recorder = new FitRecorder(index, orders.get(index));
             try {
-                result = search.fitOrder(index, FitListener.NONE);
+                FitResult result = computation.get();
+                results.set(index, result);
+                StoredFit.Builder fit = StoredFits.toMessage(result).toBuilder();
+                outcomes[index] = recorder.createOutcome(
+                        (result.recentVariance() == null ? fit.clearLastValues().clearLastResiduals() : fit).build());
+                return true;
             } catch (RuntimeException e) {
-                outcome = new FitRecorder(index, orders.get(index)).createFailure(TaskResources.checkFinalFailure(e));
+                results.set(index, null);
+                outcomes[index] = recorder.createFailure(TaskResources.checkFinalFailure(e));
+                return false;
             }
-            results.add(result);
-            outcomes.add(outcome);
+        };
+        for (int index = 0; index < orders.size(); index++) {
+            int orderIndex = index;
+            var _ = step.test(
+                    index,
+                    () -> estimates
+                            .computeIfAbsent(orderIndex, _ -> search.estimateOrder(orderIndex, FitListener.NONE))
+                            .result());
         }
-        int[] ranks = FitResult.computeRanks(results);
-        for (int index = 0; index < ranks.length; index++) {
-            if (results.get(index) instanceof FitResult result) {
-                StoredFit fit = StoredFits.toMessage(result);
-                outcomes.set(
-                        index,
-                        outcomes.get(index).toBuilder()
-                                .setResult((ranks[index] == 1 ? fit : dropEndState(fit)).toByteString())
-                                .build());
-            }
-        }
-        return outcomes;
-    }
-
-    /** Drops what only forecasts need, which is most of a seasonal fit's size. */
-    private static StoredFit dropEndState(StoredFit fit) {
-        return fit.toBuilder()
-                .clearLastValues()
-                .clearLastResiduals()
-                .clearStateContributions()
-                .clearGapVariances()
-                .clearRecentVariance()
-                .build();
+        int bestIndex;
+        do {
+            bestIndex = Ints.indexOf(FitResult.computeRanks(results), 1);
+        } while (bestIndex >= 0
+                && !step.test(
+                        bestIndex, requireNonNull(estimates.get(bestIndex)).completion()));
+        return List.of(outcomes);
     }
 
     private AnalysisResponse runAnalysis(SeriesModel model, Readings readings, SearchResources resources) {

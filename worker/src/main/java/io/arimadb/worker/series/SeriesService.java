@@ -78,7 +78,7 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
         int threadCount = Math.min(coreCount, request.getOrderIndexesCount());
         long byteCount = ShortSearch.estimateBytes(request.getMaxRowCount(), spec, threadCount);
         try (TaskResources resources = new TaskResources(budget, reader.reserveMemory(rows, byteCount))) {
-            Readings readings = reader.readRanges(rows, request.getColumns().getValueColumnIndex())
+            Readings readings = reader.readRanges(rows, request.getColumns().getValueColumnIndex(), _ -> {})
                     .getFirst();
             ShortSearch search =
                     new ShortSearch(readings, SeriesMessages.toColumns(request.getColumns()), spec, resources);

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A call of a {@link SqlFunction}. */
@@ -43,9 +44,15 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
             }
         });
         RowType<T> rowType = function.rowType();
-        Parameter first = function.parameters().getFirst();
+
         SqlFunction.TimeColumns<T> timeColumns = function.timeColumns();
-        if (timeColumns != null) {
+        Parameter first = timeColumns == null
+                ? null
+                : Stream.concat(Stream.of(function.parameters().getFirst()), timeColumns.sourceParameters().stream())
+                        .filter(expressions::containsKey)
+                        .findFirst()
+                        .orElse(null);
+        if (timeColumns != null && first != null) {
             StatementScope scope = compiler.getScope();
             Object value = compiler.evaluateEarly(
                             requireNonNull(expressions.get(first)), requireNonNull(arguments.get(first)))

@@ -30,16 +30,17 @@ public record SqlFunction<T>(
     }
 
     /**
-     * Both resolvers need only the first argument of the call.
+     * Both resolvers need only one argument of the call: the first, or one of {@code sourceParameters}.
      *
      * @param rowTypeResolver also gives the columns that depend on more than the time type
      */
     public record TimeColumns<T>(
             Function<FunctionCall, PgType> typeResolver,
             Function<PgType, RowType<T>> rowTypeFactory,
-            Function<FunctionCall, RowType<T>> rowTypeResolver) {
+            Function<FunctionCall, RowType<T>> rowTypeResolver,
+            List<Parameter> sourceParameters) {
         public TimeColumns(Function<FunctionCall, PgType> typeResolver, Function<PgType, RowType<T>> rowTypeFactory) {
-            this(typeResolver, rowTypeFactory, typeResolver.andThen(rowTypeFactory));
+            this(typeResolver, rowTypeFactory, typeResolver.andThen(rowTypeFactory), List.of());
         }
     }
 

@@ -13,7 +13,7 @@ public final class TableColumns {
     /** The time column of a MADlib model or summary, which has no natural one. It is the last column, and hidden. */
     public static final String HIDDEN_KEY = "_row_id";
 
-    /** The possible first columns of MADlib's output tables. In any other table the name is an ordinary one. */
+    /** The possible first columns of MADlib's output tables, after the grouping column. In any other table the name is an ordinary one. */
     private static final ImmutableSet<String> MADLIB_FIRST_COLUMNS =
             ImmutableSet.of("ar_params", "ma_params", "mean", "input_table");
 
@@ -23,7 +23,8 @@ public final class TableColumns {
         List<Column> columns = schema.columns();
         int keyIndex = schema.timeColumnIndex();
         boolean isHidden = keyIndex > 0
-                && MADLIB_FIRST_COLUMNS.contains(columns.getFirst().name())
+                && MADLIB_FIRST_COLUMNS.contains(
+                        columns.get(schema.getSeriesColumnIndex() == 0 ? 1 : 0).name())
                 && keyIndex == columns.size() - 1
                 && schema.getTimeColumn().name().equals(HIDDEN_KEY);
         return isHidden ? columns.subList(0, keyIndex) : columns;

@@ -1,4 +1,4 @@
-package io.arimadb.coordinator.series;
+package io.arimadb.coordinator.batch;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Streams;

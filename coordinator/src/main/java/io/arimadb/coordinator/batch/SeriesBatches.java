@@ -1,24 +1,28 @@
-package io.arimadb.coordinator.series;
+package io.arimadb.coordinator.batch;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.ChunkCluster;
+import io.arimadb.coordinator.chunk.ChunkDerivation;
 import io.arimadb.coordinator.chunk.SeriesContext;
-import io.arimadb.coordinator.layout.SeriesSchemas;
 import io.arimadb.coordinator.membership.WorkerStatus;
-import io.arimadb.expression.SqlLimits;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesResult;
-import io.arimadb.rpc.search.SeriesMessages;
+import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -33,22 +37,30 @@ public final class SeriesBatches {
     /** One task reads while the other computes. */
     private static final int TASKS_PER_CORE = 2;
 
+    private static final Duration MEMORY_TIMEOUT = Duration.ofMinutes(1);
+
     private final ChunkCluster cluster;
     private final MemoryBudget budget;
     private final SeriesWorkers workers;
 
     /**
      * @param context the caller keeps its snapshot pinned
-     * @param template has the operation
+     * @param template has the operation, the columns and the most rows of a series
      * @param resultBytesPerSeries estimates the heap of a result, and of what the caller makes of it
      */
-    public record Operation(
-            SeriesContext context, int valueColumnIndex, SeriesBatchRequest template, long resultBytesPerSeries) {}
+    public record Operation(SeriesContext context, SeriesBatchRequest template, long resultBytesPerSeries) {}
 
     public SeriesBatches(ChunkCluster cluster, MemoryBudget budget) {
         this.cluster = cluster;
         this.budget = budget;
         workers = new SeriesWorkers(cluster);
+    }
+
+    /** Returns the most rows of a series that are certainly one chunk, so that a task gives the bits of a table of those rows. */
+    public int getMaxChunkRowCount() {
+        return Math.min(
+                ChunkBoundaries.DEFAULT_CHUNK_ROWS,
+                cluster.catalog().getLocalState().getChunkRows());
     }
 
     /** Returns how many series a task takes, so that all cores get several tasks. */
@@ -73,10 +85,29 @@ public final class SeriesBatches {
                 operation.context.getOwner(),
                 "the results of series",
                 Math.min(concurrency * taskBytes, budget.getMaxStepBytes()),
-                SqlLimits.MEMORY_TIMEOUT);
+                MEMORY_TIMEOUT);
         return TaskStream.<T>open(
                         Iterators.transform(batches, batch -> () -> task.apply(batch)), concurrency, isOrdered)
                 .onClose(reservation::close);
+    }
+
+    /** Runs {@code operation} on {@code ordinals}, and applies {@code mapper} to each task's results, in no particular order and from many threads. */
+    public <T> Stream<T> mapSeries(
+            Operation operation, List<Integer> ordinals, Function<List<SeriesResult>, T> mapper) {
+        List<List<Integer>> groups = new ArrayList<>(Lists.partition(ordinals, chooseBatchSize(operation)));
+        // Consecutive ordinals are in the same blocks, whose replicas would serve all running tasks.
+        Collections.shuffle(groups, new Random(0));
+        return mapBatches(
+                operation,
+                groups.iterator(),
+                false,
+                group -> mapper.apply(runBatch(
+                        operation,
+                        Lists.transform(
+                                group,
+                                ordinal -> SeriesItem.newBuilder()
+                                        .setOrdinal(ordinal)
+                                        .build()))));
     }
 
     /** Waits for a result for each of {@code items}. Interruption cancels the task. */
@@ -86,16 +117,13 @@ public final class SeriesBatches {
         }
         TableSnapshot table = operation.context.getSnapshot();
         TableSchema schema = table.schema();
-        List<KeyRange> keys = SeriesKeys.listRanges(table, Lists.transform(items, SeriesItem::getOrdinal));
+        List<KeyRange> keys = SeriesRanges.listRanges(
+                schema.getKeyCodec(),
+                ChunkDerivation.listExtents(table),
+                Lists.transform(items, SeriesItem::getOrdinal),
+                TimeRange.ALL);
         SeriesBatchRequest request = operation.template.toBuilder()
                 .setKeyCodec(BlockMessages.toMessage(schema.getKeyCodec()))
-                .setColumns(SeriesMessages.toMessage(
-                        SeriesSchemas.describeColumns(schema, operation.valueColumnIndex),
-                        schema.getTimeColumn().type(),
-                        operation.valueColumnIndex))
-                .setMaxRowCount(Math.min(
-                        ChunkBoundaries.DEFAULT_CHUNK_ROWS,
-                        cluster.catalog().getLocalState().getChunkRows()))
                 .addAllItems(items)
                 .build();
         return workers.runTask(

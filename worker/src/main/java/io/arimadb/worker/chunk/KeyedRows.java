@@ -1,4 +1,4 @@
-package io.arimadb.worker.series;
+package io.arimadb.worker.chunk;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,27 +20,26 @@ import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
-import io.arimadb.worker.chunk.ReadingsReader;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
-/** The rows of some series of a table that is keyed by series. The ranges of {@code source} each lie in one partition. */
-record KeyedRows(ReadingsReader reader, RowSource source, KeyCodec codec) {
+/** The rows of some series of a table that is keyed by series.  */
+public record KeyedRows(ReadingsReader reader, RowSource source, KeyCodec codec) {
     /** The fetched slices, the decoded pairs, and each series' copy of them. */
-    static final long BYTES_PER_ROW = 56;
+    public static final long BYTES_PER_ROW = 56;
 
     private static final Duration COUNT_HEDGE_DELAY = Duration.ofSeconds(1);
     private static final int MAX_CONCURRENT_COUNT_CALLS = 8;
 
     /** The rows that one series has in one partition. */
-    record Part(KeyRange keys, long rowCount) {}
+    public record Part(KeyRange keys, long rowCount) {}
 
-    /** Returns the non-empty parts of each series, by ordinal and in time order. */
-    ListMultimap<Integer, Part> countRows(ChunkClient peers) {
+    /** Returns the non-empty parts of each series, by ordinal and in time order. The ranges of {@code source} each lie in one partition. */
+    public ListMultimap<Integer, Part> countRows(ChunkClient peers) {
         List<KeyGrid> grids = source.getRangesList().stream()
                 .map(range -> KeyGrid.newBuilder()
                         .setFirstKey(range.getFirstKey())
@@ -78,25 +77,22 @@ record KeyedRows(ReadingsReader reader, RowSource source, KeyCodec codec) {
         return parts;
     }
 
-    static long sumRowCounts(Collection<Part> parts) {
+    public static long sumRowCounts(Collection<Part> parts) {
         return parts.stream().mapToLong(Part::rowCount).sum();
     }
 
-    /** Returns the non-NULL readings of {@code parts} by time, for each of {@code ordinals}. The caller has reserved them. */
-    Map<Integer, Readings> readSeries(
-            Collection<Integer> ordinals, ListMultimap<Integer, Part> parts, int columnIndex) {
+    /** Returns the non-NULL readings in {@code keys} by time, for each ordinal of {@code expectedRowCounts}. The caller has reserved them. See {@link ReadingsReader#readRanges}. */
+    public Map<Integer, Readings> readSeries(
+            List<KeyRange> keys, Map<Integer, Long> expectedRowCounts, int columnIndex, LongConsumer fetchListener) {
         Map<Integer, KeyValueBuffer> buffers = new HashMap<>();
-        List<KeyRange> keys = new ArrayList<>();
-        for (int ordinal : ordinals) {
-            buffers.computeIfAbsent(ordinal, _ -> new KeyValueBuffer())
-                    .reserve(Math.toIntExact(sumRowCounts(parts.get(ordinal))));
-            parts.get(ordinal).forEach(part -> keys.add(part.keys));
-        }
+        expectedRowCounts.forEach((ordinal, rowCount) ->
+                buffers.computeIfAbsent(ordinal, _ -> new KeyValueBuffer()).reserve(Math.toIntExact(rowCount)));
         RowSource selection = source.toBuilder()
                 .clearRanges()
                 .addAllRanges(Lists.transform(new KeyRangeSet(keys).ranges(), BlockMessages::toMessage))
                 .build();
-        for (Readings range : keys.isEmpty() ? List.<Readings>of() : reader.readRanges(selection, columnIndex)) {
+        for (Readings range :
+                keys.isEmpty() ? List.<Readings>of() : reader.readRanges(selection, columnIndex, fetchListener)) {
             for (int index = 0; index < range.count(); ) {
                 int ordinal = codec.decodeOrdinal(range.keys()[index]);
                 KeyValueBuffer buffer = requireNonNull(buffers.get(ordinal));

@@ -1,4 +1,4 @@
-package io.arimadb.coordinator.series;
+package io.arimadb.coordinator.batch;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.HashMultiset;
@@ -31,18 +31,23 @@ import java.util.Set;
 import java.util.function.Function;
 
 /** Runs this coordinator's tasks on short series: on a worker that stores most of their rows, unless all of those are busy. Thread-safe. */
-final class SeriesWorkers {
+public final class SeriesWorkers {
     private static final Duration PROBE_TIMEOUT = Duration.ofMinutes(1);
 
     private final ChunkCluster cluster;
     private final Multiset<Integer> busyWorkerIds = ConcurrentHashMultiset.create();
 
-    SeriesWorkers(ChunkCluster cluster) {
+    /** Starts one attempt without blocking. */
+    public interface Call<R> {
+        ListenableFuture<R> startCall(SeriesServiceGrpc.SeriesServiceFutureStub stub, RowSource rows);
+    }
+
+    public SeriesWorkers(ChunkCluster cluster) {
         this.cluster = cluster;
     }
 
     /** Waits for a task that reads {@code keys}. Interruption cancels it. */
-    <R> R runTask(SeriesContext context, List<KeyRange> keys, SeriesJob.Call<R> call) {
+    public <R> R runTask(SeriesContext context, List<KeyRange> keys, Call<R> call) {
         SeriesJob<R> job = new SeriesJob<>(this, context, keys, call);
         cluster.getScheduler().runJob(job, context.getRetryPolicy());
         return job.getResult();

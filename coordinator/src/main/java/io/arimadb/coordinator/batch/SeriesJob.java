@@ -1,4 +1,4 @@
-package io.arimadb.coordinator.series;
+package io.arimadb.coordinator.batch;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,7 +7,6 @@ import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.rpc.proto.RowSource;
-import io.arimadb.rpc.proto.SeriesServiceGrpc;
 import io.arimadb.rpc.scheduler.Attempt;
 import io.arimadb.rpc.scheduler.Job;
 import io.arimadb.rpc.scheduler.JobState;
@@ -31,16 +30,11 @@ final class SeriesJob<R> implements Job {
     private final SeriesWorkers workers;
     private final SeriesContext context;
     private final List<KeyRange> keys;
-    private final Call<R> call;
+    private final SeriesWorkers.Call<R> call;
     private final Set<Integer> runningWorkerIds = new HashSet<>();
     private @Nullable R result;
 
-    /** Starts one attempt without blocking. */
-    interface Call<R> {
-        ListenableFuture<R> startCall(SeriesServiceGrpc.SeriesServiceFutureStub stub, RowSource rows);
-    }
-
-    SeriesJob(SeriesWorkers workers, SeriesContext context, List<KeyRange> keys, Call<R> call) {
+    SeriesJob(SeriesWorkers workers, SeriesContext context, List<KeyRange> keys, SeriesWorkers.Call<R> call) {
         this.workers = workers;
         this.context = context;
         this.keys = keys;

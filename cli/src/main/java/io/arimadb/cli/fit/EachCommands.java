@@ -1,0 +1,60 @@
+package io.arimadb.cli.fit;
+
+import io.arimadb.cli.client.Client;
+import io.arimadb.cli.client.ResultTable;
+import io.arimadb.common.Blocking;
+import io.arimadb.expression.token.SqlQuoting;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+
+/** The forms of {@code arimadb fit} and {@code arimadb forecast} for each series of a table. */
+final class EachCommands {
+    private static final Duration NOTICE_INTERVAL = Duration.ofMillis(200);
+
+    private EachCommands() {}
+
+    /** Runs {@code arima_fit_each}, prints its notices as they arrive, and returns its row. The server cancels it if this process ends. */
+    static ResultTable fitEachSeries(Client client, String sqlArguments, String outputTable) throws SQLException {
+        try (Statement statement = client.connection().createStatement()) {
+            FutureTask<ResultTable> call = new FutureTask<>(
+                    () -> ResultTable.read(statement.executeQuery("SELECT * FROM arima_fit_each(%s, output_table => %s)"
+                            .formatted(sqlArguments, SqlQuoting.quoteString(outputTable)))));
+            Thread.ofPlatform().daemon().start(call);
+            SQLWarning lastPrinted = null;
+            for (boolean isDone = false; !isDone; ) {
+                Blocking.sleep(NOTICE_INTERVAL);
+                isDone = call.isDone();
+                for (SQLWarning next;
+                        (next = lastPrinted == null ? statement.getWarnings() : lastPrinted.getNextWarning()) != null;
+                        lastPrinted = next) {
+                    OptionMessages.printMessage(String.valueOf(next.getMessage()));
+                }
+            }
+            if (call.state() == Future.State.FAILED && call.exceptionNow() instanceof SQLException failure) {
+                throw Client.describeOutcome(failure, "table \"%s\" was created".formatted(outputTable));
+            }
+            return Blocking.await(call);
+        }
+    }
+
+    /** Writes the rows of {@code arima_forecast_each} to standard output as CSV, without holding them. */
+    static void printForecasts(Client client, String sqlArguments) throws SQLException, IOException {
+        client.connection().clearWarnings();
+        client.getCopyManager()
+                .copyOut(
+                        "COPY (SELECT * FROM arima_forecast_each(%s)) TO STDOUT (FORMAT csv, HEADER)"
+                                .formatted(sqlArguments),
+                        System.out);
+        System.out.flush();
+        for (SQLWarning warning = client.connection().getWarnings();
+                warning != null;
+                warning = warning.getNextWarning()) {
+            OptionMessages.printMessage(String.valueOf(warning.getMessage()));
+        }
+    }
+}

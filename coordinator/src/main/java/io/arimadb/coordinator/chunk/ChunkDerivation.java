@@ -1,0 +1,68 @@
+package io.arimadb.coordinator.chunk;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.proto.DerivedChunk;
+import io.arimadb.rpc.search.SeriesRanges;
+import io.arimadb.storage.KeyCodec;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TimeRange;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * How a chunk derives from some series of a table that is keyed by series. Its interval is one of times or of positions, not of storage keys.
+ *
+ * @param digest with the interval and the table's version, it determines the chunk's rows
+ */
+public record ChunkDerivation(DerivedChunk message, ByteString digest) {
+    private static final int BYTES_PER_PIECE = 48;
+
+    public static ChunkDerivation of(DerivedChunk message) {
+        // A commit can change these two fields without changing the chunk's rows.
+        byte[] identity =
+                message.toBuilder().clearExtents().clearReadRowCount().build().toByteArray();
+        return new ChunkDerivation(
+                message,
+                ByteString.copyFrom(Hashing.sha256().hashBytes(identity).asBytes(), 0, 16));
+    }
+
+    /** Returns ranges of whole partitions that hold all blocks of {@code table}. */
+    public static List<KeyRange> listExtents(TableSnapshot table) {
+        KeyCodec codec = table.schema().getKeyCodec();
+        return new KeyRangeSet(table.getBlocks().stream()
+                        .map(BlockEntry::keyRange)
+                        .map(keys -> codec.getPartitionKeys(codec.getPartition(keys.firstKey()), 0, 0)
+                                .span(codec.getPartitionKeys(
+                                        codec.getPartition(keys.lastKey()), 0, codec.getMaxSeriesCount() - 1)))
+                        .distinct()
+                        .toList())
+                .ranges();
+    }
+
+    /** Returns the storage keys that all of {@code derivations} read. */
+    static List<KeyRange> listKeys(List<ChunkDerivation> derivations) {
+        return derivations.stream()
+                .map(ChunkDerivation::message)
+                .collect(Collectors.groupingBy(chunk -> List.of(chunk.getTimes(), chunk.getExtentsList())))
+                .values()
+                .stream()
+                .flatMap(chunks -> SeriesRanges.listRanges(chunks).stream())
+                .toList();
+    }
+
+    TimeRange getTimes() {
+        return SeriesRanges.getTimes(message);
+    }
+
+    boolean readsAny(KeyRangeSet ordinals) {
+        return message.getPiecesList().stream().anyMatch(piece -> ordinals.contains(piece.getOrdinal()));
+    }
+
+    long estimateBytes() {
+        return (long) BYTES_PER_PIECE * message.getPiecesCount();
+    }
+}

@@ -1,0 +1,20 @@
+package io.arimadb.coordinator.layout;
+
+import io.arimadb.coordinator.chunk.CountedInterval;
+import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.model.series.ChunkBoundaries;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The chunks of a series that derives from a table that is keyed by series.
+ *
+ * @param intervals the non-empty ones, ascending, each with its derivation
+ * @param defaultBoundaries those that a cluster with the default chunk size has
+ * @param merged null for one series at its own times
+ */
+record DerivedLayout(
+        List<CountedInterval> intervals,
+        Function<SeriesContext, ChunkBoundaries> defaultBoundaries,
+        @Nullable MergedRows merged) {}

@@ -1,0 +1,182 @@
+package io.arimadb.coordinator.layout;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
+import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.batch.SeriesBatches;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.ChunkCluster;
+import io.arimadb.coordinator.chunk.ChunkDerivation;
+import io.arimadb.coordinator.chunk.CountedInterval;
+import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.model.series.ChunkBoundaries;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.proto.DerivedChunk;
+import io.arimadb.rpc.proto.KeyGrid;
+import io.arimadb.rpc.proto.RowOptionsMessage;
+import io.arimadb.rpc.search.SeriesMessages;
+import io.arimadb.rpc.search.SeriesRanges;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TimeRange;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the chunks of searches on tables that are keyed by series, and caches the plan of each version and selection. Thread-safe. */
+final class DerivedLayouts {
+    /** A series' piece of a chunk, and a chunk's interval and derivation. */
+    private static final long BYTES_PER_SERIES = 48;
+
+    private static final long BYTES_PER_CHUNK = 512;
+
+    private final ChunkCluster cluster;
+    private final BudgetedCache cache;
+    private final SeriesExtents extents;
+
+    /** @param options null for one series, whose chunks are those of all its rows */
+    private record Key(
+            long tableId,
+            long version,
+            SeriesSelection selection,
+            int columnIndex,
+            @Nullable RowOptionsMessage options) {}
+
+    DerivedLayouts(ChunkCluster cluster, MemoryBudget budget, BudgetedCache cache) {
+        this.cluster = cluster;
+        this.cache = cache;
+        extents = new SeriesExtents(new SeriesBatches(cluster, budget), cache);
+    }
+
+    DerivedLayout getLayout(SeriesContext context, SeriesRequest request) {
+        TableSnapshot table = request.snapshot();
+        SeriesSelection selection = request.key().selection();
+
+        int chunkRows = cluster.catalog().getLocalState().getChunkRows();
+        RowOptionsMessage options = selection.mode() == null
+                ? null
+                : SeriesMessages.toMessage(request.key().toReadingOptions());
+        long seriesCount = selection.ids() == null
+                ? table.series().size()
+                : selection.ids().size();
+        long rowCount = table.sumStoredRows() / Math.max(1, table.series().size()) * seriesCount;
+        return (DerivedLayout) cache.getValue(
+                new Key(table.id(), table.version(), selection, request.valueColumnIndex(), options),
+                BYTES_PER_SERIES * seriesCount + BYTES_PER_CHUNK * (1 + rowCount / chunkRows),
+                () -> options == null
+                        ? planOneSeries(context, selection.listOrdinals(table), chunkRows)
+                        : planMergedSeries(context, request, options, chunkRows));
+    }
+
+    private DerivedLayout planMergedSeries(
+            SeriesContext context, SeriesRequest request, RowOptionsMessage options, int chunkRows) {
+        TableSnapshot table = context.getSnapshot();
+        SeriesSelection selection = request.key().selection();
+        int[] ordinals = selection.listOrdinalsById(table);
+        DerivedChunk template = createTemplate(table)
+                .setTimes(BlockMessages.toMessage(new KeyRange(options.getFirstTime(), options.getLastTime())))
+                .setColumns(SeriesSchemas.toMessage(table.schema(), request.valueColumnIndex()))
+                .setRowOptions(options)
+                .build();
+        return new MergedPlanner(
+                        table,
+                        template,
+                        requireNonNull(selection.mode()),
+                        ordinals,
+                        extents.describeSeries(context, request.valueColumnIndex(), options, ordinals))
+                .createLayout(chunkRows);
+    }
+
+    /** Gives the chunks of a table that has only the rows of {@code ordinals}, of which there is at most one. */
+    private DerivedLayout planOneSeries(SeriesContext context, int[] ordinals, int chunkRows) {
+        DerivedChunk template = createTemplate(context.getSnapshot()).build();
+        List<CountedInterval> intervals = planTimes(context, ordinals, chunkRows).stream()
+                .map(interval -> new CountedInterval(
+                        interval.range(),
+                        interval.rowCount(),
+                        ChunkDerivation.of(template.toBuilder()
+                                .setTimes(BlockMessages.toMessage(interval.range()))
+                                .setReadRowCount(interval.rowCount())
+                                .addPieces(DerivedChunk.Piece.newBuilder().setOrdinal(ordinals[0]))
+                                .build())))
+                .toList();
+        return new DerivedLayout(
+                intervals,
+                reader -> new ChunkBoundaries(planTimes(reader, ordinals, ChunkBoundaries.DEFAULT_CHUNK_ROWS).stream()
+                        .mapToLong(interval -> interval.range().lastKey())
+                        .toArray()),
+                null);
+    }
+
+    /** Returns the non-empty intervals of times. */
+    private List<CountedInterval> planTimes(SeriesContext context, int[] ordinals, int chunkRows) {
+        List<KeyRange> extents = ChunkDerivation.listExtents(context.getSnapshot());
+        long rowCount = countRows(context, extents, ordinals, List.of(KeyRange.ALL))[0];
+        if (rowCount == 0) {
+            return List.of();
+        }
+        TimeRange times = context.getSnapshot()
+                .schema()
+                .getKeyCodec()
+                .decodeRange(extents.getFirst().span(extents.getLast()));
+        ChunkPlanner planner = new ChunkPlanner(
+                chunkRows,
+                new KeyRange(times.firstTime(), times.lastTime()),
+                rowCount,
+                grids -> countRows(context, extents, ordinals, ChunkMessages.listIntervals(grids)));
+        return rowCount <= chunkRows
+                ? List.of(new CountedInterval(KeyRange.ALL, rowCount))
+                : planner.updatePlan(ChunkPlanner.EMPTY_PLAN, KeyRangeSet.ALL).stream()
+                        .filter(interval -> interval.rowCount() > 0)
+                        .toList();
+    }
+
+    /** Counts the rows of a series in each of the ascending {@code timeIntervals}. The workers count only aligned intervals of keys. */
+    private long[] countRows(
+            SeriesContext context, List<KeyRange> extents, int[] ordinals, List<KeyRange> timeIntervals) {
+        TableSnapshot table = context.getSnapshot();
+        List<KeyGrid> grids = new ArrayList<>();
+        List<Integer> intervalIndexes = new ArrayList<>();
+        for (int index = 0; index < timeIntervals.size(); index++) {
+            TimeRange times = new TimeRange(
+                    timeIntervals.get(index).firstKey(),
+                    timeIntervals.get(index).lastKey());
+            for (KeyRange keys :
+                    SeriesRanges.listRanges(table.schema().getKeyCodec(), extents, Ints.asList(ordinals), times)) {
+                for (long remainingCount = keys.lastKey() - keys.firstKey() + 1; remainingCount > 0; ) {
+                    long firstKey = keys.lastKey() - remainingCount + 1;
+                    int widthLog2 = Math.min(
+                            Long.numberOfTrailingZeros(firstKey), LongMath.log2(remainingCount, RoundingMode.FLOOR));
+                    grids.add(KeyGrid.newBuilder()
+                            .setFirstKey(firstKey)
+                            .setWidthLog2(widthLog2)
+                            .setIntervalCount(1)
+                            .build());
+                    intervalIndexes.add(index);
+                    remainingCount -= 1L << widthLog2;
+                }
+            }
+        }
+        long[] counts = cluster.getScheduler()
+                .callWithRetries(
+                        context.getRetryPolicy(),
+                        () -> new KeyCounter(cluster, table, context.getQueueKey()).countKeys(grids));
+        long[] rowCounts = new long[timeIntervals.size()];
+        for (int index = 0; index < counts.length; index++) {
+            rowCounts[intervalIndexes.get(index)] += counts[index];
+        }
+        return rowCounts;
+    }
+
+    private static DerivedChunk.Builder createTemplate(TableSnapshot table) {
+        return DerivedChunk.newBuilder()
+                .setKeyCodec(BlockMessages.toMessage(table.schema().getKeyCodec()))
+                .addAllExtents(Lists.transform(ChunkDerivation.listExtents(table), BlockMessages::toMessage));
+    }
+}

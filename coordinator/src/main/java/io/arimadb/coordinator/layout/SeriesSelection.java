@@ -1,0 +1,90 @@
+package io.arimadb.coordinator.layout;
+
+import com.google.common.primitives.Longs;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.expression.type.TextValues;
+import io.arimadb.model.readings.SeriesMode;
+import io.arimadb.storage.SeriesDictionary;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which series of a table that is keyed by series a search reads.
+ *
+ * @param ids as text; null for all
+ * @param mode null for one series at its own times
+ */
+public record SeriesSelection(
+        @Nullable List<String> ids, @Nullable SeriesMode mode) {
+    public static final SeriesSelection NONE = new SeriesSelection(null, null);
+
+    /** Throws unless the selection gives one series of values on {@code table}. */
+    public void checkSingleSequence(TableSnapshot table) {
+        if (!table.schema().hasSeriesColumn()) {
+            if (!equals(NONE)) {
+                throw new ArimadbException(
+                        ErrorCode.INVALID_PARAMETER_VALUE,
+                        "table \"%s\" holds one series, so it takes no %s; a table of many series has a PRIMARY KEY of the series' id and the time"
+                                .formatted(table.name(), ids == null ? "series_mode" : "series_ids"));
+            }
+            return;
+        }
+        int seriesCount = ids == null ? table.series().size() : listOrdinals(table).length;
+        if (mode == null && seriesCount > 1) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    ("%s %d series; select one with series_ids => ARRAY[...], join them end to end with series_mode => 'concatenate', fit one model to them"
+                                    + " as independent series with series_mode => 'pool', or fit a model to each with arima_fit_each")
+                            .formatted(
+                                    ids == null ? "table \"%s\" has".formatted(table.name()) : "series_ids selects",
+                                    seriesCount));
+        }
+    }
+
+    /** Returns the selected ordinals in ascending order, or throws for an id that the table has never had. */
+    public int[] listOrdinals(TableSnapshot table) {
+        return ids == null
+                ? IntStream.range(0, table.series().size()).toArray()
+                : ids.stream()
+                        .mapToInt(id -> findOrdinal(table, id))
+                        .sorted()
+                        .distinct()
+                        .toArray();
+    }
+
+    /** As {@link #listOrdinals}, in the order of their ids. */
+    public int[] listOrdinalsById(TableSnapshot table) {
+        return Arrays.stream(listOrdinals(table))
+                .mapToObj(ordinal -> Map.entry(table.series().getEncodedId(ordinal), ordinal))
+                .sorted(Map.Entry.comparingByKey(Arrays::compareUnsigned))
+                .mapToInt(Map.Entry::getValue)
+                .toArray();
+    }
+
+    /** Selects the series at {@code ordinal} alone. */
+    public static SeriesSelection ofOrdinal(TableSnapshot table, int ordinal) {
+        return new SeriesSelection(List.of(getId(table, ordinal).toString()), null);
+    }
+
+    /** Returns a Long or a String. */
+    public static Object getId(TableSnapshot table, int ordinal) {
+        return table.series().getId(ordinal, table.schema().getSeriesColumn().type());
+    }
+
+    private static int findOrdinal(TableSnapshot table, String text) {
+        Object id = table.schema().getSeriesColumn().type().isInteger() ? Longs.tryParse(text.strip()) : text;
+        int ordinal = id == null ? SeriesDictionary.NOT_FOUND : table.series().findOrdinal(id);
+        if (ordinal == SeriesDictionary.NOT_FOUND) {
+            throw new ArimadbException(
+                    ErrorCode.UNDEFINED_OBJECT,
+                    "series_ids has %s, but table \"%s\" has no such series"
+                            .formatted(TextValues.quoteForMessage(text), table.name()));
+        }
+        return ordinal;
+    }
+}

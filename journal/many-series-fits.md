@@ -1,0 +1,56 @@
+# Searches as worker tasks, and fits of many series
+
+## Problem
+
+Every search ran its optimizer on a coordinator, and made a round trip for each pass. For a series of 30,000 rows the passes take under a
+millisecond, so the coordinator did nearly all the work. A utility's table has 100,000 such series. It also could not be fitted as one
+sequence without a copy: a merge by `row_number()` ran out of memory at 35 million rows.
+
+## One function for a short series
+
+`ShortSearch` maps a series' readings and a search's options to its results. It presents the rows to the unchanged estimator as one chunk. A
+series of at most the cluster's chunk size is one chunk on the other path too, so both give the same bytes; `ShortSearchTest` compares
+them under every gap policy. `arima_fit` on a short table and `arima_fit_each` both call it.
+
+| Option for running it on a worker | Outcome |
+|---|---|
+| One task of the fair executor | Rejected. A seasonal likelihood takes minutes, and two such searches would hold both threads of a one-core worker |
+| Run other tasks inline at checkpoints | Rejected. The orders of a search wait for each other's memoized starts, so an inlined task can wait for the one below it on the stack |
+| Release a permit at checkpoints | Rejected. A thread that waits for a memo keeps its permit, and the memo's owner may then get none |
+| **A thread of its own, and an executor task that only waits for 10 ms** (`TimeSlicer`) | Chosen. A turn expires even if the search is blocked, so nothing deadlocks, and the executor's fairness and priorities apply unchanged |
+
+A task's duration is unknown, and the scheduler penalizes a straggler's worker for all searches. So a fixed hedge delay was rejected. A task is a
+straggler only when its worker's processor time has not advanced for a second.
+
+## A model for each series
+
+| Question | Options | Choice |
+|---|---|---|
+| Who drives | A catalog search; the calling statement | The statement. Its transaction already commits a table atomically and survives a change of leader. The cost is that the call ends with its own coordinator |
+| Who writes the rows | Each task a block; the statement's coordinator | The coordinator. Tasks would write 6,000 blocks of 200 rows, and the columns of `arima_fits` would need a second definition on the workers |
+| Sizing a task's memory | Count all series first; count inside the task | Inside the task, with the existing `CountKeys`. The first needs a barrier and a new call |
+| Forecast state | For every order; for the best | The best. It is also computed only for that one |
+
+Tasks take consecutive ordinals, which are adjacent in the blocks, but run in shuffled order, so that no three replicas serve all of them at once.
+Forecasts, backtests and gaps are streams with a bounded lookahead: 336 steps of 100,000 series would not fit in a coordinator's budget.
+
+The end state was 29% of a plain search of twelve orders on 30,000 rows, 8% of a daily one and 56% of a weekly one, by sampled CPU time.
+
+## Merged series
+
+A concatenated series needs keys. Real times shifted end to end overflow at 5e9 half hours, so the keys are positions: a series' first
+position plus the grid index of the reading. Gaps inside a series then stay gaps, and the assembler, the passes and the summaries run unchanged.
+The chunks are those of a table numbered from 1, so the fit has that table's bits.
+
+The positions need each series' length, so a search first has the workers describe the series. The descriptions are kept, and after a write only
+the series in the changed key ranges are read again. A chunk's id has the digest of its series and their positions, and it stays valid while no
+commit touches those series in its time range.
+
+| Option for less rebuilding after an append to every series | Outcome |
+|---|---|
+| A chunk for each series and partition | Rejected. 2.6 million chunks of 1,150 rows |
+| Chunks of whole series with local keys | Rejected. An append still changes every chunk, and the fit would not have the merged table's bits |
+| **Rebuild all** | Chosen. A correction rebuilds only its series' chunks, and an append beyond `time_to` none |
+
+A pooled series is the same layout with a long gap between the series, which the likelihood already treats as independent segments. That took no
+change to the estimator. It costs the likelihood's several passes; a sum of squares that restarts at each series would need one, and is not built.

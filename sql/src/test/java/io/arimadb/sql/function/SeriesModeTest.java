@@ -1,0 +1,203 @@
+package io.arimadb.sql.function;
+
+import static io.arimadb.sql.SqlAssertions.assertSqlError;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.base.Splitter;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SeriesModeTest extends KeyedTableTestBase {
+    private static final String CONCATENATE = ", series_mode => 'concatenate'";
+    private static final String ESTIMATES =
+            "model, error, row_count, gap_count, ar_params, ma_params, mean, seasonal_ar_params, log_likelihood, rank";
+
+    /** The ordinals follow neither the ids nor their reverse. */
+    private void insertMeters(String condition) throws SQLException {
+        insertSeries("b", 1500, condition);
+        insertSeries("c", 700, condition);
+        insertSeries("a", 930, condition);
+        insertSeries("d", 1, "true");
+    }
+
+    private List<String> queryEstimates(String table, String options) throws SQLException {
+        return queryRows("SELECT %s FROM arima_fit('%s', 'value', '%s'%s) ORDER BY fit_id"
+                .formatted(ESTIMATES, table, ORDERS, options));
+    }
+
+    /** Replaces {@code u} by the rows of {@code t} that meet {@code condition}, at {@code key}. */
+    private void mergeTable(String key, String condition) throws SQLException {
+        execute("DROP TABLE IF EXISTS u");
+        execute("CREATE TABLE u AS SELECT (%s)::bigint AS position, value FROM t WHERE %s".formatted(key, condition));
+    }
+
+    private void assertMatchesNumberedRows(String options, String condition) throws SQLException {
+        mergeTable("row_number() OVER (ORDER BY meter_id, ts)", condition);
+        assertThat(queryEstimates("t", CONCATENATE + options))
+                .isEqualTo(queryEstimates("u", ""))
+                .allMatch(row -> row.contains("|null|"));
+    }
+
+    @Test
+    void concatenatesInTheOrderOfTheIdsAndFollowsWrites() throws SQLException {
+        insertMeters("true");
+        assertMatchesNumberedRows("", "true");
+        assertMatchesNumberedRows(", series_ids => ARRAY['c', 'a']", "meter_id IN ('a', 'c')");
+        assertMatchesNumberedRows(", time_to => '2024-01-20'", "ts <= '2024-01-20'");
+
+        for (String write : List.of(
+                "UPDATE t SET value = value + 1 WHERE meter_id = 'c' AND ts < '2024-01-05'",
+                "DELETE FROM t WHERE meter_id = 'a' AND ts > '2024-02-01'",
+                "INSERT INTO t SELECT meter_id, max(ts) + interval '1 hour', 12 FROM t GROUP BY 1",
+                "INSERT INTO t VALUES ('aa', '2031-01-01', 9)",
+                "DELETE FROM t WHERE meter_id = 'b'")) {
+            execute(write);
+            assertMatchesNumberedRows("", "true");
+            assertMatchesNumberedRows(", time_to => '2024-01-20'", "ts <= '2024-01-20'");
+        }
+    }
+
+    @Test
+    void keepsTheGapsInsideASeries() throws SQLException {
+        insertMeters("i % 400 <> 33");
+        mergeTable(
+                "extract(epoch FROM ts - timestamp '2024-01-01') / 3600 + CASE meter_id WHEN 'a' THEN 1 WHEN 'b' THEN 931 WHEN 'c' THEN 2431 ELSE 3131 END",
+                "true");
+
+        assertThat(queryEstimates("t", CONCATENATE)).isEqualTo(queryEstimates("u", ""));
+        assertThat(queryRows(
+                        "SELECT DISTINCT gap_count, time_interval, series_mode, left(warning, 80) FROM arima_fit('t', 'value', '(1,0,0)'%s)"
+                                .formatted(CONCATENATE)))
+                .containsExactly(
+                        "9|1 hour|concatenate|3 of 4 series have a warning, such as series a: gap after time 2024-01-02 08:00:");
+        assertMatchesNumberedRows(", on_gap => 'consecutive'", "true");
+        assertThat(queryRows("SELECT left(error, 25) FROM arima_fit('t', 'value', '(1,0,0)', on_gap => 'error'%s)"
+                        .formatted(CONCATENATE)))
+                .containsExactly("series a: gap after time ");
+    }
+
+    @Test
+    void poolsSeriesAsIfLongGapsSeparatedThem() throws SQLException {
+        insertMeters("i <> 33");
+        execute("UPDATE t SET value = value + 1000 WHERE meter_id = 'b'");
+        mergeTable("extract(epoch FROM ts - timestamp '2024-01-01') / 3600 + ascii(meter_id) * 100000", "true");
+        String query = "SELECT ma_params[1], log_likelihood, row_count FROM arima_fit('%s', 'value', '(0,1,1)'%s)";
+
+        double[] expected = parseNumbers(queryRows(query.formatted("u", "")));
+        assertThat(parseNumbers(queryRows(query.formatted("t", ", series_mode => 'pool'"))))
+                .containsExactly(expected, within(1e-6));
+        assertThat(parseNumbers(queryRows(query.formatted("t", CONCATENATE)))[1])
+                .isLessThan(expected[1] - 1000);
+        assertThat(
+                        queryRows(
+                                "SELECT gap_count FROM arima_fit('t', 'value', '(0,1,1)', series_mode => 'pool', on_gap => 'consecutive')"))
+                .containsExactly("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void analyzesOneSeriesAsATableOfItsRows(String id) throws SQLException {
+        insertMeters("i % 400 <> 33");
+        copySeries(id);
+        String selection = ", series_ids => ARRAY['%s']".formatted(id);
+        String timeTo = ", time_to => '2024-02-01'";
+
+        assertThat(queryModels("t", selection)).isEqualTo(queryModels("u", ""));
+        assertThat(queryRows("SELECT * FROM arima_acf('t', 'value'%s)".formatted(selection)))
+                .isEqualTo(queryRows("SELECT * FROM arima_acf('u', 'value')"));
+        String fitId = fitBestModel("t", selection + timeTo);
+        String expectedId = fitBestModel("u", timeTo);
+        for (String call : List.of(
+                "arima_forecast(%s)",
+                "arima_forecast(%s, from_newest_rows => true)", "arima_backtest(%s, 24, 3)", "arima_ljung_box(%s)")) {
+            assertThat(queryRows("SELECT * FROM " + call.formatted(fitId)))
+                    .isEqualTo(queryRows("SELECT * FROM " + call.formatted(expectedId)));
+        }
+        assertThat(queryRows("SELECT row_count FROM arima_residuals(%s, 'models')".formatted(fitId)))
+                .containsExactly("743");
+    }
+
+    @Test
+    void warnsOfChangesToTheFittedSeriesAlone() throws SQLException {
+        insertMeters("true");
+        String forecast = "SELECT * FROM arima_forecast(%s, variance => 'pooled')"
+                .formatted(fitBestModel("t", ", series_ids => ARRAY['a']"));
+
+        execute("INSERT INTO t VALUES ('b', '2024-04-01', NULL)");
+        assertThat(queryWarnings(forecast)).isEmpty();
+        execute("INSERT INTO t VALUES ('a', '2024-04-01', 1)");
+        assertThat(queryWarnings(forecast)).singleElement().asString().contains("has changed since");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"concatenate", "pool"})
+    void appliesOneModelToEachSeries(String mode) throws SQLException {
+        insertMeters("true");
+        String fit = queryRows(
+                        "SELECT fit_id, ar_params[1], mean FROM arima_fit('t', 'value', '(1,0,0)', series_mode => '%s', series_ids => ARRAY['a', 'b', 'c'], time_to => '2024-01-25')"
+                                .formatted(mode))
+                .getFirst();
+        double[] numbers = parseNumbers(List.of(fit));
+        long fitId = (long) numbers[0];
+
+        for (boolean fromNewestRows : List.of(false, true)) {
+            assertThat(queryRows("""
+        SELECT series_id FROM arima_forecast_each(fit_id => %d, steps => 1, from_newest_rows => %s) f
+        JOIN t ON t.meter_id = f.series_id AND t.ts = f.time - interval '1 hour'
+        WHERE abs(forecast - (%s + %s * (value - %3$s))) < 1e-9 AND (ts = '2024-01-25') <> %2$s ORDER BY 1""".formatted(fitId, fromNewestRows, numbers[2], numbers[1])))
+                    .containsExactly("a", "b", "c");
+        }
+        assertThat(queryRows(
+                        "SELECT series_id, reading_count FROM arima_backtest_each(fit_id => %d, steps => 24, origin_count => 2)"
+                                .formatted(fitId)))
+                .containsExactly("a|48", "b|48", "c|48");
+        assertThat(queryRows("SELECT * FROM arima_ljung_box(%d, 5)".formatted(fitId)))
+                .hasSize(5);
+        for (String call : List.of("arima_forecast(%d)", "arima_backtest(%d, 1, 1)", "arima_residuals(%d, 'models')")) {
+            assertSqlError("55000", () -> execute("SELECT * FROM " + call.formatted(fitId)))
+                    .hasMessageContaining("arima_forecast_each");
+        }
+    }
+
+    @Test
+    void fitsOneSeriesWithFourierTerms() throws SQLException {
+        insertMeters("true");
+        copySeries("b");
+        String options = ", fourier => '24:2', transform => 'log'";
+        String forecast = "SELECT * FROM arima_forecast(%s, 5)";
+
+        assertThat(queryRows(forecast.formatted(fitBestModel("t", options + ", series_ids => ARRAY['b']"))))
+                .isEqualTo(queryRows(forecast.formatted(fitBestModel("u", options))));
+        assertSqlError("0A000", () -> queryModels("t", options + CONCATENATE));
+    }
+
+    @Test
+    void refusesAmbiguousSelections() throws SQLException {
+        insertMeters("true");
+        copySeries("a");
+
+        assertSqlError("22023", () -> queryModels("t", ""))
+                .hasMessageContainingAll("has 4 series", "series_ids", "'concatenate'", "'pool'", "arima_fit_each");
+        assertSqlError("22023", () -> queryModels("t", ", series_ids => ARRAY['a', 'b']"))
+                .hasMessageContaining("selects 2 series");
+        assertSqlError("42704", () -> queryModels("t", ", series_ids => ARRAY['z']"));
+        assertSqlError("22023", () -> queryModels("t", ", series_ids => ARRAY['a', NULL]"));
+        assertSqlError("22023", () -> queryModels("u", CONCATENATE)).hasMessageContaining("holds one series");
+        assertSqlError("22023", () -> queryModels("t", ", series_mode => 'pool', on_gap => 'draw'"))
+                .hasMessageContaining("on_gap");
+        insertSeries("e", 100, "i % 2 = 0");
+        assertThat(queryModels("t", CONCATENATE))
+                .allMatch(row -> row.contains("series a has the interval 1 hour, but series e has 2 hours"));
+    }
+
+    private static double[] parseNumbers(List<String> rows) {
+        return Splitter.on('|')
+                .splitToStream(rows.getFirst())
+                .mapToDouble(Double::parseDouble)
+                .toArray();
+    }
+}
