@@ -127,11 +127,16 @@ final class Sweep {
 
     /** Adds the recurrence's sums over all lanes, in lane order, to {@code sums}, and restarts them from zero. */
     void drainSums(DD[] sums) {
+        drainSums(sums, 0, laneCount);
+    }
+
+    /** As above, but discards the sums outside the lanes from {@code firstLane} up to {@code endLane}. */
+    void drainSums(DD[] sums, int firstLane, int endLane) {
         DD[] products = new DD[graph.sumKernels().program().products().size()];
         for (int product = 0; product < products.length; product++) {
             DD total = DD.ZERO;
             for (int part = 0; part < precision.getWidth(); part++) {
-                for (int lane = 0; lane < laneCount; lane++) {
+                for (int lane = firstLane; lane < endLane; lane++) {
                     total = total.add(laneSums[(part * products.length + product) * laneCount + lane]);
                 }
             }

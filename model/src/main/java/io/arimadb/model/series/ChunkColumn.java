@@ -17,12 +17,15 @@ public final class ChunkColumn {
     private final MemorySegment segment;
     private final int rowCount;
     private final @Nullable DecimalPacking packing;
+    private final ColumnExceptions exceptions;
+    private int writtenExceptionCount;
 
     /** Interleaves the first {@code rowCount} of {@code values} into {@code target}. */
     ChunkColumn(double[] values, int rowCount, @Nullable DecimalPacking packing, MemorySegment target) {
         segment = target.asSlice(0, getByteSize(rowCount, packing));
         this.rowCount = rowCount;
         this.packing = packing;
+        exceptions = new ColumnExceptions(segment.asSlice(getElementBytes(rowCount, packing)));
         int laneLength = rowCount / LANE_COUNT;
         double[] tile = new double[WRITE_TILE_LENGTH * LANE_COUNT];
         int[] integers = new int[tile.length];
@@ -40,6 +43,11 @@ public final class ChunkColumn {
 
     /** Returns a multiple of 8, which keeps the next column aligned. */
     static long getByteSize(int rowCount, @Nullable DecimalPacking packing) {
+        return getElementBytes(rowCount, packing)
+                + (packing == null ? 0 : (long) ColumnExceptions.ENTRY_BYTES * packing.getExceptionCount());
+    }
+
+    private static long getElementBytes(int rowCount, @Nullable DecimalPacking packing) {
         return (long) Double.BYTES * (packing == null ? rowCount : Math.ceilDiv(rowCount, 2));
     }
 
@@ -49,6 +57,7 @@ public final class ChunkColumn {
             MemorySegment.copy(segment, JAVA_DOUBLE_UNALIGNED, firstElement * Double.BYTES, target, targetIndex, count);
         } else {
             packing.decodeValues(segment, firstElement, count, target, targetIndex);
+            exceptions.patchElements(firstElement, 1, target, targetIndex, count);
         }
     }
 
@@ -69,6 +78,7 @@ public final class ChunkColumn {
                         copyDoubles(firstElement, values, start - firstIndex, end - start);
                     } else {
                         copyDecimals(packing, firstElement, values, start - firstIndex, end - start);
+                        exceptions.patchElements(firstElement, LANE_COUNT, values, start - firstIndex, end - start);
                     }
                 }
             }
@@ -83,6 +93,11 @@ public final class ChunkColumn {
             return;
         }
         packing.encodeValues(elements, 0, count, integers);
+        for (int i = 0; i < count && writtenExceptionCount < packing.getExceptionCount(); i++) {
+            if (!packing.reproduces(integers[i], elements[i])) {
+                exceptions.setEntry(writtenExceptionCount++, firstElement + i, elements[i]);
+            }
+        }
         // An odd count ends the column, whose padding must not keep the bytes of an earlier allocation.
         int paddedCount = count + count % 2;
         if (paddedCount > count) {

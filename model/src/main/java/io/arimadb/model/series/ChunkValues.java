@@ -57,7 +57,8 @@ public final class ChunkValues {
         return ChunkWriter.of(rows).write(Arena.ofAuto());
     }
 
-    static ChunkValues copyToHeap(SeriesRows rows) {
+    /** Copies {@code rows} to the heap, unpacked. */
+    public static ChunkValues copyToHeap(SeriesRows rows) {
         ChunkWriter writer = ChunkWriter.ofDoubles(rows);
         return writer.write(MemorySegment.ofArray(new double[(int) Math.ceilDiv(writer.getByteSize(), Double.BYTES)]));
     }
@@ -146,7 +147,8 @@ public final class ChunkValues {
         return type.cast(statistics.apply(key, computation));
     }
 
-    int countFilledRows() {
+    /** Returns the number of rows that are not readings. */
+    public int countFilledRows() {
         int count = 0;
         for (long element = 0; element < mask.byteSize(); element++) {
             count += mask.get(JAVA_BYTE, element) == RowMask.READING ? 0 : 1;

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class DecimalPacking {
     private static final int MAX_DECIMAL_COUNT = 9;
     private static final int CHECK_BLOCK_LENGTH = 1024;
+    private static final int SAMPLE_LENGTH = 251;
+
+    /** At this limit, a packed column takes 5 bytes a row. */
+    private static final int MIN_ROWS_PER_EXCEPTION = 16;
+
     private static final VectorSpecies<Integer> INTEGER_SPECIES =
             VectorSpecies.of(int.class, VectorShape.forBitSize(SPECIES.length() * Integer.SIZE));
 
@@ -30,32 +35,41 @@ final class DecimalPacking {
     private final double reciprocalHigh;
     private final double reciprocalLow;
 
+    private int exceptionCount;
+
     private DecimalPacking(int decimalCount, double firstValue) {
         factor = Math.powExact(10L, decimalCount);
-        origin = Math.rint(firstValue * factor);
+        origin = Math.abs(firstValue * factor) < ROUNDING_OFFSET ? Math.rint(firstValue * factor) : 0;
         reciprocalHigh = 1 / factor;
         reciprocalLow = Math.fma(-reciprocalHigh, factor, 1) / factor;
     }
 
-    /** Returns the packing with the fewest decimals that reproduces every bit of the first {@code count} values, or null. */
+    /** Returns the packing that suits a sample of the first {@code count} values best, or null if it has too many exceptions. */
     static @Nullable DecimalPacking find(double[] values, int count) {
-        int[] integers = new int[Math.min(count, CHECK_BLOCK_LENGTH)];
-        double[] decoded = new double[integers.length];
-        int failedIndex = 0;
-        for (int decimalCount = 0; decimalCount <= MAX_DECIMAL_COUNT && count > 0; decimalCount++) {
-            DecimalPacking packing = new DecimalPacking(decimalCount, values[0]);
-            // The block that failed last is tested first, so that one late exception costs a single scan.
-            if (packing.reproducesBlock(values, failedIndex, count, integers, decoded)) {
-                failedIndex = 0;
-                while (failedIndex < count && packing.reproducesBlock(values, failedIndex, count, integers, decoded)) {
-                    failedIndex += CHECK_BLOCK_LENGTH;
-                }
-                if (failedIndex >= count) {
-                    return packing;
-                }
-            }
+        if (count == 0) {
+            return null;
         }
-        return null;
+        double[] sample = new double[Math.min(count, SAMPLE_LENGTH)];
+        Arrays.setAll(sample, i -> values[(int) ((long) i * count / sample.length)]);
+        DecimalPacking best = new DecimalPacking(0, values[0]).countExceptions(sample, sample.length);
+        for (int decimalCount = 1; decimalCount <= MAX_DECIMAL_COUNT && best.exceptionCount > 0; decimalCount++) {
+            DecimalPacking packing = new DecimalPacking(decimalCount, values[0]).countExceptions(sample, sample.length);
+            best = packing.exceptionCount < best.exceptionCount ? packing : best;
+        }
+        return 2 * best.exceptionCount <= sample.length
+                        && best.countExceptions(values, count).exceptionCount <= count / MIN_ROWS_PER_EXCEPTION
+                ? best
+                : null;
+    }
+
+    /** Returns how many of the values of {@link #find} are not {@linkplain #reproduces reproduced}. */
+    int getExceptionCount() {
+        return exceptionCount;
+    }
+
+    /** Returns whether {@code integer} stands for every bit of {@code value}. */
+    boolean reproduces(int integer, double value) {
+        return Double.doubleToRawLongBits(decodeValue(integer)) == Double.doubleToRawLongBits(value);
     }
 
     void encodeValues(double[] values, int firstIndex, int count, int[] target) {
@@ -99,11 +113,23 @@ final class DecimalPacking {
         return Math.fma(scaled, reciprocalHigh, scaled * reciprocalLow);
     }
 
-    private boolean reproducesBlock(double[] values, int firstIndex, int count, int[] integers, double[] decoded) {
-        int length = Math.min(CHECK_BLOCK_LENGTH, count - firstIndex);
-        encodeValues(values, firstIndex, length, integers);
-        for (int i = 0; i < length; i++) decoded[i] = decodeValue(integers[i]);
-        // This comparison equates all NaNs, which an infinite or undefined origin produces.
-        return Double.isFinite(origin) && Arrays.equals(values, firstIndex, firstIndex + length, decoded, 0, length);
+    private DecimalPacking countExceptions(double[] values, int count) {
+        int[] integers = new int[Math.min(count, CHECK_BLOCK_LENGTH)];
+        double[] decoded = new double[integers.length];
+        exceptionCount = 0;
+        for (int start = 0; start < count; start += integers.length) {
+            int length = Math.min(integers.length, count - start);
+            encodeValues(values, start, length, integers);
+            for (int i = 0; i < length; i++) {
+                decoded[i] = decodeValue(integers[i]);
+            }
+            // The origin is finite, so a decoded value is never one of the NaNs that this comparison equates.
+            for (int i = 0; i < length; i++) {
+                int offset = Arrays.mismatch(values, start + i, start + length, decoded, i, length);
+                exceptionCount += offset < 0 ? 0 : 1;
+                i += offset < 0 ? length : offset;
+            }
+        }
+        return this;
     }
 }

@@ -19,6 +19,7 @@ class ChunkValuesTest {
         double[] values = isPacked
                 ? createDecimals(rowCount + 3, 2, 0, random)
                 : random.doubles(rowCount + 3).toArray();
+        random.ints(rowCount / 50, 1, rowCount + 1).forEach(row -> values[row] = random.nextGaussian());
         int firstIndex = random.nextInt(rowCount + 1);
         int count = random.nextInt(rowCount - firstIndex + 1);
 
@@ -49,6 +50,8 @@ class ChunkValuesTest {
                     .mapToDouble(tenths -> tenths / 10.0)
                     .toArray();
             values[index] = exception;
+            assertThat(ChunkWriter.of(values, values.length).getByteSize())
+                    .isLessThan(index == 0 ? 9L * values.length : 5L * values.length);
             assertReadsSameBits(values);
         }
     }

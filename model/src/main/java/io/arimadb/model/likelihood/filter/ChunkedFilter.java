@@ -28,7 +28,7 @@ public final class ChunkedFilter implements Likelihood {
     private static final int[] HISTORY_LENGTHS = {512, 4096};
 
     /** The rows that an overlap has beyond the decay length, since a gap can suspend the decay. */
-    private static final int OVERLAP_MARGIN = 320;
+    static final int OVERLAP_MARGIN = 320;
 
     /** The overlaps of shorter chunks would cost more than the scan's further pass, unless there are few rows in all of them. */
     private static final int MIN_CHUNK_ROWS_PER_HISTORY_ROW = 16;

@@ -66,6 +66,10 @@ public record FilterTask(
                 (long) chunkCount * candidates.size() * getOutputLength() * precision.getWidth(),
                 (numberCount + 2 * LaneFilter.estimateNumberCount(shape, historyLength)) * precision.getWidth()
                         + scanLength
+                        + (mode == Mode.SEEDED_SUMS
+                                ? SparseGapSums.estimateDoubleCount(
+                                        shape, rowCount, historyLength - shape.getHistoryLength())
+                                : 0)
                         + (precision == Precision.COMPENSATED
                                 ? CompensatedVectorFilterKernel.estimateDoubleCount(shape)
                                 : 0));
@@ -75,7 +79,7 @@ public record FilterTask(
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
         FilterRows rows = FilterRows.of(chunk, input);
         double[][] parts = new double[candidates.size()][];
-        Arrays.setAll(parts, index -> executeCandidate(index, rows, input));
+        Arrays.setAll(parts, index -> executeCandidate(index, chunk, rows, input));
         return mode == Mode.SEEDED_SUMS
                 ? new TaskResult(Doubles.concat(parts), List.of(new double[0]))
                 : new TaskResult(new double[0], List.of(Doubles.concat(parts)));
@@ -91,13 +95,13 @@ public record FilterTask(
         return candidates.getFirst().length() / Precision.COMPENSATED.getWidth();
     }
 
-    private double[] executeCandidate(int index, FilterRows rows, TaskInput input) {
+    private double[] executeCandidate(int index, ChunkValues chunk, FilterRows rows, TaskInput input) {
         DD[] coefficients =
                 Precision.COMPENSATED.decodeNumbers(candidates.get(index).toArray());
         FilterModel model = new FilterModel(spec, coefficients, precision);
         if (mode == Mode.SEEDED_SUMS) {
             int overlapLength = historyLength - model.shape.getHistoryLength();
-            return SeededSums.computeSums(model, rows, input.firstRowIndex(), overlapLength, seriesRowCount);
+            return SeededSums.computeSums(model, rows, chunk, input, overlapLength, seriesRowCount);
         }
         int size = model.shape.getSize();
         DD[] numbers = readPart(input.chunkInput(), index);

@@ -167,11 +167,15 @@ final class RowBlock {
             Differences.subtractLag(rawValues, i == 0 ? firstIndex : 0, distance, target, count);
         }
         if (model.expanded.hasMean()) {
-            double high = model.expanded.getMean().hi();
-            double low = model.expanded.getMean().lo();
-            for (int i = 0; i < count; i++) {
-                values[i] = values[i] - high - low;
-            }
+            subtractMean(model.expanded.getMean(), values, count);
+        }
+    }
+
+    static void subtractMean(DD mean, double[] values, int count) {
+        double high = mean.hi();
+        double low = mean.lo();
+        for (int i = 0; i < count; i++) {
+            values[i] = values[i] - high - low;
         }
     }
 

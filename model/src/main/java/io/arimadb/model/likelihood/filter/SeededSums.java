@@ -4,9 +4,12 @@ import com.google.common.primitives.Doubles;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.likelihood.filter.FilterRows.Lanes;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.TaskInput;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.apache.commons.numbers.core.DD;
 
 /**
@@ -27,23 +30,30 @@ final class SeededSums {
 
     private static final double MAX_OVERLAP_TRANSITION = 1e-12;
 
+    private record OwnRows(LikelihoodSums sums, BoundaryMismatch laneMismatch, Supplier<Boundary> endState) {}
+
     private SeededSums() {}
 
     static int getSumCount(int coefficientCount) {
         return ChunkSweep.getSumCount(coefficientCount) + CHECK_COUNT;
     }
 
-    /** Returns the sums of the chunk that starts at {@code firstRow}, after an overlap of at most {@code maxOverlapLength} rows. */
+    /** Returns the sums of {@code chunk} after an overlap of at most {@code maxOverlapLength} rows. */
     static double[] computeSums(
-            FilterModel model, FilterRows rows, long firstRow, int maxOverlapLength, long seriesRowCount) {
+            FilterModel model,
+            FilterRows rows,
+            ChunkValues chunk,
+            TaskInput input,
+            int maxOverlapLength,
+            long seriesRowCount) {
+        long firstRow = input.firstRowIndex();
         Boundary zero = Boundary.createZero(model.shape.getSize());
         long overlapLength = Math.min(firstRow, maxOverlapLength);
         LaneFilter overlap = new LaneFilter(model, rows, new Lanes(firstRow - overlapLength, 1, overlapLength));
         Transfer seed = overlap.computeTransfers(List.of(zero)).getFirst();
-        ChunkSweep sweep = new ChunkLanes(model, rows, firstRow).sweep(seed.end(), zero);
-        LikelihoodSums throughSeed = overlap.sweep(List.of(zero), List.of(sweep.startAdjoint()))
-                .sums()
-                .subtract(overlap.computeSums(zero));
+        OwnRows own = SparseGapSums.computeSums(model, rows, chunk, input, maxOverlapLength)
+                .map(sums -> new OwnRows(sums, BoundaryMismatch.NONE, () -> filterTail(model, rows, maxOverlapLength)))
+                .orElseGet(() -> filterChunk(new ChunkLanes(model, rows, firstRow), overlap, seed));
 
         double[] checks = new double[CHECK_COUNT];
         boolean isDecayed = overlapLength == firstRow
@@ -53,12 +63,12 @@ final class SeededSums {
         checks[UNDECAYED_COUNT] = isDecayed ? 0 : 1;
         addProjection(seed.end(), firstRow, -1, checks);
         if (rows.getEndRow() < seriesRowCount) {
-            addProjection(sweep.endState(), rows.getEndRow(), 1, checks);
+            addProjection(own.endState.get(), rows.getEndRow(), 1, checks);
         }
-        BoundaryMismatch mismatch = sweep.laneMismatch();
+        BoundaryMismatch mismatch = own.laneMismatch;
         checks[SQUARED_LANE_VECTOR_ERROR] = mismatch.vectorError() * mismatch.vectorError();
         checks[SQUARED_LANE_MATRIX_ERROR] = mismatch.matrixError() * mismatch.matrixError();
-        DD[] sums = ChunkSweep.packSums(sweep.sums().add(throughSeed));
+        DD[] sums = ChunkSweep.packSums(own.sums);
         return Doubles.concat(DoubleDoubles.getHighParts(sums), checks);
     }
 
@@ -72,6 +82,23 @@ final class SeededSums {
                 Math.abs(checks[MATRIX_PROJECTION]) + Math.sqrt(checks[SQUARED_LANE_MATRIX_ERROR]));
         return sums.withBoundaryMismatch(
                 Math.max(mismatch.toRelativeError(sums), Math.min(1, checks[UNDECAYED_COUNT])));
+    }
+
+    private static OwnRows filterChunk(ChunkLanes lanes, LaneFilter overlap, Transfer seed) {
+        Boundary zero = seed.start();
+        ChunkSweep sweep = lanes.sweep(seed.end(), zero);
+        LikelihoodSums throughSeed = overlap.sweep(List.of(zero), List.of(sweep.startAdjoint()))
+                .sums()
+                .subtract(overlap.computeSums(zero));
+        return new OwnRows(sweep.sums().add(throughSeed), sweep.laneMismatch(), sweep::endState);
+    }
+
+    /** Returns the end state from the last {@code rowCount} rows. The next chunk checks that it depends on no others. */
+    private static Boundary filterTail(FilterModel model, FilterRows rows, int rowCount) {
+        return new LaneFilter(model, rows, new Lanes(rows.getEndRow() - rowCount, 1, rowCount))
+                .computeTransfers(List.of(Boundary.createZero(model.shape.getSize())))
+                .getFirst()
+                .end();
     }
 
     private static void addProjection(Boundary state, long row, int sign, double[] checks) {

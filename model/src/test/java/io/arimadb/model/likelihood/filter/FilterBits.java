@@ -24,8 +24,14 @@ public final class FilterBits {
         }
         ChunkedFilter filter = new ChunkedFilter(
                 LocalSeries.of(testCase.getRows(), 3), testCase.spec(), FitOptions.DEFAULT, PassListener.NONE);
-        return Arrays.deepHashCode(Arrays.stream(Precision.values())
-                .map(precision -> ChunkSweep.packSums(filter.evaluate(testCase.getPreciseCoefficients(), precision)))
-                .toArray());
+        FilterCase sparseCase =
+                FilterCase.simulate("(3,1,2)", "0.5 -0.3 0.1 -0.3 0.2", 40_000).withGaps(0.02, 2);
+        ChunkedFilter sparseFilter = new ChunkedFilter(
+                LocalSeries.of(sparseCase.getRows(), 2), sparseCase.spec(), FitOptions.DEFAULT, PassListener.NONE);
+        return Arrays.hashCode(ChunkSweep.packSums(sparseFilter.evaluate(sparseCase.coefficients())))
+                ^ Arrays.deepHashCode(Arrays.stream(Precision.values())
+                        .map(precision ->
+                                ChunkSweep.packSums(filter.evaluate(testCase.getPreciseCoefficients(), precision)))
+                        .toArray());
     }
 }
