@@ -55,3 +55,10 @@ An upsert of one day of 1e5 meters changes 1e5 separate runs of keys, and a comm
 | **A wide tombstone, and a new block of the rows that it must keep** | Chosen. Readers and the catalog are unchanged, and the worker's merge call writes the block. Clustering would have rewritten these ranges anyway |
 
 The price is a coarser conflict: a concurrent write anywhere in a rewritten range fails the statement, which the server then repeats.
+
+## The loader
+
+`load --replace` used to read the stored rows, match them on the client, delete whole time ranges and send the other series back. Three classes
+guessed from names and repeated values whether `1.10` was an identifier. A declared series column is now text and part of the key, so both
+are gone. Tables without a key keep their refusals, as queries on a staging table: making `--replace` need a key would have broken every
+nightly load into a table of an earlier release, and no statement adds a key to a table.

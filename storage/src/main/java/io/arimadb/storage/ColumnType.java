@@ -80,6 +80,11 @@ public enum ColumnType {
         return isInteger() || isTemporal();
     }
 
+    /** Returns whether the series column of a primary key can have this type. */
+    public boolean isSeriesType() {
+        return isInteger() || this == TEXT;
+    }
+
     /** Formats a key of this type for an error message. A timestamptz is shown in UTC. */
     public String formatKey(long key) {
         return switch (this) {

@@ -40,7 +40,7 @@ public record TableSchema(
         }
         if (primaryKey != null && primaryKey.seriesColumnIndex() != PrimaryKey.NO_SERIES_COLUMN) {
             Column seriesColumn = columns.get(primaryKey.seriesColumnIndex());
-            if (!seriesColumn.type().isInteger() && seriesColumn.type() != ColumnType.TEXT) {
+            if (!seriesColumn.type().isSeriesType()) {
                 throw createDefinitionError("series column \"%s\" has type %s; expected an integer type or text"
                         .formatted(seriesColumn.name(), seriesColumn.type().getSqlName()));
             }
@@ -80,6 +80,11 @@ public record TableSchema(
     /** Requires {@link #hasSeriesColumn}. */
     public Column getSeriesColumn() {
         return columns.get(getSeriesColumnIndex());
+    }
+
+    /** Returns the names of the columns of the primary key; empty if there is none. */
+    public List<String> listPrimaryKeyNames() {
+        return hasPrimaryKey() ? getKeyColumnIndexes().stream().map(index -> columns.get(index).name()).toList() : List.of();
     }
 
     /** Returns the index of the series column if there is one, and then that of the time column. */

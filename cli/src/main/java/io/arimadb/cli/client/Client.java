@@ -1,5 +1,10 @@
 package io.arimadb.cli.client;
 
+import org.jspecify.annotations.Nullable;
+import io.arimadb.storage.TimeResolution;
+import io.arimadb.storage.PrimaryKey;
+import com.google.common.base.Ascii;
+
 import static io.arimadb.expression.token.SqlQuoting.quoteIdentifier;
 import static io.arimadb.expression.token.SqlQuoting.quoteString;
 
@@ -74,7 +79,7 @@ public record Client(Connection connection) implements AutoCloseable {
 
     public Optional<TableSchema> findSchema(String table) throws SQLException {
         ResultTable tables =
-                executeQuery("SELECT time_column FROM arimadb_tables WHERE table_name = " + quoteString(table));
+                executeQuery("SELECT * FROM arimadb_tables WHERE table_name = " + quoteString(table));
         if (tables.rows().isEmpty()) {
             return Optional.empty();
         }
@@ -87,9 +92,18 @@ public record Client(Connection connection) implements AutoCloseable {
                 columns.add(
                         new Column(metadata.getColumnLabel(index), getColumnType(metadata.getColumnTypeName(index))));
             }
-            return Optional.of(TableSchema.of(
-                    columns, tables.getColumn("time_column", String.class).getFirst()));
+            TableSchema schema = TableSchema.of(columns, tables.getColumn("time_column", String.class).getFirst());
+            return Optional.of(new TableSchema(columns, schema.timeColumnIndex(), findPrimaryKey(tables, schema)));
         }
+    }
+
+    /** {@code table} is a row of arimadb_tables. */
+    private static @Nullable PrimaryKey findPrimaryKey(ResultTable table, TableSchema schema) {
+        List<String> seriesColumns = table.getColumn("series_column", String.class);
+        if (seriesColumns.isEmpty()) {
+            return table.getColumn("has_primary_key", Boolean.class).getFirst() ? PrimaryKey.TIME_ONLY : null;
+        }
+        return new PrimaryKey(schema.getColumnIndex(seriesColumns.getFirst()), TimeResolution.valueOf(Ascii.toUpperCase(table.getColumn("time_resolution", String.class).getFirst())));
     }
 
     @Override

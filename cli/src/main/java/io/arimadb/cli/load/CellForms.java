@@ -32,7 +32,7 @@ final class CellForms {
     static final int MAX_FORM_COUNT = 1 << 14;
 
     private static final int MAX_CELL_LENGTH = 128;
-    private static final CharMatcher NOT_ZERO = CharMatcher.isNot('0');
+    
     private static final long HASH_FACTOR = 0x9E3779B97F4A7C15L;
 
     private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
@@ -55,7 +55,7 @@ final class CellForms {
     /** The latest rows, which are not examined until it is known that they are not the footer. */
     private final Deque<Row> tail = new ArrayDeque<>();
 
-    private final BitSet finalZeroColumns = new BitSet();
+    
 
     private CellForms(RowLayout layout, LoadOptions options) {
         this.layout = layout;
@@ -85,11 +85,6 @@ final class CellForms {
         return columns.get(column).values();
     }
 
-    /** Returns whether {@code column} has a fraction such as 1.10. */
-    boolean hasFinalZero(int column) {
-        return finalZeroColumns.get(column);
-    }
-
     private CellForms scanPart(FilePart part) {
         part.readRows(this::addRow);
         return this;
@@ -107,7 +102,7 @@ final class CellForms {
                 }
             });
         }
-        finalZeroColumns.or(next.finalZeroColumns);
+        
         next.tail.forEach(this::addRow);
     }
 
@@ -139,9 +134,7 @@ final class CellForms {
             if (text.length() <= MAX_CELL_LENGTH && !options.isMissing(text)) {
                 addCell(row, column, hashForm(text, row.numericCells().test(column)));
                 addCell(row, column, hashClockTimes(text));
-                if (!finalZeroColumns.get(column) && isFractionWithFinalZero(text)) {
-                    finalZeroColumns.set(column);
-                }
+                
             }
         }
     }
@@ -156,14 +149,6 @@ final class CellForms {
                             row.getCell(column),
                             row.numericCells().test(column)));
         }
-    }
-
-    static boolean isFractionWithFinalZero(String text) {
-        if (!text.endsWith("0")) {
-            return false;
-        }
-        int separatorIndex = Math.max(text.lastIndexOf('.'), text.lastIndexOf(','));
-        return separatorIndex >= 0 && NOT_ZERO.lastIndexIn(text) > separatorIndex;
     }
 
     /** Returns 0 for text without a digit. */

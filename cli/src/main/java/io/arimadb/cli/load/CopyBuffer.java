@@ -70,6 +70,22 @@ final class CopyBuffer {
         return buffer.slice(0, buffer.position());
     }
 
+    /** Returns the rows with one more field, which is the integer {@code value}. */
+    ByteBuffer appendField(int value) {
+        ByteBuffer input = getBytes();
+        ByteBuffer output = ByteBuffer.allocate(input.remaining() + 2 * Integer.BYTES * rowCount);
+        while (input.hasRemaining()) {
+            int fieldCount = input.getShort();
+            int start = input.position();
+            for (int field = 0; field < fieldCount; field++) {
+                int length = Math.max(0, input.getInt());
+                input.position(input.position() + length);
+            }
+            output.putShort((short) (fieldCount + 1)).put(input.slice(start, input.position() - start)).putInt(Integer.BYTES).putInt(value);
+        }
+        return output.flip();
+    }
+
     /** Returns the row count and the range of the keys. */
     LongSummaryStatistics getKeys() {
         return keys;

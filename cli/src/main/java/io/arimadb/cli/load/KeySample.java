@@ -45,11 +45,6 @@ final class KeySample {
                 .map(row -> row.getCell(column))
                 .distinct()
                 .count();
-        return isRecurring(groups, valueCount);
-    }
-
-    /** Returns whether {@code valueCount} distinct values are about as many as the rows of one key. */
-    static boolean isRecurring(Collection<List<Row>> groups, long valueCount) {
         return 2 * valueCount <= 3L * groups.stream().mapToInt(List::size).max().orElse(0);
     }
 

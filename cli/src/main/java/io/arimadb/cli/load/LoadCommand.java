@@ -1,5 +1,8 @@
 package io.arimadb.cli.load;
 
+import com.google.common.collect.Lists;
+import io.arimadb.common.ErrorCode;
+
 import com.google.common.base.Stopwatch;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
@@ -53,7 +56,7 @@ public final class LoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         UsageException.checkOptions(options::validate);
-        UsageException.checkOptions(() -> replaceOptions.validate(options.timeZone != null));
+        
         checkPathsAreDistinct();
         Stopwatch stopwatch = Stopwatch.createStarted();
         // After a failure, closing the connection aborts the transaction.
@@ -61,7 +64,7 @@ public final class LoadCommand implements Callable<Integer> {
             table = client.resolveTableName(table);
             Optional<TableSchema> existingSchema = client.findSchema(table);
             List<SourceFile> files = openFiles(existingSchema.orElse(null));
-            TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(files.getFirst()));
+            TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(files.getFirst(), Lists.transform(replaceOptions.seriesColumns, files.getFirst()::getColumnIndex)));
             List<Integer> seriesColumns = replaceOptions.findSeriesColumns(table, schema);
             List<RowEncoder> encoders = files.parallelStream()
                     .map(file -> new RowEncoder(file, schema, seriesColumns))
@@ -72,14 +75,10 @@ public final class LoadCommand implements Callable<Integer> {
             client.connection().setAutoCommit(false);
             if (existingSchema.isEmpty()) {
                 report.add(loader.createTable());
-            } else if (replaceOptions.isEnabled()) {
-                if (replaceOptions.readsStoredRows()) {
-                    // The commit then fails instead of deleting rows that were written after the check.
-                    client.connection().setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
-                }
-                report.add("Deleted " + loader.deleteReplacedRows(replaceOptions, encoders) + " rows.");
             }
-            TableLoader.Totals totals = loader.copyRows(encoders);
+            TableLoader.Totals totals = existingSchema.isPresent() && replaceOptions.isEnabled()
+                    ? new Replacement(loader, replaceOptions, encoders).replaceRows(report::add)
+                    : appendRows(loader, encoders);
             // From the COPY on, the commit fails if the table is dropped.
             if (existingSchema.isPresent() && !client.findSchema(table).equals(existingSchema)) {
                 throw new InvalidInputException(
@@ -103,6 +102,17 @@ public final class LoadCommand implements Callable<Integer> {
         return 0;
     }
 
+    private static TableLoader.Totals appendRows(TableLoader loader, List<RowEncoder> encoders) throws IOException, SQLException, InterruptedException {
+        try {
+            return loader.copyRows(encoders, (_, rows) -> rows.getBytes());
+        } catch (SQLException e) {
+            if (ErrorCode.UNIQUE_VIOLATION.getSqlState().equals(e.getSQLState())) {
+                throw new SQLException(e.getMessage() + "\nTo overwrite stored rows, pass --replace. If the files repeat an hour in autumn, load them with --time-zone into a timestamptz column.", e.getSQLState(), e);
+            }
+            throw e;
+        }
+    }
+
     private void checkPathsAreDistinct() throws IOException {
         Set<Path> realPaths = new HashSet<>();
         for (Path path : paths) {
@@ -114,7 +124,7 @@ public final class LoadCommand implements Callable<Integer> {
 
     /** Returns the files that have data rows; at least one. */
     private List<SourceFile> openFiles(@Nullable TableSchema existingSchema) {
-        // Files are encoded twice with --replace, but each notice is printed once.
+        // Files are encoded twice with --replace-range, but each notice is printed once.
         Set<String> notices = ConcurrentHashMap.newKeySet();
         Consumer<String> noticeConsumer = notice -> {
             if (notices.add(notice)) {

@@ -73,7 +73,7 @@ final class ParallelEncoder {
                         sink.accept(file.input(), rows);
                         rows.streamKeys().forEach(duplicates::addKey);
                     }
-                    FinalZeroCheck.checkFile(assembler.getEncoder(), assembler.getKeySample());
+                    
                     samplesByColumns
                             .computeIfAbsent(file.columnNames(), _ -> new KeySample())
                             .addAll(assembler.getKeySample());
@@ -100,9 +100,7 @@ final class ParallelEncoder {
 
     private static void checkRepeatedTimes(
             List<RowEncoder> encoders, Function<RowEncoder, KeySample> sampleFunction, OptionalLong duplicateKey) {
-        if (duplicateKey.isPresent()) {
-            MergedIdentifierCheck.checkFiles(encoders, sampleFunction);
-        }
+        
         Set<List<String>> checkedColumns = new HashSet<>();
         boolean hasReportedRepeats = false;
         for (RowEncoder encoder : encoders) {
@@ -110,7 +108,7 @@ final class ParallelEncoder {
                 hasReportedRepeats |= TimeColumnCheck.checkTimeColumn(encoder, sampleFunction.apply(encoder));
             }
         }
-        if (!hasReportedRepeats) {
+        if (!hasReportedRepeats && encoders.getFirst().getSeriesSources().isEmpty()) {
             duplicateKey.ifPresent(key -> TimeColumnCheck.reportDuplicateKey(encoders.getFirst(), key));
         }
     }

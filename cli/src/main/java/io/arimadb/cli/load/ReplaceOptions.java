@@ -13,7 +13,7 @@ final class ReplaceOptions {
     @Option(
             names = "--replace",
             description =
-                    "Replaces the rows at the files' times. Refused if the files lack a stored row or value in their range of time.")
+                    "Updates the rows that have the files' keys. Without a primary key, refused if the files lack a stored row or value in their range of time.")
     boolean replacesMatchingRows;
 
     @Option(names = "--replace-times", description = "First deletes all rows at the files' times.")
@@ -29,31 +29,27 @@ final class ReplaceOptions {
             split = ",",
             paramLabel = "COLUMN",
             description =
-                    "The table's columns that identify a series, at clock changes and for replacing, which keeps the series that the files lack.")
+                    "The columns that identify a series. A new table stores them as text, and a single one forms its primary key with the time.")
     List<String> seriesColumns = new ArrayList<>();
 
     boolean isEnabled() {
         return replacesMatchingRows || replacesTimes || replacesRange;
     }
 
-    /** Returns whether the result depends on the stored rows. */
-    boolean readsStoredRows() {
-        return isEnabled() && (!replacesRange || !seriesColumns.isEmpty());
-    }
-
-    /** Returns the indexes of --series-columns in {@code schema}. */
+    /** Returns the indexes in {@code schema} of the columns that identify a series: those of its key, or else --series-columns. */
     List<Integer> findSeriesColumns(String table, TableSchema schema) {
         List<String> names = schema.columns().stream().map(Column::name).toList();
-        return seriesColumns.stream()
-                .map(name -> ColumnNames.getIndex(names, name, table))
-                .toList();
-    }
-
-    /** Without a replacing option, --series-columns affects only the clock changes of --time-zone. */
-    void validate(boolean hasTimeZone) {
-        if (!isEnabled() && !hasTimeZone && !seriesColumns.isEmpty()) {
-            throw new InvalidInputException(
-                    "--series-columns requires --replace, --replace-times, --replace-range or --time-zone");
+        List<Integer> columns = seriesColumns.stream().map(name -> ColumnNames.getIndex(names, name, table)).toList();
+        if (columns.contains(schema.timeColumnIndex())) {
+            throw new InvalidInputException("--series-columns must not name the time column, but is %s", seriesColumns);
         }
+        if (!schema.hasPrimaryKey()) {
+            return columns;
+        }
+        List<Integer> keyColumns = schema.hasSeriesColumn() ? List.of(schema.getSeriesColumnIndex()) : List.of();
+        if (!columns.isEmpty() && !columns.equals(keyColumns)) {
+            throw new InvalidInputException("--series-columns is %s, but table \"%s\" has the primary key %s; omit the option", seriesColumns, table, schema.listPrimaryKeyNames());
+        }
+        return keyColumns;
     }
 }

@@ -136,37 +136,9 @@ final class RowEncoder {
                 && fields.get(tableColumn).type.isFloatingPoint();
     }
 
-    /** Returns whether a floating-point column may identify a series. */
-    boolean mayMergeIdentifiers(int tableColumn) {
-        Field field = fields.get(tableColumn);
-        return field.source != ColumnMapping.ABSENT && mayHoldIdentifiers(field);
-    }
-
-    /** Returns a cell with a decimal point and no group separators, if it is a number but no integer. */
-    Optional<String> findFraction(Row row, int tableColumn) {
-        Field field = fields.get(tableColumn);
-        double value = parseNumber(row, tableColumn);
-        return Double.isNaN(value) || value == Math.rint(value)
-                ? Optional.empty()
-                : Optional.of(getSeparator(row, field).normalizeNumber(file.getValue(row, field.source)));
-    }
-
-    /** Returns NaN if the cell is missing or no number. */
-    double parseNumber(Row row, int tableColumn) {
-        Field field = fields.get(tableColumn);
-        String cell = file.getValue(row, field.source);
-        DecimalSeparator separator = getSeparator(row, field);
-        return isMissing(cell, field, separator) ? Double.NaN : separator.parseOrNaN(cell);
-    }
-
     /** Returns the indexes of the file's columns that --series-columns names. */
     List<Integer> getSeriesSources() {
         return seriesSources;
-    }
-
-    /** Counts the numeric columns that neither give the time nor are named by --series-columns. */
-    long countReadingColumns() {
-        return listReadingFields().stream().filter(field -> !field.isKey).count();
     }
 
     private List<Field> listReadingFields() {
@@ -297,7 +269,7 @@ final class RowEncoder {
                                 && LoadOptions.parseType(entry.getValue()).isFloatingPoint());
     }
 
-    String describeIdentifierLoss(int tableColumn) {
+    private String describeIdentifierLoss(int tableColumn) {
         Field field = fields.get(tableColumn);
         String name = file.columnNames().get(field.source);
         return "the type %s drops leading zeros and final zeros of a fraction, and rounds long numbers, so identifiers could become equal; for identifiers, %s; for readings, pass %s"

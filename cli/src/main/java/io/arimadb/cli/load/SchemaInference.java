@@ -1,5 +1,8 @@
 package io.arimadb.cli.load;
 
+import io.arimadb.storage.PrimaryKey;
+import io.arimadb.storage.TimeResolution;
+
 import static io.arimadb.cli.load.LoadOptions.formatOption;
 import static io.arimadb.cli.load.TypeInference.isMajority;
 
@@ -31,16 +34,19 @@ final class SchemaInference {
             Pattern.compile(".*(date|datum|day|week|month)s?", Pattern.CASE_INSENSITIVE);
 
     private final SourceFile file;
+ private final List<Integer> seriesColumns;
     private final List<List<String>> samples = new ArrayList<>();
     private final List<ColumnType> types = new ArrayList<>();
     private final Map<Integer, ColumnType> givenTypes = new HashMap<>();
 
-    private SchemaInference(SourceFile file) {
+    private SchemaInference(SourceFile file, List<Integer> seriesColumns) {
+ this.seriesColumns = seriesColumns;
         this.file = file;
         file.options()
                 .columnTypes
                 .forEach((name, type) -> givenTypes.put(file.getColumnIndex(name), LoadOptions.parseType(type)));
-        String periodColumn = file.options().getPeriodColumn();
+        seriesColumns.forEach(column -> givenTypes.putIfAbsent(column, ColumnType.TEXT));
+ String periodColumn = file.options().getPeriodColumn();
         if (periodColumn != null) {
             givenTypes.putIfAbsent(file.getColumnIndex(periodColumn), ColumnType.INTEGER);
         }
@@ -50,8 +56,9 @@ final class SchemaInference {
         }
     }
 
-    static TableSchema inferSchema(SourceFile file) {
-        return new SchemaInference(file).createSchema();
+    /** The file's columns at {@code seriesColumns} are text by default. A single one, of text or integers, forms a primary key with the time. */
+    static TableSchema inferSchema(SourceFile file, List<Integer> seriesColumns) {
+        return new SchemaInference(file, seriesColumns).createSchema();
     }
 
     private TableSchema createSchema() {
@@ -75,7 +82,11 @@ final class SchemaInference {
                 TypeInference.reportNumbersInText(file, column);
             }
         }
-        return new TableSchema(columns, timeIndex);
+        boolean hasKey = seriesColumns.size() == 1 && seriesColumns.getFirst() != timeIndex && columns.get(seriesColumns.getFirst()).type().isSeriesType();
+        if (!hasKey && !seriesColumns.isEmpty()) {
+            file.printNotice(seriesColumns.getFirst(), "the table gets no primary key, which needs a single series column of text or integers");
+        }
+        return new TableSchema(columns, timeIndex, hasKey ? new PrimaryKey(seriesColumns.getFirst(), TimeResolution.SECOND) : null);
     }
 
     private ColumnType inferTimeType(int column) {
@@ -162,6 +173,7 @@ final class SchemaInference {
     private Optional<Integer> findColumn(IntPredicate... rules) {
         return Stream.of(rules)
                 .flatMap(rule -> IntStream.range(0, types.size()).filter(rule).boxed())
+.filter(column -> !seriesColumns.contains(column))
                 .findFirst();
     }
 

@@ -37,7 +37,7 @@ final class TimeColumnCheck {
 
     private static final String REPEAT_ADVICE =
             ", but a fit needs one. If other columns are part of the time, pass --time-column, --date-columns, --period-column or"
-                    + " --time-of-day-column; if they name a series, --where; if the times are local, --time-zone";
+                    + " --time-of-day-column; if they name a series, --series-columns or --where; if the times are local, --time-zone";
 
     private final SourceFile file;
     private final List<String> names;
@@ -64,7 +64,7 @@ final class TimeColumnCheck {
         if (!check.file.isNewTable()) {
             check.checkAppendedMidnights(sample);
         }
-        repeats.ifPresent(check::reportRepeats);
+        repeats.ifPresent(times -> check.reportRepeats(times, !encoder.getSeriesSources().isEmpty()));
         if (check.file.isNewTable()) {
             IntStream.range(0, check.names.size())
                     .filter(column ->
@@ -188,7 +188,7 @@ final class TimeColumnCheck {
         return file.options().timeColumn != null || !file.options().dateColumns.isEmpty();
     }
 
-    private void reportRepeats(RepeatedTimes repeats) {
+    private void reportRepeats(RepeatedTimes repeats, boolean hasSeriesColumns) {
         String problem = "up to %d rows have the same time".formatted(repeats.getMaxRowCount());
         Optional<String> timeOfDayAdvice = isDaily ? findTimeOfDayAdvice(repeats) : Optional.empty();
         if (timeOfDayAdvice.isPresent()) {
@@ -197,7 +197,10 @@ final class TimeColumnCheck {
                     file.isNewTable() || timeType != ColumnType.DATE);
             return;
         }
-        Optional<String> timeColumnAdvice = findTimeColumnAdvice(repeats);
+        if (hasSeriesColumns) {
+ return;
+ }
+ Optional<String> timeColumnAdvice = findTimeColumnAdvice(repeats);
         if (timeColumnAdvice.isPresent()) {
             reportProblem(
                     problem + "; to order them, pass " + timeColumnAdvice.get(),
@@ -216,12 +219,12 @@ final class TimeColumnCheck {
     private String describeSeries(RepeatedTimes repeats, int column) {
         List<String> values =
                 repeats.getDistinctValues(column).stream().sorted().toList();
-        return ", and the column \"%s\" separates them (%s%s). A fit needs one series: to load one into a table of its own, pass %s"
+        return ", and the column \"%s\" separates them (%s%s). A fit needs the series apart: to load one into a table of its own, pass %s; to create a table of many series, pass %s"
                 .formatted(
                         names.get(column),
                         String.join(", ", values.subList(0, Math.min(values.size(), MAX_LISTED_VALUE_COUNT))),
                         values.size() > MAX_LISTED_VALUE_COUNT ? ", ..." : "",
-                        formatOption("--where", names.get(column) + "=" + values.getFirst()));
+                        formatOption("--where", names.get(column) + "=" + values.getFirst()), formatOption("--series-columns", names.get(column)));
     }
 
     private Optional<String> findTimeOfDayAdvice(RepeatedTimes repeats) {

@@ -44,25 +44,20 @@ class EqualNumbersTest {
     }
 
     @Test
-    void refusesSeriesWhoseIdentifiersAreEqualNumbers() throws Exception {
-        Path file = writeFile("ts,feeder,mw\n1,1.1,5\n1,1.10,6\n2,1.1,7\n2,1.10,9");
-        assertThat(loadWithAdvice(file).rows()).containsExactly("1|1.1|5", "1|1.10|6", "2|1.1|7", "2|1.10|9");
+    void seriesColumnKeepsEqualNumbersApart() throws Exception {
+        Path file = writeFile("ts,feeder,mw\n1,1.1,5\n1,1.10,6\n2,1,7\n2,1.0,9");
+
+        LoadedFile loaded = LoadedFile.loadWithSeriesColumns(null, List.of(1), file);
+
+        assertThat(loaded.rows()).containsExactly("1|1.1|5", "1|1.10|6", "2|1|7", "2|1.0|9");
+        assertThat(loaded.schema().listPrimaryKeyNames()).containsExactly("feeder", "ts");
+        assertThat(loaded.notices()).isEmpty();
     }
 
     @Test
     void acceptsReadingsWithDifferentPrecision() throws Exception {
         assertThat(loadIntoNewTable(writeFile("ts,mw,price\n1,1.1,5\n2,1.10,6")).rows())
                 .containsExactly("1|1.1|5", "2|1.1|6");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"N, 0, S, 0.0", "N, 0.5, S, 0.50", "1, 0, 2, 0.0"})
-    void acceptsEqualReadingsOfTwoSeries(String zone, String reading, String otherZone, String otherReading)
-            throws Exception {
-        Path file = writeFile("ts,zone,mw\n1,%s,%s\n1,%s,%s".formatted(zone, reading, otherZone, otherReading));
-        assertThat(loadIntoNewTable(file, "--time-column=ts", "--last-row=reading")
-                        .rows())
-                .hasSize(2);
     }
 
     @Test
@@ -102,105 +97,6 @@ class EqualNumbersTest {
         assertThat(loadIntoNewTable(file, "--null=999", "--decimal-separator=comma")
                         .rows())
                 .containsExactly("1|20", "2|NULL");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1.1, 1.10, 3000", "1.1, 1.10, 1", "1.10, 1.1, 1", "'\"1,1\"', '\"1,10\"', 3000"})
-    void refusesEqualIdentifiersInFileSortedBySeries(String feeder, String otherFeeder, int otherRowCount)
-            throws Exception {
-        Path file = writeFile(
-                "ts,feeder,mw\n" + formatRows(feeder, "%d", 3000) + formatRows(otherFeeder, "%d", otherRowCount));
-        assertThatThrownBy(() -> loadIntoNewTable(file, "--time-column=ts"))
-                .hasMessageContainingAll(feeder.endsWith("0") ? "line 2," : "line 3002,", "--column-type feeder=text");
-        assertThat(loadWithAdvice(file, "--time-column=ts").rows()).hasSize(3000 + otherRowCount);
-    }
-
-    @Test
-    void acceptsEqualReadingsOfNumberedSeries() throws Exception {
-        Path file = writeFile("ts,feeder,mw\n" + formatRows("1.5", "%d.5", 3000) + formatRows("2.5", "%d.50", 3000));
-        assertThat(loadIntoNewTable(file).rows()).hasSize(6000);
-        assertThat(LoadedFile.loadWithSeriesColumns(null, List.of(1), file).rows())
-                .hasSize(6000);
-    }
-
-    @Test
-    void acceptsReadingsWhosePrecisionChangesOverTime() throws Exception {
-        Path file = writeFile("ts,meter,kwh\n1,7,0.1\n1,8,0.1\n2,7,0.10\n2,8,0.10\n");
-        assertThat(loadIntoNewTable(file, "--time-column=ts").rows()).hasSize(4);
-    }
-
-    @Test
-    void refusesEqualIdentifiersBesideAnotherSeriesColumn() throws Exception {
-        Path file = writeFile("ts,site,feeder,mw\n1,N,1.1,5\n1,N,1.10,6\n2,N,1.1,7\n2,N,1.10,9");
-        assertThatThrownBy(() -> LoadedFile.loadWithSeriesColumns(null, List.of(1), file))
-                .hasMessageContaining("identifiers could become equal");
-    }
-
-    @Test
-    void refusesEqualIdentifiersAmongManyShortSeries() throws Exception {
-        Path file = writeFile(IntStream.range(0, 40)
-                .mapToObj(index -> index + "," + index + ".5,1\n")
-                .collect(joining("", "ts,feeder,mw\n", "50,1.1,1\n50,1.10,1")));
-        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
-    }
-
-    @Test
-    void refusesEqualIdentifiersBesideTextThatDiffersInEachRow() throws Exception {
-        Path file = writeFile("ts,record,feeder,mw\n1,r1,1.1,5\n1,r2,1.10,6\n2,r3,1.1,7\n2,r4,1.10,9");
-        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("identifiers could become equal");
-    }
-
-    @Test
-    void refusesEqualIdentifiersOfShortSeriesBesideTextThatDiffersInEachRow() throws Exception {
-        Path file =
-                writeFile("ts,feeder,record,mw\n" + formatRows("1.1", "a%d,5", 3000) + formatRows("1.10", "b%d,6", 1));
-        assertThat(loadWithAdvice(file).rows()).hasSize(3001).contains("0|1.1|a0|5", "0|1.10|b0|6");
-    }
-
-    @Test
-    void refusesIdentifierWithFinalZeroWithoutItsEqualNumber() throws Exception {
-        Path file = writeFile("ts,feeder,mw\n" + formatRows("1.10", "%d", 100) + formatRows("1.11", "%d", 100));
-        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("line 2,");
-        assertThat(loadWithAdvice(file).rows()).hasSize(200).contains("0|1.10|0");
-        assertThat(loadIntoNewTable(file, "--column-type=feeder=double precision")
-                        .rows())
-                .contains("0|1.1|0");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "ts,zone,mw\n1,N,0.10\n2,N,0.10\n3,N,0.10\n4,N,0.10",
-                "ts,price,mw\n1,0.10,5\n2,0.10,6\n3,0.10,7\n4,0.10,8",
-                "ts,price,mw\n1,0.10,5\n2,0.10,6\n3,0.10,7\n4,0.10,8\n5,1.00,9",
-                "ts,zone,latitude,mw\n1,N,53.40,5\n1,S,51.50,6\n2,N,53.40,7\n2,S,51.50,9",
-                "ts,zone,price,mw\n1,N,0.10,5\n1,S,0.10,6\n2,N,0.10,7\n2,S,0.10,9"
-            })
-    void acceptsFinalZeroThatIdentifiesNoSeries(String content) throws Exception {
-        assertThat(loadIntoNewTable(writeFile(content)).rows())
-                .hasSize((int) content.lines().count() - 1);
-    }
-
-    @Test
-    void acceptsSparseMetersWithDifferentPrecision() throws Exception {
-        Path file = writeFile(IntStream.range(0, 400)
-                .mapToObj(index -> "%d,M%d,%d.5%s\n".formatted(index / 2, index % 50, index / 2, "0".repeat(index % 2)))
-                .collect(joining("", "ts,meter,kwh\n", "")));
-        assertThat(loadIntoNewTable(file).rows()).hasSize(400);
-    }
-
-    @Test
-    void refusesIntegerIdentifiersInTwoForms() throws Exception {
-        Path file = writeFile("ts,feeder,mw\n" + formatRows("1", "%d", 100) + formatRows("1.0", "%d", 100));
-        assertThatThrownBy(() -> LoadedFile.loadWithSeriesColumns(null, List.of(1), file))
-                .hasMessageContaining("identifiers could become equal");
-        assertThat(loadWithAdvice(file).rows()).hasSize(200).contains("0|1|0", "0|1.0|0");
-    }
-
-    private static String formatRows(String feeder, String readingFormat, int rowCount) {
-        return IntStream.range(0, rowCount)
-                .mapToObj(index -> index + "," + feeder + "," + readingFormat.formatted(index) + "\n")
-                .collect(joining());
     }
 
     private Path writeFile(String content) throws IOException {

@@ -42,7 +42,7 @@ record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
         options.validate();
         Set<String> notices = new LinkedHashSet<>();
         SourceFile file = SourceFile.open(path, options, List.of(), existingSchema, notices::add);
-        TableSchema schema = existingSchema == null ? SchemaInference.inferSchema(file) : existingSchema;
+        TableSchema schema = existingSchema == null ? SchemaInference.inferSchema(file, seriesColumns) : existingSchema;
         LoadedFile result = new LoadedFile(schema, new ArrayList<>(), new ArrayList<>());
         RowEncoder encoder = new RowEncoder(file, schema, seriesColumns);
         ParallelEncoder.encodeFiles("Test", List.of(encoder), (_, rows) -> result.decodeRows(rows.getBytes()));

@@ -75,7 +75,7 @@ public final class UpsertCommand {
                     "there is no unique constraint matching the ON CONFLICT specification; table \"%s\" has %s"
                             .formatted(
                                     tableName,
-                                    schema.hasPrimaryKey() ? TableColumns.formatPrimaryKey(schema) : "no primary key"));
+                                    schema.hasPrimaryKey() ? "the primary key " + schema.listPrimaryKeyNames() : "no primary key"));
         }
         return schema;
     }

@@ -1,5 +1,7 @@
 package io.arimadb.sql.view;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
@@ -57,7 +59,10 @@ public final class Views {
                     .withColumn("version", PgType.INT8, TableDescription::version)
                     .withColumn("block_count", PgType.INT4, TableDescription::blockCount)
                     .withColumn("stored_row_count", PgType.INT8, TableDescription::storedRowCount)
-                    .withColumn("stored_bytes", PgType.INT8, TableDescription::byteCount),
+                    .withColumn("stored_bytes", PgType.INT8, TableDescription::byteCount)
+ .withColumn("series_column", PgType.TEXT, table -> table.schema().hasSeriesColumn() ? table.schema().getSeriesColumn().name() : null)
+ .withColumn("time_resolution", PgType.TEXT, table -> table.schema().hasSeriesColumn() ? requireNonNull(table.schema().primaryKey()).resolution().getSqlName() : null)
+ .withColumn("has_primary_key", PgType.BOOL, table -> table.schema().hasPrimaryKey()),
             scope -> scope.getTables().listTables().stream());
 
     private static final ImmutableMap<String, View<?>> VIEWS_BY_NAME = Maps.uniqueIndex(

@@ -123,14 +123,22 @@ CREATE MACRO postgres_pg_type_is_visible(object_id) AS true;
 CREATE MACRO postgres_pg_function_is_visible(requested) AS
     (SELECT NOT contains(function_name, '.') FROM arimadb_scan('functions') WHERE function_id = requested);
 
--- There are no comments, defaults, indexes, constraints, partitions, publications or locks, and views are not defined in SQL.
+-- The only indexes and constraints are primary keys.
+
+CREATE MACRO postgres_pg_get_indexdef(object_id, requested_number := 0, pretty := false) AS (
+    SELECT if(requested_number > 0, java_quote_identifier(key_columns[requested_number]),
+        'CREATE UNIQUE INDEX ' || java_quote_identifier(key_name) || ' ON public.' || java_quote_identifier(relation_name)
+            || ' USING column_blocks (' || key_list || ')')
+    FROM primary_keys WHERE key_id = object_id);
+CREATE MACRO postgres_pg_get_constraintdef(object_id, pretty := false) AS
+    (SELECT 'PRIMARY KEY (' || key_list || ')' FROM primary_keys WHERE key_id = object_id);
+
+-- There are no comments, defaults, partitions, publications or locks, and views are not defined in SQL.
 
 CREATE MACRO postgres_obj_description(object_id, catalog_name := NULL) AS NULL::VARCHAR;
 CREATE MACRO postgres_shobj_description(object_id, catalog_name) AS NULL::VARCHAR;
 CREATE MACRO postgres_col_description(object_id, column_number) AS NULL::VARCHAR;
 CREATE MACRO postgres_pg_get_expr(tree, object_id, pretty := false) AS NULL::VARCHAR;
-CREATE MACRO postgres_pg_get_indexdef(object_id, column_number := 0, pretty := false) AS NULL::VARCHAR;
-CREATE MACRO postgres_pg_get_constraintdef(object_id, pretty := false) AS NULL::VARCHAR;
 CREATE MACRO postgres_pg_get_viewdef(object_id, pretty := false) AS NULL::VARCHAR;
 CREATE MACRO postgres_pg_get_serial_sequence(table_name, column_name) AS NULL::VARCHAR;
 CREATE MACRO postgres_pg_get_statisticsobjdef_columns(object_id) AS NULL::VARCHAR;

@@ -32,7 +32,13 @@ CREATE VIEW "information_schema.table_privileges" AS
 CREATE VIEW "information_schema.role_table_grants" AS
     FROM "information_schema.table_privileges" WHERE grantee <> 'PUBLIC';
 
-CREATE TABLE "information_schema.table_constraints" (constraint_schema TEXT, constraint_name TEXT, table_catalog TEXT,
-    table_schema TEXT, table_name TEXT, constraint_type TEXT);
-CREATE TABLE "information_schema.key_column_usage" (constraint_schema TEXT, constraint_name TEXT, table_catalog TEXT,
-    table_schema TEXT, table_name TEXT, column_name TEXT, ordinal_position INTEGER);
+CREATE VIEW "information_schema.table_constraints" AS
+    SELECT 'arimadb' AS constraint_catalog, 'public' AS constraint_schema, key_name AS constraint_name, 'arimadb' AS table_catalog,
+        'public' AS table_schema, relation_name AS table_name, 'PRIMARY KEY' AS constraint_type
+    FROM primary_keys;
+
+CREATE VIEW "information_schema.key_column_usage" AS
+    SELECT 'arimadb' AS constraint_catalog, 'public' AS constraint_schema, key_name AS constraint_name, 'arimadb' AS table_catalog,
+        'public' AS table_schema, relation_name AS table_name, unnest(key_columns) AS column_name,
+        generate_subscripts(key_columns, 1)::INTEGER AS ordinal_position
+    FROM primary_keys;

@@ -12,6 +12,13 @@ CREATE VIEW relation_columns AS
         FROM arimadb_scan('relations'))
     JOIN arimadb_scan('types') USING (type_id);
 
+-- A primary key and its index share an oid, which is above those of all tables.
+CREATE VIEW primary_keys AS
+    SELECT relation_id, relation_name, owner_id, (relation_id + 2147483648)::UINTEGER AS key_id, relation_name || '_pkey' AS key_name,
+        key_columns, list_transform(key_columns, lambda key_column: list_position(column_names, key_column)::SMALLINT) AS key_numbers,
+        array_to_string(list_transform(key_columns, lambda key_column: java_quote_identifier(key_column)), ', ') AS key_list
+    FROM arimadb_scan('relations') WHERE len(key_columns) > 0;
+
 -- The grants, with the implicit privileges of the owner and of PUBLIC, whose name is empty.
 CREATE VIEW relation_privileges AS
     SELECT relation_id, relation_name, owner_name, grantee, privilege_type
@@ -44,12 +51,31 @@ CREATE VIEW "pg_catalog.pg_class" AS
     SELECT relation_id AS oid, relation_name AS relname, 2200::UINTEGER AS relnamespace, 0::UINTEGER AS reltype,
         0::UINTEGER AS reloftype, owner_id AS relowner, if(is_view, 0, 2)::UINTEGER AS relam,
         0::UINTEGER AS reltablespace, (relation_bytes // 8192)::INTEGER AS relpages, relation_rows::FLOAT AS reltuples,
-        0::UINTEGER AS reltoastrelid, false AS relhasindex, false AS relisshared, 'p' AS relpersistence,
-        if(is_view, 'v', 'r') AS relkind, len(column_names)::SMALLINT AS relnatts, 0::SMALLINT AS relchecks,
+        0::UINTEGER AS reltoastrelid, len(key_columns) > 0 AS relhasindex, false AS relisshared, 'p' AS relpersistence,
+        relation_kind AS relkind, len(column_names)::SMALLINT AS relnatts, 0::SMALLINT AS relchecks,
         false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
         false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
         acl_items AS relacl, NULL::VARCHAR[] AS reloptions, NULL::VARCHAR AS relpartbound
-    FROM arimadb_scan('relations') LEFT JOIN relation_acls USING (relation_id);
+    FROM (SELECT relation_id, relation_name, owner_id, is_view, relation_bytes, relation_rows, column_names, key_columns,
+                if(is_view, 'v', 'r') AS relation_kind
+            FROM arimadb_scan('relations')
+            UNION ALL SELECT key_id, key_name, owner_id, false, 0, 0, key_columns, [], 'i' FROM primary_keys)
+        LEFT JOIN relation_acls USING (relation_id);
+
+CREATE VIEW "pg_catalog.pg_constraint" AS
+    SELECT key_id AS oid, key_name AS conname, 2200::UINTEGER AS connamespace, 'p' AS contype, false AS condeferrable,
+        false AS condeferred, true AS convalidated, relation_id AS conrelid, 0::UINTEGER AS contypid, key_id AS conindid,
+        0::UINTEGER AS conparentid, 0::UINTEGER AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, key_numbers AS conkey,
+        NULL::SMALLINT[] AS confkey, true AS conislocal, 0 AS coninhcount, true AS connoinherit
+    FROM primary_keys;
+
+CREATE VIEW "pg_catalog.pg_index" AS
+    SELECT key_id AS indexrelid, relation_id AS indrelid, len(key_numbers)::SMALLINT AS indnatts,
+        len(key_numbers)::SMALLINT AS indnkeyatts, true AS indisunique, true AS indisprimary, false AS indisclustered,
+        true AS indisvalid, false AS indisreplident, key_numbers AS indkey,
+        list_transform(key_numbers, lambda key_number: 0::SMALLINT) AS indoption, NULL::VARCHAR AS indexprs,
+        NULL::VARCHAR AS indpred, list_transform(key_numbers, lambda key_number: 0::UINTEGER) AS indclass, false AS indnullsnotdistinct
+    FROM primary_keys;
 
 CREATE VIEW "pg_catalog.pg_attribute" AS
     SELECT relation_id AS attrelid, column_name AS attname, type_id AS atttypid, -1 AS attstattarget,
@@ -116,7 +142,7 @@ CREATE VIEW "pg_catalog.pg_cursors" AS
 
 CREATE VIEW "pg_catalog.pg_tables" AS
     SELECT 'public' AS schemaname, relation_name AS tablename, owner_name AS tableowner, NULL::VARCHAR AS tablespace,
-        false AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
+        len(key_columns) > 0 AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
     FROM arimadb_scan('relations') WHERE NOT is_view;
 
 CREATE VIEW "pg_catalog.pg_views" AS
@@ -130,18 +156,11 @@ CREATE VIEW "pg_catalog.pg_am" AS SELECT 2::UINTEGER AS oid, 'column_blocks' AS 
 CREATE TABLE "pg_catalog.pg_attrdef" (oid UINTEGER, adrelid UINTEGER, adnum SMALLINT, adbin TEXT);
 CREATE TABLE "pg_catalog.pg_auth_members" (roleid UINTEGER, member UINTEGER, grantor UINTEGER, admin_option BOOL);
 CREATE TABLE "pg_catalog.pg_collation" (oid UINTEGER, collname TEXT, collnamespace UINTEGER);
-CREATE TABLE "pg_catalog.pg_constraint" (oid UINTEGER, conname TEXT, connamespace UINTEGER, contype TEXT,
-    condeferrable BOOL, condeferred BOOL, convalidated BOOL, conrelid UINTEGER, contypid UINTEGER, conindid UINTEGER,
-    conparentid UINTEGER, confrelid UINTEGER, confupdtype TEXT, confdeltype TEXT, conkey SMALLINT[], confkey SMALLINT[],
-    conislocal BOOL, coninhcount INTEGER, connoinherit BOOL);
 CREATE TABLE "pg_catalog.pg_depend" (classid UINTEGER, objid UINTEGER, objsubid INTEGER, refclassid UINTEGER,
     refobjid UINTEGER, refobjsubid INTEGER, deptype TEXT);
 CREATE TABLE "pg_catalog.pg_description" (objoid UINTEGER, classoid UINTEGER, objsubid INTEGER, description TEXT);
 CREATE TABLE "pg_catalog.pg_enum" (oid UINTEGER, enumtypid UINTEGER, enumsortorder FLOAT, enumlabel TEXT);
 CREATE TABLE "pg_catalog.pg_extension" (oid UINTEGER, extname TEXT, extnamespace UINTEGER, extversion TEXT);
-CREATE TABLE "pg_catalog.pg_index" (indexrelid UINTEGER, indrelid UINTEGER, indnatts SMALLINT, indnkeyatts SMALLINT,
-    indisunique BOOL, indisprimary BOOL, indisclustered BOOL, indisvalid BOOL, indkey SMALLINT[], indoption SMALLINT[],
-    indexprs TEXT, indpred TEXT, indclass UINTEGER[], indnullsnotdistinct BOOL);
 CREATE TABLE "pg_catalog.pg_inherits" (inhrelid UINTEGER, inhparent UINTEGER, inhseqno INTEGER, inhdetachpending BOOL);
 CREATE TABLE "pg_catalog.pg_opclass" (oid UINTEGER, opcname TEXT, opcdefault BOOL);
 CREATE TABLE "pg_catalog.pg_policy" (oid UINTEGER, polname TEXT, polrelid UINTEGER, polcmd TEXT, polpermissive BOOL,

@@ -38,7 +38,7 @@ class ConcurrentLoadTest {
 
         Programs.Result result = loadFile(
                 table + " --" + option,
-                "DELETE FROM",
+                option.equals("replace") ? "FROM STDIN" : "DELETE FROM",
                 false,
                 () -> Files.setLastModifiedTime(writeFile("ts,a,b\n2,10,20\n3,10,20\n"), time));
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A replacing load neither merges two series nor mixes two intervals. */
+/** A replacing load merges no two series, and without a primary key it mixes no two intervals. */
 @Tag("process")
 class ReplacedSeriesTest {
     private final ProcessCluster cluster = ProcessCluster.getShared();
@@ -27,21 +27,28 @@ class ReplacedSeriesTest {
     Path directory;
 
     @Test
-    void refusesIdentifierWithFinalZeroUnlessItIsText() throws Exception {
-        Path first = writeFile(formatRows("1.1", 0, 1, 10));
-        Path second = writeFile(formatRows("1.10", 0, 1, 10));
-        assertThat(replaceRows("dotted_text", second).stderr()).contains("line 2", "--column-type feeder=text");
-        replaceRows("dotted_text --column-type feeder=text", second).checkSuccess();
-        replaceRows("dotted_text", first).checkSuccess();
-        assertThat(countRows("dotted_text")).isEqualTo(20);
+    void seriesColumnBecomesTheKeyThatReplaceUpdates() throws Exception {
+        Path first = writeFile(formatRows("1.1", 0, 1, 10) + formatRows("1.10", 0, 1, 10));
+        assertThat(replaceRows("keyed", first).checkSuccess()).contains("\"feeder\" text", "PRIMARY KEY (\"feeder\", \"ts\")");
+        Path corrections = writeFile("2,1.10,7\n8,1.10,7\n10,1.10,7\n");
 
-        replaceRows("dotted_float", first).checkSuccess();
-        assertThat(replaceRows("dotted_float", second).stderr()).contains("identifiers could become equal");
+        assertThat(appendRows("keyed", corrections).stderr()).contains("(feeder, ts)=(1.10, 2)", "--replace");
+        appendRows("keyed --replace", corrections).checkSuccess();
+        assertThat(countRows("keyed")).isEqualTo(21);
+        assertThat(countRows("keyed WHERE mw = 7 AND feeder = '1.10'")).isEqualTo(3);
+
+        assertThat(appendRows("keyed --replace-range", corrections).checkSuccess()).contains("Deleted 9 rows");
+        assertThat(countRows("keyed WHERE feeder = '1.1'")).isEqualTo(10);
+        assertThat(appendRows("keyed --series-columns mw", corrections).stderr()).contains("primary key");
+    }
+
+    @Test
+    void refusesFinalZeroInFloatingPointSeriesColumn() throws Exception {
+        appendRows("dotted_float", writeFile(formatRows("1.1", 0, 1, 10))).checkSuccess();
+
+        assertThat(replaceRows("dotted_float", writeFile(formatRows("1.10", 0, 1, 10))).stderr()).contains("identifiers could become equal");
         replaceRows("dotted_float", writeFile(formatRows("2.0", 0, 1, 10))).checkSuccess();
         assertThat(countRows("dotted_float")).isEqualTo(20);
-        assertThat(replaceRows("dotted_float --column-type feeder=float8", second)
-                        .checkSuccess())
-                .contains("Deleted 10 rows");
     }
 
     @Test
@@ -55,25 +62,6 @@ class ReplacedSeriesTest {
         assertThat(replaceRows("dotted_append --column-type feeder=float8", other)
                         .checkSuccess())
                 .contains("Deleted 3 rows");
-    }
-
-    @Test
-    void refusesEqualIdentifiersBeyondTheSample() throws Exception {
-        Path file = writeFile(formatRows("1.1", 0, 1, 2000) + formatRows("1.10", 0, 1, 2000));
-        assertThat(Arimadb.runCommand(cluster.getClientEnvironment(), "load --table dotted_grouped", file)
-                        .stderr())
-                .contains("identifiers could become equal");
-    }
-
-    @Test
-    void refusesEqualIdentifiersInTwoFiles() throws Exception {
-        assertThat(Arimadb.runCommand(
-                                cluster.getClientEnvironment(),
-                                "load --table dotted_files",
-                                writeFile(formatRows("1.1", 0, 1, 10)),
-                                writeFile(formatRows("1.10", 0, 1, 10)))
-                        .stderr())
-                .contains("identifiers could become equal");
     }
 
     @ParameterizedTest
@@ -92,8 +80,7 @@ class ReplacedSeriesTest {
 
     @Test
     void scatteredCorrectionsNeedReplaceTimes() throws Exception {
-        replaceRows("scattered", writeFile(formatRows("a", 0, 1, 500) + formatRows("b", 0, 1, 500)))
-                .checkSuccess();
+        appendRows("scattered", writeFile(formatRows("a", 0, 1, 500) + formatRows("b", 0, 1, 500))).checkSuccess();
         Path corrections = writeFile("10,a,7\n110,a,7\n215,a,7\n480,a,7\n");
         assertThat(replaceRows("scattered", corrections).stderr()).contains("--replace-times");
         assertThat(replaceRows("scattered --replace-times", corrections, writeFile(formatRows("a", 500, 1, 100)))
@@ -104,7 +91,7 @@ class ReplacedSeriesTest {
 
     @Test
     void refusesFewHourlyRowsInsideQuarterHourlyFile() throws Exception {
-        replaceRows("mixed_inside", writeFile(formatRows("a", 0, 15, 96))).checkSuccess();
+        appendRows("mixed_inside", writeFile(formatRows("a", 0, 15, 96))).checkSuccess();
         Path file = writeFile(formatRows("a", 0, 15, 40) + formatRows("a", 600, 60, 4) + formatRows("a", 840, 15, 40));
         assertThat(replaceRows("mixed_inside", file).stderr()).contains("at 615", "--replace-range");
         assertThat(countRows("mixed_inside")).isEqualTo(96);
@@ -138,7 +125,7 @@ class ReplacedSeriesTest {
     })
     void refusesLongerIntervalBesideMoreRowsOfShorterOne(
             String table, String otherFeeder, int coarseCount, boolean hasTwoFiles) throws Exception {
-        replaceRows(table, writeFile(formatRows("a", 0, 15, 48))).checkSuccess();
+        appendRows(table, writeFile(formatRows("a", 0, 15, 48))).checkSuccess();
         String coarseRows = formatRows("a", 0, 60, coarseCount);
         String fineRows = formatRows(otherFeeder, otherFeeder.equals("a") ? 9000 : 0, 15, 100);
         Path[] files = hasTwoFiles
@@ -168,6 +155,10 @@ class ReplacedSeriesTest {
                 cluster.getClientEnvironment(),
                 "load --replace --series-columns feeder --table " + tableAndOptions,
                 (Object[]) files);
+    }
+
+    private Programs.Result appendRows(String tableAndOptions, Path file) throws IOException {
+        return Arimadb.runCommand(cluster.getClientEnvironment(), "load --table " + tableAndOptions, file);
     }
 
     private long countRows(String table) throws SQLException {

@@ -36,13 +36,14 @@ class CatalogClientsTest {
         connection = cluster.connect();
         try (var statement = connection.createStatement()) {
             statement.execute("CREATE TABLE listed_load (ts timestamptz, \"Load MW\" double precision, note text)");
+ statement.execute("CREATE TABLE keyed_load (ts date, mw real, \"Meter\" text, PRIMARY KEY (\"Meter\", ts))");
         }
     }
 
     @AfterAll
     static void dropTable() throws SQLException {
         try (var statement = connection.createStatement()) {
-            statement.execute("DROP TABLE IF EXISTS listed_load, pandas_load");
+            statement.execute("DROP TABLE IF EXISTS listed_load, keyed_load, pandas_load");
         }
         connection.close();
     }
@@ -54,6 +55,8 @@ class CatalogClientsTest {
             \\dt+ listed*;      public|listed_load|table|arimadb|permanent|column_blocks|0 bytes
             \\d listed_load;    ts|timestamp with time zone||not null
             \\d+ listed_load;   Load MW|double precision||||plain
+            \\d keyed_load;     ts|date||not null
+            \\di;               public|keyed_load_pkey|index|arimadb|keyed_load
             \\dp listed_load;   public|listed_load|table
             \\dv;               public|arima_fits|view|arimadb
             \\d arima_fits;     ar_params|double precision[]
@@ -96,7 +99,9 @@ class CatalogClientsTest {
         assertThat(readRows(metadata.getProcedures(null, null, "%"))).isEmpty();
         assertThat(readRows(metadata.getPrimaryKeys(null, "public", "listed_load")))
                 .isEmpty();
-        assertThat(readRows(metadata.getImportedKeys(null, "public", "listed_load")))
+        assertThat(readRows(metadata.getPrimaryKeys(null, "public", "keyed_load"), "KEY_SEQ", "COLUMN_NAME", "PK_NAME")).containsExactlyInAnyOrder("1|Meter|keyed_load_pkey", "2|ts|keyed_load_pkey");
+ assertThat(readRows(metadata.getIndexInfo(null, "public", "keyed_load", true, true), "COLUMN_NAME")).containsExactly("Meter", "ts");
+ assertThat(readRows(metadata.getImportedKeys(null, "public", "listed_load")))
                 .isEmpty();
         assertThat(readRows(metadata.getIndexInfo(null, "public", "listed_load", false, true)))
                 .isEmpty();

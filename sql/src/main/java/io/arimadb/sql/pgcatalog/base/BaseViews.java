@@ -59,7 +59,8 @@ public final class BaseViews {
                             PgType.OID_ARRAY,
                             relation -> Lists.transform(
                                     relation.columns(), column -> column.type().getOid()))
-                    .withColumn("not_null_columns", PgType.TEXT_ARRAY, Relation::notNullColumns),
+                    .withColumn("not_null_columns", PgType.TEXT_ARRAY, Relation::notNullColumns)
+.withColumn("key_columns", PgType.TEXT_ARRAY, Relation::keyColumns),
             scope -> Stream.concat(
                     scope.getTables().listTables().stream().map(BaseViews::describeTable),
                     Views.getViews().stream().map(BaseViews::describeView)));
@@ -187,7 +188,7 @@ public final class BaseViews {
             long rowCount,
             long byteCount,
             List<ResultColumn> columns,
-            List<String> notNullColumns) {}
+            List<String> notNullColumns, List<String> keyColumns) {}
 
     private record TableGrant(String tableName, Grant grant) {}
 
@@ -220,8 +221,8 @@ public final class BaseViews {
                 table.storedRowCount(),
                 table.byteCount(),
                 TableColumns.getResultColumns(schema),
-                notNullColumns);
-    }
+                notNullColumns, schema.listPrimaryKeyNames());
+ }
 
     private static Relation describeView(View<?> view) {
         int index = List.copyOf(Views.getViews()).indexOf(view);
@@ -231,8 +232,7 @@ public final class BaseViews {
                 User.FIRST_ADMINISTRATOR,
                 0,
                 0,
-                view.rowType().getColumns(),
-                List.of());
+                view.rowType().getColumns(), List.of(), List.of());
     }
 
     private static long getUserOid(String name) {

@@ -30,13 +30,6 @@ public final class TableColumns {
         return isHidden ? columns.subList(0, keyIndex) : columns;
     }
 
-    /** Returns the constraint of a table that has a primary key, as CREATE TABLE declares it. */
-    public static String formatPrimaryKey(TableSchema schema) {
-        return schema.getKeyColumnIndexes().stream()
-                .map(index -> schema.columns().get(index).name())
-                .collect(Collectors.joining(", ", "PRIMARY KEY (", ")"));
-    }
-
     public static List<ResultColumn> getResultColumns(TableSchema schema) {
         return getVisibleColumns(schema).stream()
                 .map(column -> new ResultColumn(
