@@ -50,6 +50,12 @@ public final class SeriesDictionary {
         return findEncodedId(encodeId(id));
     }
 
+    /** As {@link #findOrdinal}. Rows often come in the order of the first load, and {@code likelyOrdinal} then saves the cache misses. */
+    public int findOrdinal(Object id, int likelyOrdinal) {
+        byte[] encodedId = encodeId(id);
+        return likelyOrdinal < size() && findSegment(likelyOrdinal).hasId(likelyOrdinal, encodedId) ? likelyOrdinal : findEncodedId(encodedId);
+    }
+
     /** As {@link #findOrdinal}, for the result of {@link #encodeId}. */
     public int findEncodedId(byte[] id) {
         int hash = HASH.hashBytes(id).asInt();
@@ -169,11 +175,15 @@ public final class SeriesDictionary {
             return Arrays.copyOfRange(bytes, offsets[ordinal - firstOrdinal], offsets[ordinal - firstOrdinal + 1]);
         }
 
+        boolean hasId(int ordinal, byte[] id) {
+            return Arrays.equals(bytes, offsets[ordinal - firstOrdinal], offsets[ordinal - firstOrdinal + 1], id, 0, id.length);
+        }
+
         int findOrdinal(byte[] id, int hash) {
             for (int slot = hash & (slots.length - 1); slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
-                int index = slots[slot] - 1;
-                if (Arrays.equals(bytes, offsets[index], offsets[index + 1], id, 0, id.length)) {
-                    return firstOrdinal + index;
+                int ordinal = firstOrdinal + slots[slot] - 1;
+                if (hasId(ordinal, id)) {
+                    return ordinal;
                 }
             }
             return NOT_FOUND;

@@ -141,7 +141,8 @@ public final class CheckCommand implements Callable<Integer> {
         // Reports a wrong address or password at once, where the workload would retry.
         connection.connect().close();
         try (Workload workload = new Workload(connection.getEndpoint(), options)) {
-            System.out.println(Instant.now() + " tables loaded; clients started");
+            workload.addKeyedTable();
+ System.out.println(Instant.now() + " tables loaded; clients started");
             workload.runClients();
             System.out.println(Instant.now() + " clients stopped; checking");
             if (!workload.waitForClustering()) {

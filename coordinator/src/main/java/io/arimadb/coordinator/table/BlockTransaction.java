@@ -118,7 +118,7 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public void append(String tableName, RowBatch rows) {
-        // The threads of a COPY compute keys at the same time.
+        
         appendStoredRows(tableName, createEncoder(tableName, Privilege.INSERT).encodeRows(rows));
     }
 

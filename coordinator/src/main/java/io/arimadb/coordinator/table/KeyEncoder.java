@@ -77,7 +77,7 @@ record KeyEncoder(TableSnapshot table, Function<List<byte[]>, SeriesDictionary> 
                 continue;
             }
             Object id = requireNonNull(keyColumns.getValue(0, index));
-            ordinals[index] = series.findOrdinal(id);
+            ordinals[index] = series.findOrdinal(id, index == 0 ? 0 : ordinals[index - 1] + 1);
             if (ordinals[index] == SeriesDictionary.NOT_FOUND) {
                 missingIds.add(id);
             }

@@ -170,11 +170,16 @@ public final class RowAssembler {
     }
 
     private void appendNullToColumn(int columnIndex) {
+        checkNullable(columnIndex);
+        vectors[columnIndex].appendNull();
+    }
+
+    /** Throws {@code NOT_NULL_VIOLATION} unless the table's column at {@code columnIndex} accepts NULL. */
+    public void checkNullable(int columnIndex) {
         Column column = schema.columns().get(columnIndex);
         if (column.notNull() || columnIndex == schema.timeColumnIndex()) {
             throw createNullError(column.name());
         }
-        vectors[columnIndex].appendNull();
     }
 
     private static ArimadbException addColumnName(ArimadbException cause, Column column) {

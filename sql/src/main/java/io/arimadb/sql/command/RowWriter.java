@@ -1,5 +1,12 @@
 package io.arimadb.sql.command;
 
+import com.google.common.collect.Streams;
+import java.util.Optional;
+import io.arimadb.common.Blocking;
+import io.arimadb.expression.type.ColumnTypes;
+import java.util.Iterator;
+import io.arimadb.storage.TableSchema;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.copy.RowAssembler;
@@ -17,12 +24,14 @@ final class RowWriter {
     /** A batch is outside the memory budget until it is appended, so its size must not depend on the width of a row. */
     private static final int BATCH_BYTES = 64 << 10;
 
-    private final RowAssembler assembler;
+    private final ColumnSelection selection;
+ private final RowAssembler assembler;
     private final Consumer<RowBatch> consumer;
 
     RowWriter(ColumnSelection selection, ZoneId timeZone, Consumer<RowBatch> consumer) {
         assembler = new RowAssembler(selection, timeZone);
-        this.consumer = consumer;
+        this.selection = selection;
+ this.consumer = consumer;
     }
 
     void appendValue(int fieldIndex, @Nullable Object value, PgType type) {
@@ -44,6 +53,10 @@ final class RowWriter {
     /** Writes all rows of {@code cursor}, which have {@code columns}, and returns their count. */
     @CanIgnoreReturnValue
     long writeRows(List<ResultColumn> columns, RowCursor cursor) {
+        Optional<Iterator<RowBatch>> batches = needsNoConversion(columns) ? cursor.findBatches() : Optional.empty();
+        if (batches.isPresent()) {
+            return Streams.stream(batches.get()).mapToLong(this::writeBatch).sum();
+        }
         long rowCount = 0;
         for (; cursor.next(); rowCount++) {
             for (int index = 0; index < columns.size(); index++) {
@@ -53,5 +66,25 @@ final class RowWriter {
         }
         flushRows();
         return rowCount;
+    }
+
+    /** A cast to numeric can round a double. */
+    private boolean needsNoConversion(List<ResultColumn> columns) {
+        return columns.size() == selection.schema().columns().size()
+                && Streams.zip(columns.stream(), selection.getColumns().stream(), (source, target) -> source.kind() == ResultColumn.Kind.PLAIN && !target.declaredNumeric() && source.type() == ColumnTypes.toPgType(target.type()))
+                        .allMatch(Boolean::booleanValue);
+    }
+
+    private int writeBatch(RowBatch fields) {
+        Blocking.checkInterrupted();
+        TableSchema schema = selection.schema();
+        RowBatch rows = fields.selectColumns(schema.listColumnIndexes().stream().map(selection.columnIndexes()::indexOf).toList());
+        for (int index = 0; index < rows.getColumnCount(); index++) {
+            if (!rows.getColumn(index).getNulls(0, rows.getRowCount()).isEmpty()) {
+                assembler.checkNullable(index);
+            }
+        }
+        consumer.accept(rows);
+        return rows.getRowCount();
     }
 }

@@ -1,5 +1,8 @@
 package io.arimadb.sql.engine;
 
+import io.arimadb.storage.RowBatch;
+import java.util.Iterator;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
@@ -230,6 +233,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
         @Override
         public @Nullable Object getValue(int columnIndex) {
             return rows.getValue(columnIndex);
+        }
+
+        @Override
+        public Optional<Iterator<RowBatch>> findBatches() {
+            return rows.findBatches();
         }
 
         @Override

@@ -1,5 +1,9 @@
 package io.arimadb.sql.query;
 
+import java.util.Optional;
+import io.arimadb.storage.RowBatch;
+import java.util.Iterator;
+
 import io.arimadb.expression.type.PgType;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +16,11 @@ public interface RowCursor extends AutoCloseable {
     /** Returns a value of the current row, of the Java class that its column's type names. Indexes start at 0. */
     @Nullable
     Object getValue(int columnIndex);
+
+    /** Returns all rows as batches, instead of {@link #next}, if they are unchanged columns of a table. */
+    default Optional<Iterator<RowBatch>> findBatches() {
+        return Optional.empty();
+    }
 
     /** Returns the real types of the query's time columns that were prepared as text. */
     default Set<PgType> getTimeTypes() {

@@ -1,5 +1,7 @@
 package io.arimadb.testing.history;
 
+import java.util.Map;
+
 import java.util.List;
 import java.util.Set;
 
@@ -30,6 +32,33 @@ sealed interface Event {
     /** The row ids that {@code SELECT} returned with {@code condition}, and those that {@code DELETE} then removed. */
     record Deletion(String table, String condition, Set<Long> selectedIds, Set<Long> removedIds, long reportedCount)
             implements Event {}
+
+    /**
+     * A statement on the table of {@link KeyedWorkload}, which appends {@code id} to the rows that it writes.
+     *
+     * @param interval spans the whole transaction
+     * @param rowCount the count of the statement's tag, {@link #DUPLICATE_KEY} after that error, or 0 after another one
+     */
+    record KeyedWrite(String table, Interval interval, int id, Kind kind, Set<RowKey> keys, Outcome outcome, long rowCount) implements Event {
+        static final long DUPLICATE_KEY = -1;
+
+        enum Kind {
+            INSERT,
+            DO_NOTHING,
+            UPSERT,
+            UPDATE
+        }
+
+        @Override
+        public String toString() {
+            return "%s %d of %d keys on %s, %s during %s".formatted(kind, id, keys.size(), table, outcome, interval);
+        }
+    }
+
+    /** A read of all rows of the table of {@link KeyedWorkload}, each with the ids of its writes in their order. */
+    record KeyedScan(String table, Interval interval, List<Map.Entry<RowKey, List<Integer>>> rows) implements Event {}
+
+    record RowKey(int meter, long time) {}
 
     /** Not a request: a node's disk was full during {@code interval}. */
     record FullDisk(Interval interval) implements Event {

@@ -21,12 +21,12 @@ public final class History {
 
     /** Returns one line with the number of operations of each kind. */
     public String summarizeOperations() {
-        return "writes %s, drops %d, scans %d, compared deletions %d, searches %d, polls %d, errors by SQLSTATE %s"
+        return "writes %s, keyed writes %s, drops %d, scans %d, compared deletions %d, searches %d, polls %d, errors by SQLSTATE %s"
                 .formatted(
                         countEvents(
                                 Event.Write.class,
                                 write -> Ascii.toLowerCase(write.outcome().name())),
-                        getEvents(Event.Drop.class).size(),
+                        countEvents(Event.KeyedWrite.class, write -> Ascii.toLowerCase(write.outcome().name())), getEvents(Event.Drop.class).size(),
                         getEvents(Event.Scan.class).size(),
                         getEvents(Event.Deletion.class).size(),
                         getEvents(Event.Submission.class).size(),

@@ -1,5 +1,7 @@
 package io.arimadb.testing.history;
 
+import org.jspecify.annotations.Nullable;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.arimadb.cli.client.Endpoint;
@@ -28,7 +30,8 @@ public final class Workload implements AutoCloseable {
     /** The checker repeats each search twice, so the interval grows, and a long run has a few dozen. */
     private static final double GAP_SEARCH_INTERVAL_GROWTH = 1.15;
 
-    private static final int GAPPED_ROW_COUNT = 4000;
+    private static final int KEYED_CLIENT_COUNT = 2;
+ private static final int GAPPED_ROW_COUNT = 4000;
 
     private final Endpoint endpoint;
     private final WorkloadOptions options;
@@ -36,6 +39,8 @@ public final class Workload implements AutoCloseable {
     private final SplittableRandom overlapRandom;
     private final SplittableRandom gapRandom;
     private final WorkloadTable gappedTable;
+ private final SplittableRandom keyedSeeds;
+ private @Nullable KeyedWorkload keyedWorkload;
     private final TableNames names = new TableNames();
     private final Queue<Event> events = new ConcurrentLinkedQueue<>();
     private final List<WorkloadTable> tables = new CopyOnWriteArrayList<>();
@@ -53,11 +58,17 @@ public final class Workload implements AutoCloseable {
                 tables.add(createShuffledTable(client, getRowCount(index)));
             }
         }
-        gapRandom = new SplittableRandom(Long.reverse(options.seed()) + 1);
+        keyedSeeds = new SplittableRandom(Long.reverse(options.seed()) + 2);
+ gapRandom = new SplittableRandom(Long.reverse(options.seed()) + 1);
         try (WorkloadClient client = new WorkloadClient(endpoint, events::add, gapRandom.split())) {
             gappedTable = createShuffledTable(client, GAPPED_ROW_COUNT);
             client.commitGapsWithRetries(gappedTable);
         }
+    }
+
+    /** Adds a table with a primary key and its clients, which releases up to 0.5.2 do not support. */
+    public void addKeyedTable() {
+        keyedWorkload = new KeyedWorkload(endpoint, names, events::add);
     }
 
     private WorkloadTable createShuffledTable(WorkloadClient client, int rowCount) {
@@ -89,7 +100,11 @@ public final class Workload implements AutoCloseable {
         }));
         clients.add(() -> runOverlappingWrites(condition));
         clients.add(() -> runSearchesWithGaps(condition));
-        Concurrently.applyToEach(clients, clients.size(), Runnable::run);
+        KeyedWorkload keyed = keyedWorkload;
+ if (keyed != null) {
+ Stream.generate(keyedSeeds::split).limit(KEYED_CLIENT_COUNT).forEach(random -> clients.add(() -> keyed.runClient(condition, random)));
+ }
+ Concurrently.applyToEach(clients, clients.size(), Runnable::run);
     }
 
     private void runOverlappingWrites(BooleanSupplier condition) {
@@ -147,7 +162,8 @@ public final class Workload implements AutoCloseable {
                                     .distinct()
                                     .toList(),
                     client::scanTableWithRetries);
-            List<Event.Submission> allSearches = ImmutableList.copyOf(Iterables.concat(searches, gapSearches));
+            runUntilTimeout(Stream.ofNullable(keyedWorkload).toList(), KeyedWorkload::finishHistory);
+ List<Event.Submission> allSearches = ImmutableList.copyOf(Iterables.concat(searches, gapSearches));
             runUntilTimeout(allSearches, client::readFinalState);
             client.listFits(allSearches);
         }

@@ -54,3 +54,6 @@ DELETE FROM written;
 INSERT INTO written VALUES ('a', '2024-03-01', 1);
 TRUNCATE written;
 INSERT INTO written VALUES ('a', '2024-03-01', 1);
+INSERT INTO fixes VALUES (NULL, '2024-01-01', 1);
+INSERT INTO written (kwh, note, ts, meter) SELECT kwh, id, ts, id FROM fixes WHERE kwh < 2;
+INSERT INTO written (kwh, note, ts, meter) SELECT kwh, id, ts, id FROM fixes WHERE kwh > 2 ON CONFLICT DO NOTHING;

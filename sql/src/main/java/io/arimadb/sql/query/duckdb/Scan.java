@@ -56,8 +56,12 @@ public abstract class Scan {
             }
 
             @Override
-            public void close() {
-                Scan.this.close();
+            public Optional<Iterator<RowBatch>> findBatches() {
+                return Scan.this.findBatches();
+            }
+
+            @Override
+            public void close() { Scan.this.close();
             }
         };
     }
