@@ -54,7 +54,16 @@ An upsert of one day of 1e5 meters changes 1e5 separate runs of keys, and a comm
 | Replace whole blocks | Conflicts with a running compaction |
 | **A wide tombstone, and a new block of the rows that it must keep** | Chosen. Readers and the catalog are unchanged, and the worker's merge call writes the block. Clustering would have rewritten these ranges anyway |
 
-The price is a coarser conflict: a concurrent write anywhere in a rewritten range fails the statement, which the server then repeats.
+The first version rewrote from 2,048 runs on. That was wrong for the main case: a range that spans several series covers their future times
+too, so a correction of yesterday could never commit while today's readings arrived. Even exact tombstones conflicted, because the change
+log merges 1e5 runs into 1,024 such ranges. Two changes fixed it:
+
+- Each entry of the change log has the range of its times, and a conflict needs an overlap in both keys and times.
+- A table of many series takes exact tombstones up to 262,144, packed into one statement of about 7 bytes a range instead of 47, and clustering
+  rewrites them later. Only beyond that does the statement rewrite, and accept the coarser conflict.
+
+Giving the wide tombstone the commit order of its snapshot would also have spared later rows, but a concurrent compaction could then
+carry the deleted rows past it.
 
 ## The loader
 

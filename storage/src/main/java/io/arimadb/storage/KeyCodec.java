@@ -132,10 +132,15 @@ public record KeyCodec(long timeStep, int offsetBitCount, int ordinalBitCount) {
 
     /** Returns a range that contains the time of every key in {@code keys}. It is the smallest one within one series. */
     public TimeRange decodeRange(KeyRange keys) {
-        return keys.firstKey() >> offsetBitCount == keys.lastKey() >> offsetBitCount
+        return !crossesSeries(keys.firstKey(), keys.lastKey())
                 ? new TimeRange(decodeTime(keys.firstKey()), decodeTime(keys.lastKey()))
                 : new TimeRange(
                         decodeTime(keys.firstKey() & ~getOffsetMask()), decodeTime(keys.lastKey() | getOffsetMask()));
+    }
+
+    /** Returns whether the keys between two keys belong to several series. */
+    public boolean crossesSeries(long firstKey, long lastKey) {
+        return isPacked() && firstKey >> offsetBitCount != lastKey >> offsetBitCount;
     }
 
     /** Returns the times of {@code keys}, which are those of a block. */

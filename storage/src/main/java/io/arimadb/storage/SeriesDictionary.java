@@ -53,7 +53,9 @@ public final class SeriesDictionary {
     /** As {@link #findOrdinal}. Rows often come in the order of the first load, and {@code likelyOrdinal} then saves the cache misses. */
     public int findOrdinal(Object id, int likelyOrdinal) {
         byte[] encodedId = encodeId(id);
-        return likelyOrdinal < size() && findSegment(likelyOrdinal).hasId(likelyOrdinal, encodedId) ? likelyOrdinal : findEncodedId(encodedId);
+        return likelyOrdinal < size() && findSegment(likelyOrdinal).hasId(likelyOrdinal, encodedId)
+                ? likelyOrdinal
+                : findEncodedId(encodedId);
     }
 
     /** As {@link #findOrdinal}, for the result of {@link #encodeId}. */
@@ -176,7 +178,8 @@ public final class SeriesDictionary {
         }
 
         boolean hasId(int ordinal, byte[] id) {
-            return Arrays.equals(bytes, offsets[ordinal - firstOrdinal], offsets[ordinal - firstOrdinal + 1], id, 0, id.length);
+            return Arrays.equals(
+                    bytes, offsets[ordinal - firstOrdinal], offsets[ordinal - firstOrdinal + 1], id, 0, id.length);
         }
 
         int findOrdinal(byte[] id, int hash) {

@@ -84,7 +84,11 @@ public record TableSchema(
 
     /** Returns the names of the columns of the primary key; empty if there is none. */
     public List<String> listPrimaryKeyNames() {
-        return hasPrimaryKey() ? getKeyColumnIndexes().stream().map(index -> columns.get(index).name()).toList() : List.of();
+        return hasPrimaryKey()
+                ? getKeyColumnIndexes().stream()
+                        .map(index -> columns.get(index).name())
+                        .toList()
+                : List.of();
     }
 
     /** Returns the index of the series column if there is one, and then that of the time column. */

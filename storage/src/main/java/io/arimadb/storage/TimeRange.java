@@ -13,6 +13,15 @@ public record TimeRange(long firstTime, long lastTime) {
         checkArgument(firstTime <= lastTime, "firstTime %s exceeds lastTime %s", firstTime, lastTime);
     }
 
+    public boolean overlaps(TimeRange other) {
+        return firstTime <= other.lastTime && other.firstTime <= lastTime;
+    }
+
+    /** Returns the smallest range that encloses this range and {@code other}. */
+    public TimeRange span(TimeRange other) {
+        return new TimeRange(Math.min(firstTime, other.firstTime), Math.max(lastTime, other.lastTime));
+    }
+
     public TimeRange withLastTime(long value) {
         return new TimeRange(firstTime, value);
     }

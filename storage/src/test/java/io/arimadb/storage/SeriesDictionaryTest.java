@@ -29,7 +29,7 @@ class SeriesDictionaryTest {
         int ordinal = 0;
         for (String id : expectedIds) {
             assertThat(series.findOrdinal(id)).isEqualTo(ordinal);
- assertThat(series.findOrdinal(id, ordinal + random.nextInt(2))).isEqualTo(ordinal);
+            assertThat(series.findOrdinal(id, ordinal + random.nextInt(2))).isEqualTo(ordinal);
             assertThat(series.getId(ordinal++, ColumnType.TEXT)).isEqualTo(id);
         }
         assertThat(series.findOrdinal("")).isEqualTo(SeriesDictionary.NOT_FOUND);

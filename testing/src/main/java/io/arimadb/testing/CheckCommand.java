@@ -142,7 +142,7 @@ public final class CheckCommand implements Callable<Integer> {
         connection.connect().close();
         try (Workload workload = new Workload(connection.getEndpoint(), options)) {
             workload.addKeyedTable();
- System.out.println(Instant.now() + " tables loaded; clients started");
+            System.out.println(Instant.now() + " tables loaded; clients started");
             workload.runClients();
             System.out.println(Instant.now() + " clients stopped; checking");
             if (!workload.waitForClustering()) {

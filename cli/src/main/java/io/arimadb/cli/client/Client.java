@@ -1,19 +1,17 @@
 package io.arimadb.cli.client;
 
-import org.jspecify.annotations.Nullable;
-import io.arimadb.storage.TimeResolution;
-import io.arimadb.storage.PrimaryKey;
-import com.google.common.base.Ascii;
-
 import static io.arimadb.expression.token.SqlQuoting.quoteIdentifier;
 import static io.arimadb.expression.token.SqlQuoting.quoteString;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeResolution;
 import java.sql.Connection;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -22,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -78,8 +77,7 @@ public record Client(Connection connection) implements AutoCloseable {
     }
 
     public Optional<TableSchema> findSchema(String table) throws SQLException {
-        ResultTable tables =
-                executeQuery("SELECT * FROM arimadb_tables WHERE table_name = " + quoteString(table));
+        ResultTable tables = executeQuery("SELECT * FROM arimadb_tables WHERE table_name = " + quoteString(table));
         if (tables.rows().isEmpty()) {
             return Optional.empty();
         }
@@ -92,7 +90,8 @@ public record Client(Connection connection) implements AutoCloseable {
                 columns.add(
                         new Column(metadata.getColumnLabel(index), getColumnType(metadata.getColumnTypeName(index))));
             }
-            TableSchema schema = TableSchema.of(columns, tables.getColumn("time_column", String.class).getFirst());
+            TableSchema schema = TableSchema.of(
+                    columns, tables.getColumn("time_column", String.class).getFirst());
             return Optional.of(new TableSchema(columns, schema.timeColumnIndex(), findPrimaryKey(tables, schema)));
         }
     }
@@ -103,7 +102,10 @@ public record Client(Connection connection) implements AutoCloseable {
         if (seriesColumns.isEmpty()) {
             return table.getColumn("has_primary_key", Boolean.class).getFirst() ? PrimaryKey.TIME_ONLY : null;
         }
-        return new PrimaryKey(schema.getColumnIndex(seriesColumns.getFirst()), TimeResolution.valueOf(Ascii.toUpperCase(table.getColumn("time_resolution", String.class).getFirst())));
+        return new PrimaryKey(
+                schema.getColumnIndex(seriesColumns.getFirst()),
+                TimeResolution.valueOf(Ascii.toUpperCase(
+                        table.getColumn("time_resolution", String.class).getFirst())));
     }
 
     @Override

@@ -1,13 +1,11 @@
 package io.arimadb.cli.load;
 
-import com.google.common.base.CharMatcher;
 import io.arimadb.cli.load.file.FilePart;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.common.Blocking;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -32,7 +30,7 @@ final class CellForms {
     static final int MAX_FORM_COUNT = 1 << 14;
 
     private static final int MAX_CELL_LENGTH = 128;
-    
+
     private static final long HASH_FACTOR = 0x9E3779B97F4A7C15L;
 
     private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
@@ -54,8 +52,6 @@ final class CellForms {
     private final List<Map<Long, Cell>> columns = new ArrayList<>();
     /** The latest rows, which are not examined until it is known that they are not the footer. */
     private final Deque<Row> tail = new ArrayDeque<>();
-
-    
 
     private CellForms(RowLayout layout, LoadOptions options) {
         this.layout = layout;
@@ -102,7 +98,7 @@ final class CellForms {
                 }
             });
         }
-        
+
         next.tail.forEach(this::addRow);
     }
 
@@ -134,7 +130,6 @@ final class CellForms {
             if (text.length() <= MAX_CELL_LENGTH && !options.isMissing(text)) {
                 addCell(row, column, hashForm(text, row.numericCells().test(column)));
                 addCell(row, column, hashClockTimes(text));
-                
             }
         }
     }

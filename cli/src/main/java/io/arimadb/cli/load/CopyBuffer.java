@@ -81,7 +81,10 @@ final class CopyBuffer {
                 int length = Math.max(0, input.getInt());
                 input.position(input.position() + length);
             }
-            output.putShort((short) (fieldCount + 1)).put(input.slice(start, input.position() - start)).putInt(Integer.BYTES).putInt(value);
+            output.putShort((short) (fieldCount + 1))
+                    .put(input.slice(start, input.position() - start))
+                    .putInt(Integer.BYTES)
+                    .putInt(value);
         }
         return output.flip();
     }

@@ -1,18 +1,16 @@
 package io.arimadb.cli.load;
 
-import com.google.common.collect.Lists;
-import io.arimadb.common.ErrorCode;
-
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.client.UsageException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -56,7 +54,7 @@ public final class LoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException, InterruptedException {
         UsageException.checkOptions(options::validate);
-        
+
         checkPathsAreDistinct();
         Stopwatch stopwatch = Stopwatch.createStarted();
         // After a failure, closing the connection aborts the transaction.
@@ -64,7 +62,8 @@ public final class LoadCommand implements Callable<Integer> {
             table = client.resolveTableName(table);
             Optional<TableSchema> existingSchema = client.findSchema(table);
             List<SourceFile> files = openFiles(existingSchema.orElse(null));
-            TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(files.getFirst(), Lists.transform(replaceOptions.seriesColumns, files.getFirst()::getColumnIndex)));
+            TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(
+                    files.getFirst(), Lists.transform(replaceOptions.seriesColumns, files.getFirst()::getColumnIndex)));
             List<Integer> seriesColumns = replaceOptions.findSeriesColumns(table, schema);
             List<RowEncoder> encoders = files.parallelStream()
                     .map(file -> new RowEncoder(file, schema, seriesColumns))
@@ -102,12 +101,17 @@ public final class LoadCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static TableLoader.Totals appendRows(TableLoader loader, List<RowEncoder> encoders) throws IOException, SQLException, InterruptedException {
+    private static TableLoader.Totals appendRows(TableLoader loader, List<RowEncoder> encoders)
+            throws IOException, SQLException, InterruptedException {
         try {
             return loader.copyRows(encoders, (_, rows) -> rows.getBytes());
         } catch (SQLException e) {
             if (ErrorCode.UNIQUE_VIOLATION.getSqlState().equals(e.getSQLState())) {
-                throw new SQLException(e.getMessage() + "\nTo overwrite stored rows, pass --replace. If the files repeat an hour in autumn, load them with --time-zone into a timestamptz column.", e.getSQLState(), e);
+                throw new SQLException(
+                        e.getMessage()
+                                + "\nTo overwrite stored rows, pass --replace. If the files repeat an hour in autumn, load them with --time-zone into a timestamptz column.",
+                        e.getSQLState(),
+                        e);
             }
             throw e;
         }

@@ -73,7 +73,7 @@ final class ParallelEncoder {
                         sink.accept(file.input(), rows);
                         rows.streamKeys().forEach(duplicates::addKey);
                     }
-                    
+
                     samplesByColumns
                             .computeIfAbsent(file.columnNames(), _ -> new KeySample())
                             .addAll(assembler.getKeySample());
@@ -100,7 +100,7 @@ final class ParallelEncoder {
 
     private static void checkRepeatedTimes(
             List<RowEncoder> encoders, Function<RowEncoder, KeySample> sampleFunction, OptionalLong duplicateKey) {
-        
+
         Set<List<String>> checkedColumns = new HashSet<>();
         boolean hasReportedRepeats = false;
         for (RowEncoder encoder : encoders) {

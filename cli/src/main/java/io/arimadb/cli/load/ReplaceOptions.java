@@ -39,7 +39,9 @@ final class ReplaceOptions {
     /** Returns the indexes in {@code schema} of the columns that identify a series: those of its key, or else --series-columns. */
     List<Integer> findSeriesColumns(String table, TableSchema schema) {
         List<String> names = schema.columns().stream().map(Column::name).toList();
-        List<Integer> columns = seriesColumns.stream().map(name -> ColumnNames.getIndex(names, name, table)).toList();
+        List<Integer> columns = seriesColumns.stream()
+                .map(name -> ColumnNames.getIndex(names, name, table))
+                .toList();
         if (columns.contains(schema.timeColumnIndex())) {
             throw new InvalidInputException("--series-columns must not name the time column, but is %s", seriesColumns);
         }
@@ -48,7 +50,9 @@ final class ReplaceOptions {
         }
         List<Integer> keyColumns = schema.hasSeriesColumn() ? List.of(schema.getSeriesColumnIndex()) : List.of();
         if (!columns.isEmpty() && !columns.equals(keyColumns)) {
-            throw new InvalidInputException("--series-columns is %s, but table \"%s\" has the primary key %s; omit the option", seriesColumns, table, schema.listPrimaryKeyNames());
+            throw new InvalidInputException(
+                    "--series-columns is %s, but table \"%s\" has the primary key %s; omit the option",
+                    seriesColumns, table, schema.listPrimaryKeyNames());
         }
         return keyColumns;
     }

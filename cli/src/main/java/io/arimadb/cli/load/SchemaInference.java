@@ -1,8 +1,5 @@
 package io.arimadb.cli.load;
 
-import io.arimadb.storage.PrimaryKey;
-import io.arimadb.storage.TimeResolution;
-
 import static io.arimadb.cli.load.LoadOptions.formatOption;
 import static io.arimadb.cli.load.TypeInference.isMajority;
 
@@ -14,7 +11,9 @@ import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeResolution;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,19 +33,19 @@ final class SchemaInference {
             Pattern.compile(".*(date|datum|day|week|month)s?", Pattern.CASE_INSENSITIVE);
 
     private final SourceFile file;
- private final List<Integer> seriesColumns;
+    private final List<Integer> seriesColumns;
     private final List<List<String>> samples = new ArrayList<>();
     private final List<ColumnType> types = new ArrayList<>();
     private final Map<Integer, ColumnType> givenTypes = new HashMap<>();
 
     private SchemaInference(SourceFile file, List<Integer> seriesColumns) {
- this.seriesColumns = seriesColumns;
+        this.seriesColumns = seriesColumns;
         this.file = file;
         file.options()
                 .columnTypes
                 .forEach((name, type) -> givenTypes.put(file.getColumnIndex(name), LoadOptions.parseType(type)));
         seriesColumns.forEach(column -> givenTypes.putIfAbsent(column, ColumnType.TEXT));
- String periodColumn = file.options().getPeriodColumn();
+        String periodColumn = file.options().getPeriodColumn();
         if (periodColumn != null) {
             givenTypes.putIfAbsent(file.getColumnIndex(periodColumn), ColumnType.INTEGER);
         }
@@ -82,11 +81,16 @@ final class SchemaInference {
                 TypeInference.reportNumbersInText(file, column);
             }
         }
-        boolean hasKey = seriesColumns.size() == 1 && seriesColumns.getFirst() != timeIndex && columns.get(seriesColumns.getFirst()).type().isSeriesType();
+        boolean hasKey = seriesColumns.size() == 1
+                && seriesColumns.getFirst() != timeIndex
+                && columns.get(seriesColumns.getFirst()).type().isSeriesType();
         if (!hasKey && !seriesColumns.isEmpty()) {
-            file.printNotice(seriesColumns.getFirst(), "the table gets no primary key, which needs a single series column of text or integers");
+            file.printNotice(
+                    seriesColumns.getFirst(),
+                    "the table gets no primary key, which needs a single series column of text or integers");
         }
-        return new TableSchema(columns, timeIndex, hasKey ? new PrimaryKey(seriesColumns.getFirst(), TimeResolution.SECOND) : null);
+        return new TableSchema(
+                columns, timeIndex, hasKey ? new PrimaryKey(seriesColumns.getFirst(), TimeResolution.SECOND) : null);
     }
 
     private ColumnType inferTimeType(int column) {
@@ -173,7 +177,7 @@ final class SchemaInference {
     private Optional<Integer> findColumn(IntPredicate... rules) {
         return Stream.of(rules)
                 .flatMap(rule -> IntStream.range(0, types.size()).filter(rule).boxed())
-.filter(column -> !seriesColumns.contains(column))
+                .filter(column -> !seriesColumns.contains(column))
                 .findFirst();
     }
 

@@ -1,21 +1,19 @@
 package io.arimadb.cli.load;
 
-import java.io.IOException;
-import io.arimadb.storage.Column;
-import java.sql.SQLException;
-import java.util.List;
-import java.util.function.BiConsumer;
-import io.arimadb.expression.token.SqlQuoting;
-import java.util.ArrayList;
-import io.arimadb.storage.TableSchema;
-import io.arimadb.cli.load.file.InputFile;
-import io.arimadb.storage.ColumnType;
-
-import static io.arimadb.cli.load.LoadOptions.formatOption;
-import static java.util.stream.Collectors.joining;
-import java.util.UUID;
 import static io.arimadb.expression.token.SqlQuoting.quoteIdentifier;
-import static io.arimadb.expression.token.SqlQuoting.quoteString;
+import static java.util.stream.Collectors.joining;
+
+import io.arimadb.cli.load.file.InputFile;
+import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.TableSchema;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BiConsumer;
 
 /**
  * The rows of the files in a table that exists only within the load's transaction, and the SQL that relates them to the
@@ -38,11 +36,13 @@ final class StagedRows {
         List<Column> columns = new ArrayList<>();
         target.schema().getColumnTypes().forEach(type -> columns.add(new Column("c" + columns.size(), type)));
         columns.add(new Column("file_index", ColumnType.INTEGER));
-        stage = new TableLoader(target.client(), "arimadb load " + UUID.randomUUID(), new TableSchema(columns, timeColumn));
+        stage = new TableLoader(
+                target.client(), "arimadb load " + UUID.randomUUID(), new TableSchema(columns, timeColumn));
     }
 
     /** Creates and fills the table, and passes each part to {@code listener}. */
-    TableLoader.Totals copyRows(List<RowEncoder> encoders, BiConsumer<InputFile, CopyBuffer> listener) throws IOException, SQLException, InterruptedException {
+    TableLoader.Totals copyRows(List<RowEncoder> encoders, BiConsumer<InputFile, CopyBuffer> listener)
+            throws IOException, SQLException, InterruptedException {
         var _ = stage.createTable();
         List<InputFile> files = encoders.stream().map(RowEncoder::getInput).toList();
         return stage.copyRows(encoders, (file, rows) -> {
@@ -53,12 +53,20 @@ final class StagedRows {
 
     /** Inserts the rows into the table of the load, with {@code conflictClause}, and drops the table. */
     void moveRows(String conflictClause) throws SQLException {
-        target.client().executeUpdate("INSERT INTO %s %s %s".formatted(quoteIdentifier(target.table()), formatSelect(target.schema().listColumnIndexes()), conflictClause));
+        target.client()
+                .executeUpdate("INSERT INTO %s %s %s"
+                        .formatted(
+                                quoteIdentifier(target.table()),
+                                formatSelect(target.schema().listColumnIndexes()),
+                                conflictClause));
         target.client().executeUpdate("DROP TABLE " + quoteIdentifier(stage.table()));
     }
 
     String formatSelect(List<Integer> columns) {
-        return "SELECT %s FROM %s".formatted(columns.stream().map(column -> "c" + column).collect(joining(", ")), quoteIdentifier(stage.table()));
+        return "SELECT %s FROM %s"
+                .formatted(
+                        columns.stream().map(column -> "c" + column).collect(joining(", ")),
+                        quoteIdentifier(stage.table()));
     }
 
     String formatStoredColumn(int column) {
@@ -67,7 +75,9 @@ final class StagedRows {
 
     /** Returns the condition that a file has a row of the stored row's series at its time. */
     String formatIsAtFileTime() {
-        return "EXISTS (SELECT 1 FROM %s s WHERE s.c%d = %s%s)".formatted(quoteIdentifier(stage.table()), timeColumn, formatStoredColumn(timeColumn), formatSameSeries());
+        return "EXISTS (SELECT 1 FROM %s s WHERE s.c%d = %s%s)"
+                .formatted(
+                        quoteIdentifier(stage.table()), timeColumn, formatStoredColumn(timeColumn), formatSameSeries());
     }
 
     /** Returns the condition that the stored row lies between the first and the last time of a file that has its series. */
@@ -75,21 +85,33 @@ final class StagedRows {
         return ("EXISTS (SELECT 1 FROM (SELECT %1$smin(min(c%2$d)) OVER (PARTITION BY file_index) AS first_time,"
                         + " max(max(c%2$d)) OVER (PARTITION BY file_index) AS last_time FROM %3$s GROUP BY %1$sfile_index) s"
                         + " WHERE %4$s BETWEEN s.first_time AND s.last_time%5$s)")
-                .formatted(seriesColumns.stream().map(column -> "c" + column + ", ").collect(joining()), timeColumn, quoteIdentifier(stage.table()), formatStoredColumn(timeColumn), formatSameSeries());
+                .formatted(
+                        seriesColumns.stream()
+                                .map(column -> "c" + column + ", ")
+                                .collect(joining()),
+                        timeColumn,
+                        quoteIdentifier(stage.table()),
+                        formatStoredColumn(timeColumn),
+                        formatSameSeries());
     }
 
     /** Returns a condition on the series column of a primary key that lets the server read only the files' series, if they are few. */
     String formatSeriesList() throws SQLException {
         int column = target.schema().getSeriesColumnIndex();
         List<String> ids = target.client()
-                .executeQuery("SELECT DISTINCT c%1$d::text AS id FROM %2$s WHERE c%1$d IS NOT NULL LIMIT %3$d".formatted(column, quoteIdentifier(stage.table()), MAX_LISTED_SERIES_COUNT))
+                .executeQuery("SELECT DISTINCT c%1$d::text AS id FROM %2$s WHERE c%1$d IS NOT NULL LIMIT %3$d"
+                        .formatted(column, quoteIdentifier(stage.table()), MAX_LISTED_SERIES_COUNT))
                 .getColumn("id", String.class);
         return ids.isEmpty() || ids.size() == MAX_LISTED_SERIES_COUNT
                 ? "true"
-                : ids.stream().map(SqlQuoting::quoteString).collect(joining(", ", formatStoredColumn(column) + " IN (", ")"));
+                : ids.stream()
+                        .map(SqlQuoting::quoteString)
+                        .collect(joining(", ", formatStoredColumn(column) + " IN (", ")"));
     }
 
     private String formatSameSeries() {
-        return seriesColumns.stream().map(column -> " AND s.c%d IS NOT DISTINCT FROM %s".formatted(column, formatStoredColumn(column))).collect(joining());
+        return seriesColumns.stream()
+                .map(column -> " AND s.c%d IS NOT DISTINCT FROM %s".formatted(column, formatStoredColumn(column)))
+                .collect(joining());
     }
 }

@@ -1,36 +1,21 @@
 package io.arimadb.cli.load;
 
-import io.arimadb.expression.token.SqlQuoting;
-import java.util.function.BiFunction;
-import io.arimadb.cli.load.file.InputFile;
-
 import static io.arimadb.expression.token.SqlQuoting.quoteIdentifier;
 import static io.arimadb.expression.token.SqlQuoting.quoteString;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
 import io.arimadb.cli.client.Client;
-import io.arimadb.storage.Column;
-import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.cli.load.file.InputFile;
+import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.storage.TableSchema;
-import java.io.BufferedOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import org.postgresql.copy.CopyIn;
-import org.postgresql.copy.PGCopyInputStream;
 
 /** The statements of a load. The caller runs them in one transaction. */
 record TableLoader(Client client, String table, TableSchema schema) {
@@ -49,25 +34,30 @@ record TableLoader(Client client, String table, TableSchema schema) {
                         quoteIdentifier(column.name()) + " " + column.type().getSqlName())
                 .collect(joining(", "));
         String key = schema.hasPrimaryKey() ? ", PRIMARY KEY (%s)".formatted(formatKeyColumns()) : "";
- String sql = "CREATE TABLE %s (%s%s) WITH (time_column = %s)"
+        String sql = "CREATE TABLE %s (%s%s) WITH (time_column = %s)"
                 .formatted(
                         quoteIdentifier(table),
-                        columns, key, quoteString(schema.getTimeColumn().name()));
+                        columns,
+                        key,
+                        quoteString(schema.getTimeColumn().name()));
         client.executeUpdate(sql);
         return sql;
     }
 
     String formatKeyColumns() {
-        return schema.listPrimaryKeyNames().stream().map(SqlQuoting::quoteIdentifier).collect(joining(", "));
+        return schema.listPrimaryKeyNames().stream()
+                .map(SqlQuoting::quoteIdentifier)
+                .collect(joining(", "));
     }
 
     /** Sends all files through one binary COPY. {@code formatter} returns the bytes of some rows of a file. */
-    Totals copyRows(List<RowEncoder> encoders, BiFunction<InputFile, CopyBuffer, ByteBuffer> formatter) throws IOException, SQLException, InterruptedException {
+    Totals copyRows(List<RowEncoder> encoders, BiFunction<InputFile, CopyBuffer, ByteBuffer> formatter)
+            throws IOException, SQLException, InterruptedException {
         CopyIn copy = client.getCopyManager().copyIn("COPY " + quoteIdentifier(table) + " FROM STDIN (FORMAT binary)");
         LongAdder nullCount = new LongAdder();
         copy.writeToCopy(COPY_HEADER, 0, COPY_HEADER.length);
         ParallelEncoder.encodeFiles("Loading", encoders, (file, rows) -> {
- sendBytes(formatter.apply(file, rows), copy);
+            sendBytes(formatter.apply(file, rows), copy);
             nullCount.add(rows.getNullCount());
         });
         copy.writeToCopy(COPY_TRAILER, 0, COPY_TRAILER.length);

@@ -64,7 +64,8 @@ final class TimeColumnCheck {
         if (!check.file.isNewTable()) {
             check.checkAppendedMidnights(sample);
         }
-        repeats.ifPresent(times -> check.reportRepeats(times, !encoder.getSeriesSources().isEmpty()));
+        repeats.ifPresent(
+                times -> check.reportRepeats(times, !encoder.getSeriesSources().isEmpty()));
         if (check.file.isNewTable()) {
             IntStream.range(0, check.names.size())
                     .filter(column ->
@@ -198,9 +199,9 @@ final class TimeColumnCheck {
             return;
         }
         if (hasSeriesColumns) {
- return;
- }
- Optional<String> timeColumnAdvice = findTimeColumnAdvice(repeats);
+            return;
+        }
+        Optional<String> timeColumnAdvice = findTimeColumnAdvice(repeats);
         if (timeColumnAdvice.isPresent()) {
             reportProblem(
                     problem + "; to order them, pass " + timeColumnAdvice.get(),
@@ -224,7 +225,8 @@ final class TimeColumnCheck {
                         names.get(column),
                         String.join(", ", values.subList(0, Math.min(values.size(), MAX_LISTED_VALUE_COUNT))),
                         values.size() > MAX_LISTED_VALUE_COUNT ? ", ..." : "",
-                        formatOption("--where", names.get(column) + "=" + values.getFirst()), formatOption("--series-columns", names.get(column)));
+                        formatOption("--where", names.get(column) + "=" + values.getFirst()),
+                        formatOption("--series-columns", names.get(column)));
     }
 
     private Optional<String> findTimeOfDayAdvice(RepeatedTimes repeats) {

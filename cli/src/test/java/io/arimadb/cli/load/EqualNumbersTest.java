@@ -2,7 +2,6 @@ package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static io.arimadb.cli.load.LoadedFile.loadWithAdvice;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,12 +9,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Texts that differ, but have the same numeric value. */
 class EqualNumbersTest {

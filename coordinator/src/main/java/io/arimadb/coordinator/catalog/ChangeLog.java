@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog;
 import com.google.common.collect.Lists;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TimeRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -26,14 +27,19 @@ public record ChangeLog(long baseVersion, PVector<Entry> entries) {
      *
      * @param hasNoRows whether it is a deleted range that no block could match. Snapshots of earlier releases lack this
      *     flag, so it may differ between replicas, and no command's outcome may depend on it.
+     * @param times encloses the changed times. A range of packed keys that spans several series has all times of its partition
      */
-    public record Entry(long version, KeyRange range, boolean hasNoRows) {}
+    public record Entry(long version, KeyRange range, boolean hasNoRows, TimeRange times) {
+        public Entry(long version, KeyRange range, boolean hasNoRows) {
+            this(version, range, hasNoRows, TimeRange.ALL);
+        }
+    }
 
     /** {@code rowKeys} covers every row that was written or deleted in {@code ranges}. */
-    ChangeLog addRanges(long version, List<KeyRange> ranges, KeyRangeSet rowKeys) {
+    ChangeLog addRanges(long version, List<KeyRange> ranges, KeyRangeSet rowKeys, TimeRange times) {
         PVector<Entry> extended = entries.plusAll(Lists.transform(
                 new KeyRangeSet(ranges).coarsen(MAX_ADDED_COUNT).ranges(),
-                range -> new Entry(version, range, !rowKeys.overlaps(range))));
+                range -> new Entry(version, range, !rowKeys.overlaps(range), times)));
         boolean isFull = extended.size() > MAX_ENTRY_COUNT;
         return createTrimmed(
                 isFull ? extended.get(extended.size() - MAX_ENTRY_COUNT - 1).version() : baseVersion, extended);

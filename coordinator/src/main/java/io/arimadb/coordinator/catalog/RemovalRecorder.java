@@ -3,7 +3,6 @@ package io.arimadb.coordinator.catalog;
 import com.google.common.collect.Multimaps;
 import io.arimadb.coordinator.catalog.RestorePoint.Operation;
 import io.arimadb.rpc.ClusterVersion;
-import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.CommitOrder;
@@ -46,7 +45,8 @@ record RemovalRecorder(CatalogState previous, StateBuilder next, CatalogRecord r
                 continue;
             }
             if (statement.hasDelete()) {
-                tombstones.add(new Tombstone(BlockMessages.fromMessage(statement.getDelete()), CommitOrder.LAST));
+                TableStatements.listChangedRanges(statement)
+                        .forEach(range -> tombstones.add(new Tombstone(range, CommitOrder.LAST)));
             } else if (statement.hasTruncate() || statement.hasDrop()) {
                 tombstones.add(new Tombstone(KeyRange.ALL, CommitOrder.LAST));
                 operation = statement.hasDrop() ? Operation.DROP : Operation.TRUNCATE;

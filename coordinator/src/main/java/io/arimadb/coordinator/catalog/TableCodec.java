@@ -10,6 +10,7 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.SeriesDictionary;
+import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstone;
 import io.arimadb.storage.Tombstones;
 import java.util.HashMap;
@@ -57,9 +58,7 @@ public final class TableCodec {
                 .setChangeLogBaseVersion(table.changeLog().baseVersion())
                 .addAllAddedChanges(table.changeLog().entries().stream()
                         .filter(change -> change.version() > knownVersion)
-                        .map(change -> encodeRange(change.range(), new CommitOrder(change.version(), 0)).toBuilder()
-                                .setHasNoRows(change.hasNoRows())
-                                .build())
+                        .map(TableCodec::encodeChange)
                         .toList())
                 .setId(table.id())
                 .setName(table.name())
@@ -106,7 +105,21 @@ public final class TableCodec {
     static List<ChangeLog.Entry> decodeChanges(StoredTable message) {
         return Lists.transform(
                 message.getAddedChangesList(),
-                range -> new ChangeLog.Entry(range.getVersion(), decodeRange(range), range.getHasNoRows()));
+                range -> new ChangeLog.Entry(
+                        range.getVersion(),
+                        decodeRange(range),
+                        range.getHasNoRows(),
+                        range.hasTimes() ? BlockMessages.toTimeRange(range.getTimes()) : TimeRange.ALL));
+    }
+
+    private static StoredTable.OrderedRange encodeChange(ChangeLog.Entry change) {
+        StoredTable.OrderedRange.Builder message =
+                encodeRange(change.range(), new CommitOrder(change.version(), 0)).toBuilder()
+                        .setHasNoRows(change.hasNoRows());
+        return (change.times().equals(TimeRange.ALL)
+                        ? message
+                        : message.setTimes(BlockMessages.toTimeMessage(change.times())))
+                .build();
     }
 
     private static void encodeTombstones(Tombstones known, Tombstones current, StoredTable.Builder message) {

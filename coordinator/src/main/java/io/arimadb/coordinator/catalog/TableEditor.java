@@ -17,6 +17,7 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstone;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +37,7 @@ final class TableEditor {
     /** By table name, the changes after the snapshot of the last checked statement. */
     private final Map<String, Changes> changesByTable = new HashMap<>();
 
-    private record Changes(long snapshotVersion, KeyRangeSet keys) {}
+    private record Changes(long snapshotVersion, TimeRange times, KeyRangeSet keys) {}
 
     /** A preview accepts blocks that were written to a worker that has since been removed: the commit replaces it. */
     private boolean isPreview;
@@ -148,7 +149,9 @@ final class TableEditor {
         CommitOrder order = new CommitOrder(version, statementIndex);
         switch (statement.getKindCase()) {
             case APPEND -> appendBlocks(table, statement, order);
-            case DELETE -> deleteRange(table, new Tombstone(BlockMessages.fromMessage(statement.getDelete()), order));
+            case DELETE ->
+                TableStatements.listChangedRanges(statement)
+                        .forEach(range -> deleteRange(table, new Tombstone(range, order)));
             case TRUNCATE -> deleteAllRows(table, order);
             case DROP -> {
                 deleteAllRows(table, order);
@@ -166,13 +169,18 @@ final class TableEditor {
     }
 
     private void checkRangeIsUnchanged(TableStatement statement) {
+        TimeRange times = TableStatements.findChangedTimes(
+                statement, previous.getTable(statement.getTableName()).schema().getKeyCodec());
         Changes changes = changesByTable.compute(
                 statement.getTableName(),
-                (name, cached) -> cached != null && cached.snapshotVersion() == statement.getSnapshotVersion()
+                (name, cached) -> cached != null
+                                && cached.snapshotVersion() == statement.getSnapshotVersion()
+                                && cached.times().equals(times)
                         ? cached
                         : new Changes(
                                 statement.getSnapshotVersion(),
-                                previous.getTable(name).getRangesChangedSince(statement.getSnapshotVersion())));
+                                times,
+                                previous.getTable(name).getRangesChangedSince(statement.getSnapshotVersion(), times)));
         if (TableStatements.listChangedRanges(statement).stream().anyMatch(changes.keys()::overlaps)) {
             throw TableStatements.createConflictError(statement.getTableName());
         }
@@ -190,7 +198,11 @@ final class TableEditor {
 
     private void appendBlocks(TableSnapshot table, TableStatement append, CommitOrder order) {
         next.putTable(addBlocks(table, append.getAppend().getBlocksList(), order)
-                .withChange(order.version(), TableStatements.listChangedRanges(append), KeyRangeSet.ALL));
+                .withChange(
+                        order.version(),
+                        TableStatements.listChangedRanges(append),
+                        KeyRangeSet.ALL,
+                        TableStatements.findChangedTimes(append, table.schema().getKeyCodec())));
     }
 
     private void deleteRange(TableSnapshot table, Tombstone tombstone) {
@@ -216,7 +228,11 @@ final class TableEditor {
         List<KeyRange> ranges = Lists.transform(added, Tombstone::range);
         KeyRangeSet rowKeys = TombstoneSweeps.findVisibleKeys(table, new KeyRangeSet(ranges));
         table = retireBlocks(table, TombstoneSweeps.findEnclosedBlocks(table.getBlocks(), added), false)
-                .withChange(added.getFirst().commitOrder().version(), ranges, rowKeys);
+                .withChange(
+                        added.getFirst().commitOrder().version(),
+                        ranges,
+                        rowKeys,
+                        TableStatements.findTimes(ranges, table.schema().getKeyCodec()));
         next.putTable(dropSpentTombstones(
                 table.withManifest(table.blocksById(), table.tombstones().plus(added))));
     }

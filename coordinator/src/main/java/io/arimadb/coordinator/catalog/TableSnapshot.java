@@ -114,19 +114,33 @@ public record TableSnapshot(
      * keys if the change log does not reach back that far, or if {@code olderVersion} is newer than this snapshot.
      */
     public KeyRangeSet getRangesChangedSince(long olderVersion) {
-        return olderVersion > version ? KeyRangeSet.ALL : changeLog.getRangesChangedSince(olderVersion, _ -> true);
+        return getRangesChangedSince(olderVersion, TimeRange.ALL);
+    }
+
+    /** Like {@link #getRangesChangedSince(long)}, and may omit the rows outside {@code times}. */
+    public KeyRangeSet getRangesChangedSince(long olderVersion, TimeRange times) {
+        return olderVersion > version
+                ? KeyRangeSet.ALL
+                : changeLog.getRangesChangedSince(
+                        olderVersion, entry -> entry.times().overlaps(times));
     }
 
     /** Like {@link #getRangesChangedSince}, without the deleted ranges that no block could match. Not for conflict checks. */
     public KeyRangeSet getRowRangesChangedSince(long olderVersion) {
+        return getRowRangesChangedSince(olderVersion, TimeRange.ALL);
+    }
+
+    private KeyRangeSet getRowRangesChangedSince(long olderVersion, TimeRange times) {
         return olderVersion > version
                 ? KeyRangeSet.ALL
-                : changeLog.getRangesChangedSince(olderVersion, entry -> !entry.hasNoRows());
+                : changeLog.getRangesChangedSince(
+                        olderVersion,
+                        entry -> !entry.hasNoRows() && entry.times().overlaps(times));
     }
 
     /** Returns whether {@link #getRowRangesChangedSince} contains a key whose time lies in {@code times}. */
     public boolean hasChangedRowsSince(long olderVersion, TimeRange times) {
-        KeyRangeSet changedKeys = getRowRangesChangedSince(olderVersion);
+        KeyRangeSet changedKeys = getRowRangesChangedSince(olderVersion, times);
         return schema().getKeyCodec().coverTimes(List.of(times)).ranges().stream()
                 .anyMatch(changedKeys::overlaps);
     }
@@ -140,7 +154,7 @@ public record TableSnapshot(
         return new TableSnapshot(id, name, owner, schema, version, newBlocks, newTombstones, changeLog, grants, series);
     }
 
-    TableSnapshot withChange(long newVersion, List<KeyRange> ranges, KeyRangeSet rowKeys) {
+    TableSnapshot withChange(long newVersion, List<KeyRange> ranges, KeyRangeSet rowKeys, TimeRange times) {
         return new TableSnapshot(
                 id,
                 name,
@@ -149,7 +163,7 @@ public record TableSnapshot(
                 newVersion,
                 blocksById,
                 tombstones,
-                changeLog.addRanges(newVersion, ranges, rowKeys),
+                changeLog.addRanges(newVersion, ranges, rowKeys, times),
                 grants,
                 series);
     }

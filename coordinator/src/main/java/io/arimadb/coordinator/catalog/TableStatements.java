@@ -1,13 +1,18 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.SeriesIds;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -54,16 +59,60 @@ public final class TableStatements {
 
     /** Returns ranges that cover the keys that an append, delete, truncate or drop changes. */
     public static List<KeyRange> listChangedRanges(TableStatement statement) {
-        if (!statement.hasAppend()) {
-            return List.of(statement.hasDelete() ? BlockMessages.fromMessage(statement.getDelete()) : KeyRange.ALL);
+        if (statement.hasAppend()) {
+            return statement.getAppend().getBlocksList().stream()
+                    .flatMap(block -> listOccupiedRanges(block).stream())
+                    .toList();
+        }
+        List<KeyRange> ranges = new ArrayList<>(1 + statement.getDeletedKeyStepsCount() / 2);
+        ranges.add(statement.hasDelete() ? BlockMessages.fromMessage(statement.getDelete()) : KeyRange.ALL);
+        for (int index = 0; index < statement.getDeletedKeyStepsCount(); index += 2) {
+            long firstKey = ranges.getLast().lastKey() + statement.getDeletedKeySteps(index);
+            ranges.add(new KeyRange(firstKey, firstKey + statement.getDeletedKeySteps(index + 1)));
+        }
+        return ranges;
+    }
+
+    /** Returns a range that encloses the times that {@code statement} changes. With one series, the keys say more. */
+    static TimeRange findChangedTimes(TableStatement statement, KeyCodec codec) {
+        if (!statement.hasAppend() || !codec.isPacked()) {
+            return findTimes(listChangedRanges(statement), codec);
         }
         return statement.getAppend().getBlocksList().stream()
-                .map(block -> block.getOccupiedRangesCount() > 0
-                        ? block.getOccupiedRangesList()
-                        : List.of(block.getKeyRange()))
-                .flatMap(List::stream)
-                .map(BlockMessages::fromMessage)
-                .toList();
+                .map(block -> block.hasTimes()
+                        ? BlockMessages.toTimeRange(block.getTimes())
+                        : findTimes(listOccupiedRanges(block), codec))
+                .reduce(TimeRange::span)
+                .orElse(TimeRange.ALL);
+    }
+
+    static TimeRange findTimes(List<KeyRange> ranges, KeyCodec codec) {
+        return codec.isPacked()
+                ? ranges.stream()
+                        .map(codec::decodeRange)
+                        .reduce(TimeRange::span)
+                        .orElseThrow()
+                : TimeRange.ALL;
+    }
+
+    private static List<KeyRange> listOccupiedRanges(WrittenBlock block) {
+        return Lists.transform(
+                block.getOccupiedRangesCount() > 0 ? block.getOccupiedRangesList() : List.of(block.getKeyRange()),
+                BlockMessages::fromMessage);
+    }
+
+    /** As {@link #deleteRange} for each range of {@code keys}, which is not empty, in one statement of a few bytes for each. */
+    public static TableStatement deleteRanges(TableSnapshot table, KeyRangeSet keys) {
+        List<KeyRange> ranges = keys.ranges();
+        TableStatement.Builder statement = deleteRange(table, ranges.getFirst()).toBuilder();
+        for (int index = 1; index < ranges.size(); index++) {
+            statement
+                    .addDeletedKeySteps(
+                            ranges.get(index).firstKey() - ranges.get(index - 1).lastKey())
+                    .addDeletedKeySteps(
+                            ranges.get(index).lastKey() - ranges.get(index).firstKey());
+        }
+        return statement.build();
     }
 
     /** Deletes the rows in {@code range} that earlier commits and earlier statements wrote. */

@@ -118,7 +118,7 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public void append(String tableName, RowBatch rows) {
-        
+
         appendStoredRows(tableName, createEncoder(tableName, Privilege.INSERT).encodeRows(rows));
     }
 
@@ -169,7 +169,11 @@ final class BlockTransaction implements Transaction {
         CatalogState state = readSnapshot();
         try (SnapshotView view = reader.createView(previewKeys(state, keys))) {
             long storedRowCount = DeletionCounter.countRows(view.openReader(tableName, keys));
-            addDeletion(state, pending.getTable(), keys);
+            addRemoval(
+                    state,
+                    pending.getTable(),
+                    keys,
+                    Lists.transform(keys.ranges(), range -> TableStatements.deleteRange(pending.getTable(), range)));
             return storedRowCount + pending.deleteBufferedRows(keys);
         }
     }
@@ -413,14 +417,10 @@ final class BlockTransaction implements Transaction {
                 user,
                 statements.stream()
                         .filter(statement -> statement.hasDelete()
-                                ? keys.overlaps(BlockMessages.fromMessage(statement.getDelete()))
+                                ? TableStatements.listChangedRanges(statement).stream()
+                                        .anyMatch(keys::overlaps)
                                 : !statement.hasAddSeries())
                         .toList());
-    }
-
-    private void addDeletion(CatalogState state, TableSnapshot table, KeyRangeSet keys) {
-        addRemoval(
-                state, table, keys, Lists.transform(keys.ranges(), range -> TableStatements.deleteRange(table, range)));
     }
 
     private synchronized void writeIdleBuffers() {
@@ -555,7 +555,8 @@ final class BlockTransaction implements Transaction {
                     List<WrittenBlock> keptBlocks = edit.getRewriter().finishBlocks();
                     KeyRangeSet deletedKeys = edit.getRewriter().getDeletedKeys();
                     if (!deletedKeys.isEmpty()) {
-                        addDeletion(state, table, deletedKeys);
+                        addRemoval(
+                                state, table, deletedKeys, List.of(TableStatements.deleteRanges(table, deletedKeys)));
                     }
                     if (!keptBlocks.isEmpty()) {
                         statements.add(TableStatements.appendRewrittenBlocks(table, keptBlocks));

@@ -6,6 +6,7 @@ import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.rpc.proto.ProbeBlockRequest;
 import io.arimadb.rpc.proto.ProbeBlockResponse;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
@@ -23,12 +24,13 @@ import java.util.function.IntPredicate;
  * @param gapCounts an upper bound of the rows between each key and its predecessor
  */
 @SuppressWarnings("ArrayRecordComponent")
-record KeyCounts(long[] keys, long[] matchCounts, long[] gapCounts) {
+record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCounts) {
     private static final int MAX_CONCURRENT_PROBES = 16;
 
     /** The range of {@code reader} encloses {@code keys}. */
     static KeyCounts probeKeys(TableReader reader, long[] keys) {
-        KeyCounts counts = new KeyCounts(keys, new long[keys.length], new long[keys.length]);
+        KeyCounts counts = new KeyCounts(
+                reader.getTable().schema().getKeyCodec(), keys, new long[keys.length], new long[keys.length]);
         List<BlockEntry> probedBlocks = new ArrayList<>();
         for (BlockEntry block : reader.listBlocks()) {
             int index = counts.countKeysBelow(block.keyRange().firstKey());
@@ -52,7 +54,7 @@ record KeyCounts(long[] keys, long[] matchCounts, long[] gapCounts) {
     /** A range of keys, and the rows between it and the preceding run. */
     record Run(KeyRange keys, long precedingRowCount) {}
 
-    /** Returns the fewest ranges that have all rows of the selected keys and no other row. {@code isSelected} takes an index. */
+    /** Returns the fewest ranges, each of one series, that have all rows of the selected keys and no other row. {@code isSelected} takes an index. */
     List<Run> findRuns(IntPredicate isSelected) {
         List<Run> runs = new ArrayList<>();
         long otherRowCount = 0;
@@ -60,7 +62,9 @@ record KeyCounts(long[] keys, long[] matchCounts, long[] gapCounts) {
             otherRowCount += gapCounts[index];
             if (matchCounts[index] == 0 || !isSelected.test(index)) {
                 otherRowCount += matchCounts[index];
-            } else if (otherRowCount == 0 && !runs.isEmpty()) {
+            } else if (otherRowCount == 0
+                    && !runs.isEmpty()
+                    && !codec.crossesSeries(runs.getLast().keys.lastKey(), keys[index])) {
                 Run last = runs.removeLast();
                 runs.add(new Run(new KeyRange(last.keys.firstKey(), keys[index]), last.precedingRowCount));
             } else {

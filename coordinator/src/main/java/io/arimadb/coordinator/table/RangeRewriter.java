@@ -35,10 +35,16 @@ import org.jspecify.annotations.Nullable;
  * again. Not thread-safe.
  */
 final class RangeRewriter implements AutoCloseable {
-    private static final int MAX_EXACT_RUN_COUNT = 2048;
+    private static final int MIN_EXACT_RUN_COUNT = 2048;
+    /**
+     * A rewrite that spans several series conflicts with the readings that keep arriving for them. So a table of many series
+     * takes exact tombstones until it has this many, and leaves the rewrite to clustering.
+     */
+    private static final int MAX_TOMBSTONE_COUNT = 1 << 18;
+
     /** Clustering would rewrite a range that has a tombstone for this many rows anyway. */
     private static final int MAX_GAP_ROW_COUNT = 4096;
-    /** With this many tombstones, a statement rewrites longer gaps too, so that its commit fits in a record. */
+    /** With this many more tombstones than exact ones, a statement rewrites longer gaps too, so that its commit fits in a record. */
     private static final int MANY_TOMBSTONES_COUNT = 1 << 15;
 
     private static final int MIN_REWRITTEN_RUN_COUNT = 32;
@@ -53,12 +59,12 @@ final class RangeRewriter implements AutoCloseable {
     private final TableSnapshot table;
     private final KeyEncoder encoder;
     private final long maxKeptRowCount;
+    private final long maxExactRunCount;
     private final int concurrency;
     private final List<KeyRange> deletedRanges = new ArrayList<>();
     private final List<WrittenBlock> keptBlocks = new ArrayList<>();
     private final RowSpool keptRows;
     private final TaskGroup<Rewrite> rewrites = new TaskGroup<>();
-    private long runCount;
 
     /** {@code block} is null if no worker has written the rows of {@code source}. */
     private record Rewrite(TableReader source, @Nullable WrittenBlock block) {}
@@ -69,6 +75,11 @@ final class RangeRewriter implements AutoCloseable {
         this.view = view;
         this.table = table;
         this.encoder = encoder;
+        maxExactRunCount = Math.max(
+                MIN_EXACT_RUN_COUNT,
+                table.schema().hasSeriesColumn()
+                        ? MAX_TOMBSTONE_COUNT - table.tombstones().size()
+                        : 0);
         keptRows = RowSpool.openForTable(context, table);
         maxKeptRowCount =
                 Math.min(BlockEncoder.MAX_ROW_COUNT, BlockEncoder.TARGET_BYTE_SIZE / table.estimateRowBytes());
@@ -83,11 +94,11 @@ final class RangeRewriter implements AutoCloseable {
 
     /** Deletes the result of {@link KeyCounts#findRuns}. The keys of different calls do not interleave. */
     void deleteRuns(List<KeyCounts.Run> runs) {
-        runCount += runs.size();
+        boolean isExact = deletedRanges.size() + runs.size() <= maxExactRunCount;
         for (int startIndex = 0; startIndex < runs.size(); ) {
-            long maxGapRowCount = runCount <= MAX_EXACT_RUN_COUNT
+            long maxGapRowCount = isExact
                     ? 0
-                    : deletedRanges.size() < MANY_TOMBSTONES_COUNT
+                    : deletedRanges.size() < maxExactRunCount + MANY_TOMBSTONES_COUNT
                             ? MAX_GAP_ROW_COUNT
                             : maxKeptRowCount / MIN_REWRITTEN_RUN_COUNT;
             long keptRowCount = 0;
@@ -99,7 +110,7 @@ final class RangeRewriter implements AutoCloseable {
                 }
                 keptRowCount += gapRowCount;
             }
-            deleteGroup(Lists.transform(runs.subList(startIndex, endIndex), KeyCounts.Run::keys));
+            deleteGroup(Lists.transform(runs.subList(startIndex, endIndex), KeyCounts.Run::keys), keptRowCount > 0);
             startIndex = endIndex;
         }
     }
@@ -133,13 +144,16 @@ final class RangeRewriter implements AutoCloseable {
         keptRows.close();
     }
 
-    private void deleteGroup(List<KeyRange> runs) {
+    private void deleteGroup(List<KeyRange> runs, boolean keepsRows) {
         if (runs.size() < MIN_REWRITTEN_RUN_COUNT) {
             deletedRanges.addAll(runs);
             return;
         }
         KeyRange range = runs.getFirst().span(runs.getLast());
         deletedRanges.add(range);
+        if (!keepsRows) {
+            return;
+        }
         KeyRangeSet keptKeys = new KeyRangeSet(new KeyRangeSet(runs).subtractFrom(range));
         TableReader source = view.openReader(table, keptKeys);
         if (rewrites.getPendingCount() == concurrency) {

@@ -15,6 +15,8 @@ final class TransactionMemory implements AutoCloseable {
     /** A deleted key takes 17 bytes in a record, and about 140 as objects. */
     private static final long HEAP_BYTES_PER_RECORD_BYTE = 10;
 
+    /** A packed range takes as much heap as another, so it counts as twice this many bytes even if it has fewer. */
+    private static final long MIN_BYTES_PER_KEY_STEP = 6;
     /** Small transactions never queue. */
     private static final long MAX_UNRESERVED_BYTES = 4 << 10;
 
@@ -84,7 +86,11 @@ final class TransactionMemory implements AutoCloseable {
     private static long sumRecordBytes(Iterable<TableStatement> statements) {
         long byteCount = 0;
         for (TableStatement statement : statements) {
-            byteCount += statement.hasAddSeries() ? 0 : statement.getSerializedSize();
+            byteCount += statement.hasAddSeries()
+                    ? 0
+                    : Math.max(
+                            statement.getSerializedSize(),
+                            MIN_BYTES_PER_KEY_STEP * statement.getDeletedKeyStepsCount());
         }
         return byteCount;
     }

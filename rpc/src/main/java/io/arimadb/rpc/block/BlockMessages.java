@@ -19,6 +19,7 @@ import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RankRange;
+import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstone;
 import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
@@ -51,6 +52,15 @@ public final class BlockMessages {
 
     public static KeyRange fromMessage(KeyRangeMessage message) {
         return new KeyRange(message.getFirstKey(), message.getLastKey());
+    }
+
+    /** On the wire, a range of times has the message type of a range of keys. */
+    public static KeyRangeMessage toTimeMessage(TimeRange times) {
+        return toMessage(new KeyRange(times.firstTime(), times.lastTime()));
+    }
+
+    public static TimeRange toTimeRange(KeyRangeMessage message) {
+        return new TimeRange(message.getFirstKey(), message.getLastKey());
     }
 
     public static KeyCodecMessage toMessage(KeyCodec codec) {

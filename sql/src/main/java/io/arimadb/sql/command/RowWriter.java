@@ -1,21 +1,20 @@
 package io.arimadb.sql.command;
 
 import com.google.common.collect.Streams;
-import java.util.Optional;
-import io.arimadb.common.Blocking;
-import io.arimadb.expression.type.ColumnTypes;
-import java.util.Iterator;
-import io.arimadb.storage.TableSchema;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.arimadb.common.Blocking;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.copy.RowAssembler;
+import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
 import java.time.ZoneId;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +24,13 @@ final class RowWriter {
     private static final int BATCH_BYTES = 64 << 10;
 
     private final ColumnSelection selection;
- private final RowAssembler assembler;
+    private final RowAssembler assembler;
     private final Consumer<RowBatch> consumer;
 
     RowWriter(ColumnSelection selection, ZoneId timeZone, Consumer<RowBatch> consumer) {
         assembler = new RowAssembler(selection, timeZone);
         this.selection = selection;
- this.consumer = consumer;
+        this.consumer = consumer;
     }
 
     void appendValue(int fieldIndex, @Nullable Object value, PgType type) {
@@ -71,14 +70,21 @@ final class RowWriter {
     /** A cast to numeric can round a double. */
     private boolean needsNoConversion(List<ResultColumn> columns) {
         return columns.size() == selection.schema().columns().size()
-                && Streams.zip(columns.stream(), selection.getColumns().stream(), (source, target) -> source.kind() == ResultColumn.Kind.PLAIN && !target.declaredNumeric() && source.type() == ColumnTypes.toPgType(target.type()))
+                && Streams.zip(
+                                columns.stream(),
+                                selection.getColumns().stream(),
+                                (source, target) -> source.kind() == ResultColumn.Kind.PLAIN
+                                        && !target.declaredNumeric()
+                                        && source.type() == ColumnTypes.toPgType(target.type()))
                         .allMatch(Boolean::booleanValue);
     }
 
     private int writeBatch(RowBatch fields) {
         Blocking.checkInterrupted();
         TableSchema schema = selection.schema();
-        RowBatch rows = fields.selectColumns(schema.listColumnIndexes().stream().map(selection.columnIndexes()::indexOf).toList());
+        RowBatch rows = fields.selectColumns(schema.listColumnIndexes().stream()
+                .map(selection.columnIndexes()::indexOf)
+                .toList());
         for (int index = 0; index < rows.getColumnCount(); index++) {
             if (!rows.getColumn(index).getNulls(0, rows.getRowCount()).isEmpty()) {
                 assembler.checkNullable(index);

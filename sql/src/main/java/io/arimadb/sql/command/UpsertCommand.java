@@ -8,7 +8,6 @@ import io.arimadb.coordinator.table.RowEditor;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
-import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.statement.Statement;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
@@ -75,7 +74,9 @@ public final class UpsertCommand {
                     "there is no unique constraint matching the ON CONFLICT specification; table \"%s\" has %s"
                             .formatted(
                                     tableName,
-                                    schema.hasPrimaryKey() ? "the primary key " + schema.listPrimaryKeyNames() : "no primary key"));
+                                    schema.hasPrimaryKey()
+                                            ? "the primary key " + schema.listPrimaryKeyNames()
+                                            : "no primary key"));
         }
         return schema;
     }

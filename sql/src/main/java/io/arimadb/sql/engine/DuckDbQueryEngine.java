@@ -1,8 +1,5 @@
 package io.arimadb.sql.engine;
 
-import io.arimadb.storage.RowBatch;
-import java.util.Iterator;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
@@ -25,7 +22,9 @@ import io.arimadb.sql.query.plan.QueryPlan;
 import io.arimadb.sql.query.process.QueryProcessPool;
 import io.arimadb.sql.query.process.RemoteDatabase;
 import io.arimadb.sql.query.relation.StatementScope;
+import io.arimadb.storage.RowBatch;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

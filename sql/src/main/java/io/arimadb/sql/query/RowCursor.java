@@ -1,10 +1,9 @@
 package io.arimadb.sql.query;
 
-import java.util.Optional;
+import io.arimadb.expression.type.PgType;
 import io.arimadb.storage.RowBatch;
 import java.util.Iterator;
-
-import io.arimadb.expression.type.PgType;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -60,9 +60,24 @@ public final class Views {
                     .withColumn("block_count", PgType.INT4, TableDescription::blockCount)
                     .withColumn("stored_row_count", PgType.INT8, TableDescription::storedRowCount)
                     .withColumn("stored_bytes", PgType.INT8, TableDescription::byteCount)
- .withColumn("series_column", PgType.TEXT, table -> table.schema().hasSeriesColumn() ? table.schema().getSeriesColumn().name() : null)
- .withColumn("time_resolution", PgType.TEXT, table -> table.schema().hasSeriesColumn() ? requireNonNull(table.schema().primaryKey()).resolution().getSqlName() : null)
- .withColumn("has_primary_key", PgType.BOOL, table -> table.schema().hasPrimaryKey()),
+                    .withColumn(
+                            "series_column",
+                            PgType.TEXT,
+                            table -> table.schema().hasSeriesColumn()
+                                    ? table.schema().getSeriesColumn().name()
+                                    : null)
+                    .withColumn(
+                            "time_resolution",
+                            PgType.TEXT,
+                            table -> table.schema().hasSeriesColumn()
+                                    ? requireNonNull(table.schema().primaryKey())
+                                            .resolution()
+                                            .getSqlName()
+                                    : null)
+                    .withColumn(
+                            "has_primary_key",
+                            PgType.BOOL,
+                            table -> table.schema().hasPrimaryKey()),
             scope -> scope.getTables().listTables().stream());
 
     private static final ImmutableMap<String, View<?>> VIEWS_BY_NAME = Maps.uniqueIndex(

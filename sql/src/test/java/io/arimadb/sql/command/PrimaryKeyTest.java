@@ -91,6 +91,37 @@ class PrimaryKeyTest extends SqlTestBase {
         assertThat(queryRows("SELECT count(DISTINCT ts), count(*) FROM t")).containsExactly("50001|50001");
     }
 
+    /** The change log merges the keys of each statement into ranges that span several series. */
+    @Test
+    void correctionOfAllSeriesDoesNotConflictWithLaterReadings() throws SQLException {
+        String rows = "INSERT INTO t SELECT i, %d, %d FROM generate_series(1, 5000) i";
+        execute("CREATE TABLE t (meter int, ts bigint, n int, PRIMARY KEY (meter, ts))");
+        execute(rows.formatted(1, 0) + ";" + rows.formatted(2, 0));
+        try (Connection other = EmbeddedCluster.getShared().connect()) {
+            execute("BEGIN;" + rows.formatted(1, 7) + " ON CONFLICT (meter, ts) DO UPDATE SET n = excluded.n");
+            execute(other, rows.formatted(3, 1));
+            execute("COMMIT");
+
+            execute("BEGIN; UPDATE t SET n = 8 WHERE ts = 1");
+            execute(other, "DELETE FROM t WHERE meter = 4321 AND ts < 3");
+            assertSqlError("40001", () -> execute("COMMIT"));
+        }
+        assertThat(queryRows("SELECT ts, count(*), sum(n) FROM t GROUP BY 1 ORDER BY 1"))
+                .containsExactly("1|4999|34993", "2|4999|0", "3|5000|5000");
+    }
+
+    /** A table of many series has at most 262,144 exact tombstones. */
+    @ParameterizedTest
+    @CsvSource({"'(series_id, ts)', 600000", "'(ts)', 20000"})
+    void deletionOfEveryOtherRowRewritesTheOthers(String key, int rowCount) throws SQLException {
+        execute("CREATE TABLE t (series_id int, ts bigint, PRIMARY KEY %s)".formatted(key));
+        execute("INSERT INTO t SELECT i / 100, i FROM generate_series(1, %d) i".formatted(rowCount));
+
+        assertThat(execute("DELETE FROM t WHERE ts % 2 = 0")).isEqualTo(rowCount / 2);
+        assertThat(queryRows("SELECT count(*), sum(ts) FROM t"))
+                .containsExactly(rowCount / 2 + "|" + (long) rowCount * rowCount / 4);
+    }
+
     @Test
     void concurrentUpsertsAndUpdatesLoseNoIncrement() throws SQLException {
         execute(CREATE_TABLE);

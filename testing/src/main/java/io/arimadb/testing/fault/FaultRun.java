@@ -76,7 +76,7 @@ public final class FaultRun {
             FaultTarget target = new FaultTarget(cluster, network, disks, new InstallationSettings());
             if (faults.installation() == null) {
                 target.shortenRetention();
- workload.addKeyedTable();
+                workload.addKeyedTable();
             }
             FaultSchedule schedule = new FaultSchedule(target, workload, faults.kinds(), options);
             AtomicBoolean isInjecting = new AtomicBoolean(true);

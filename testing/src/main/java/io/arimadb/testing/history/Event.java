@@ -1,8 +1,7 @@
 package io.arimadb.testing.history;
 
-import java.util.Map;
-
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** One request of a client, with its reply. */
@@ -39,7 +38,9 @@ sealed interface Event {
      * @param interval spans the whole transaction
      * @param rowCount the count of the statement's tag, {@link #DUPLICATE_KEY} after that error, or 0 after another one
      */
-    record KeyedWrite(String table, Interval interval, int id, Kind kind, Set<RowKey> keys, Outcome outcome, long rowCount) implements Event {
+    record KeyedWrite(
+            String table, Interval interval, int id, Kind kind, Set<RowKey> keys, Outcome outcome, long rowCount)
+            implements Event {
         static final long DUPLICATE_KEY = -1;
 
         enum Kind {

@@ -26,7 +26,10 @@ public final class History {
                         countEvents(
                                 Event.Write.class,
                                 write -> Ascii.toLowerCase(write.outcome().name())),
-                        countEvents(Event.KeyedWrite.class, write -> Ascii.toLowerCase(write.outcome().name())), getEvents(Event.Drop.class).size(),
+                        countEvents(
+                                Event.KeyedWrite.class,
+                                write -> Ascii.toLowerCase(write.outcome().name())),
+                        getEvents(Event.Drop.class).size(),
                         getEvents(Event.Scan.class).size(),
                         getEvents(Event.Deletion.class).size(),
                         getEvents(Event.Submission.class).size(),

@@ -37,7 +37,7 @@ public final class HistoryChecker {
             tableChecker.checkErrorsAndDrops();
             tableChecker.checkDeletions();
             slowChecks.add(tableChecker::checkScans);
- slowChecks.add(new KeyedChecker(table, violations::add)::checkHistory);
+            slowChecks.add(new KeyedChecker(table, violations::add)::checkHistory);
             for (Event.Submission search : table.getEvents(Event.Submission.class)) {
                 List<ObservedFit> fits = new PollChecker(table, search, violations::add).checkPolls();
                 modelCount += fits.stream().filter(ObservedFit::isComplete).count();

@@ -1,32 +1,32 @@
 package io.arimadb.testing.history;
 
-import java.util.function.Consumer;
-import io.arimadb.common.ArimadbException;
-import io.arimadb.common.ErrorCode;
-import java.util.List;
-import io.arimadb.common.Blocking;
-import com.google.common.base.Splitter;
-import java.util.function.BooleanSupplier;
-import java.util.Set;
-import java.util.Map;
-import io.arimadb.cli.client.Endpoint;
-import java.util.stream.IntStream;
-import java.sql.SQLException;
-import com.google.common.collect.ImmutableSet;
-import java.util.random.RandomGenerator;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
+import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
+import io.arimadb.cli.client.Endpoint;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.testing.history.Event.KeyedWrite;
 import io.arimadb.testing.history.Event.RowKey;
-import static java.util.stream.Collectors.joining;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Clients that contend for the rows of one table with a primary key. Each write appends its id to a text column, so a row
  * shows all its writes and their order. Thread-safe.
  */
 final class KeyedWorkload {
-    /** A write to all of them has more runs of keys than get a tombstone each. */
+    /** The change log merges the ranges of a write to all of them. */
     private static final int METER_COUNT = 2100;
 
     private static final int CONTENDED_METER_COUNT = 6;
@@ -47,7 +47,8 @@ final class KeyedWorkload {
         this.recorder = recorder;
         try (SqlSession session = new SqlSession(endpoint, recorder)) {
             table = session.sendWithRetries("", () -> createTable(session, names.createName()))
-                    .orElseThrow(() -> new ArimadbException(ErrorCode.UNAVAILABLE, "cannot create a table with a primary key"));
+                    .orElseThrow(() ->
+                            new ArimadbException(ErrorCode.UNAVAILABLE, "cannot create a table with a primary key"));
         }
     }
 
@@ -55,7 +56,10 @@ final class KeyedWorkload {
         try (SqlSession session = new SqlSession(endpoint, recorder)) {
             while (condition.getAsBoolean()) {
                 try {
-                    recorder.accept(session.sendOnce(table, TIMEOUT, () -> random.nextInt(8) == 0 ? scanRows(session) : writeRows(session, random)));
+                    recorder.accept(session.sendOnce(
+                            table,
+                            TIMEOUT,
+                            () -> random.nextInt(8) == 0 ? scanRows(session) : writeRows(session, random)));
                 } catch (SQLException _) {
                     // The session has recorded the failure.
                 }
@@ -74,8 +78,10 @@ final class KeyedWorkload {
     private String createTable(SqlSession session, String name) throws SQLException {
         long start = Interval.readClock();
         Set<RowKey> keys = listKeys(0, METER_COUNT, 0, 2);
-        session.executeStatement("CREATE TABLE %s (meter text, ts bigint, writes text, PRIMARY KEY (meter, ts)); %s".formatted(name, formatStatement(name, 0, KeyedWrite.Kind.INSERT, keys)));
-        recorder.accept(new KeyedWrite(name, Interval.measureFrom(start), 0, KeyedWrite.Kind.INSERT, keys, Outcome.ACKNOWLEDGED, keys.size()));
+        session.executeStatement("CREATE TABLE %s (meter text, ts bigint, writes text, PRIMARY KEY (meter, ts)); %s"
+                .formatted(name, formatStatement(name, 0, KeyedWrite.Kind.INSERT, keys)));
+        recorder.accept(new KeyedWrite(
+                name, Interval.measureFrom(start), 0, KeyedWrite.Kind.INSERT, keys, Outcome.ACKNOWLEDGED, keys.size()));
         return name;
     }
 
@@ -97,13 +103,29 @@ final class KeyedWorkload {
                 isCommitSent = random.nextInt(5) > 0;
                 session.executeStatement(isCommitSent ? "COMMIT" : "ROLLBACK");
             }
-            return new KeyedWrite(table, Interval.measureFrom(start), id, kind, keys, isCommitSent ? Outcome.ACKNOWLEDGED : Outcome.ABORTED, rowCount);
+            return new KeyedWrite(
+                    table,
+                    Interval.measureFrom(start),
+                    id,
+                    kind,
+                    keys,
+                    isCommitSent ? Outcome.ACKNOWLEDGED : Outcome.ABORTED,
+                    rowCount);
         } catch (SQLException e) {
-            if (kind == KeyedWrite.Kind.INSERT && SqlStates.getState(e).equals(ErrorCode.UNIQUE_VIOLATION.getSqlState())) {
+            if (kind == KeyedWrite.Kind.INSERT
+                    && SqlStates.getState(e).equals(ErrorCode.UNIQUE_VIOLATION.getSqlState())) {
                 session.close();
-                return new KeyedWrite(table, Interval.measureFrom(start), id, kind, keys, Outcome.ABORTED, KeyedWrite.DUPLICATE_KEY);
+                return new KeyedWrite(
+                        table, Interval.measureFrom(start), id, kind, keys, Outcome.ABORTED, KeyedWrite.DUPLICATE_KEY);
             }
-            recorder.accept(new KeyedWrite(table, Interval.measureFrom(start), id, kind, keys, isCommitSent ? SqlStates.getCommitOutcome(e) : Outcome.ABORTED, 0));
+            recorder.accept(new KeyedWrite(
+                    table,
+                    Interval.measureFrom(start),
+                    id,
+                    kind,
+                    keys,
+                    isCommitSent ? SqlStates.getCommitOutcome(e) : Outcome.ABORTED,
+                    0));
             throw e;
         }
     }
@@ -119,7 +141,8 @@ final class KeyedWorkload {
 
     private static Set<RowKey> listKeys(int firstMeter, int meterCount, int firstStep, int stepCount) {
         return IntStream.range(0, meterCount * stepCount)
-                .mapToObj(index -> new RowKey(firstMeter + index / stepCount, TIME_STEP * (firstStep + index % stepCount)))
+                .mapToObj(index ->
+                        new RowKey(firstMeter + index / stepCount, TIME_STEP * (firstStep + index % stepCount)))
                 .collect(ImmutableSet.toImmutableSet());
     }
 
@@ -130,12 +153,21 @@ final class KeyedWorkload {
         return switch (kind) {
             case INSERT -> insert;
             case DO_NOTHING -> insert + " ON CONFLICT DO NOTHING";
-            case UPSERT -> insert + " ON CONFLICT (meter, ts) DO UPDATE SET writes = t.writes || ' ' || excluded.writes";
-            case UPDATE -> "UPDATE %s SET writes = writes || ' %d' WHERE meter IN (%s) AND ts IN (%s)".formatted(
-                    table,
-                    id,
-                    keys.stream().map(key -> "'" + key.meter() + "'").distinct().collect(joining(", ")),
-                    keys.stream().map(key -> Long.toString(key.time())).distinct().collect(joining(", ")));
+            case UPSERT ->
+                insert + " ON CONFLICT (meter, ts) DO UPDATE SET writes = t.writes || ' ' || excluded.writes";
+            case UPDATE ->
+                "UPDATE %s SET writes = writes || ' %d' WHERE meter IN (%s) AND ts IN (%s)"
+                        .formatted(
+                                table,
+                                id,
+                                keys.stream()
+                                        .map(key -> "'" + key.meter() + "'")
+                                        .distinct()
+                                        .collect(joining(", ")),
+                                keys.stream()
+                                        .map(key -> Long.toString(key.time()))
+                                        .distinct()
+                                        .collect(joining(", ")));
         };
     }
 
@@ -143,7 +175,12 @@ final class KeyedWorkload {
         long start = Interval.readClock();
         List<Map.Entry<RowKey, List<Integer>>> rows = session.executeQuery(
                 "SELECT * FROM " + table,
-                row -> Map.entry(new RowKey(row.getInt(1), row.getLong(2)), Splitter.on(' ').splitToStream(row.getString(3)).map(Integer::valueOf).toList()));
+                row -> Map.entry(
+                        new RowKey(row.getInt(1), row.getLong(2)),
+                        Splitter.on(' ')
+                                .splitToStream(row.getString(3))
+                                .map(Integer::valueOf)
+                                .toList()));
         return new Event.KeyedScan(table, Interval.measureFrom(start), rows);
     }
 }

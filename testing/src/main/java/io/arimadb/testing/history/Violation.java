@@ -16,7 +16,7 @@ public record Violation(Kind kind, String evidence) {
         UNCOMMITTED_READ("P7"),
         WRONG_ROWS("P7"),
         WRONG_DELETION("DELETE"),
- DUPLICATE_KEY("primary keys"),
+        DUPLICATE_KEY("primary keys"),
         DUPLICATE_SEARCH("request_id"),
         UNRESERVED_HEAP("memory budget"),
         NO_PROGRESS("progress"),

@@ -1,7 +1,5 @@
 package io.arimadb.testing.history;
 
-import org.jspecify.annotations.Nullable;
-
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.arimadb.cli.client.Endpoint;
@@ -19,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Concurrent clients that write, read, drop, submit and poll on tables of uneven size and popularity. */
 public final class Workload implements AutoCloseable {
@@ -31,7 +30,7 @@ public final class Workload implements AutoCloseable {
     private static final double GAP_SEARCH_INTERVAL_GROWTH = 1.15;
 
     private static final int KEYED_CLIENT_COUNT = 2;
- private static final int GAPPED_ROW_COUNT = 4000;
+    private static final int GAPPED_ROW_COUNT = 4000;
 
     private final Endpoint endpoint;
     private final WorkloadOptions options;
@@ -39,8 +38,8 @@ public final class Workload implements AutoCloseable {
     private final SplittableRandom overlapRandom;
     private final SplittableRandom gapRandom;
     private final WorkloadTable gappedTable;
- private final SplittableRandom keyedSeeds;
- private @Nullable KeyedWorkload keyedWorkload;
+    private final SplittableRandom keyedSeeds;
+    private @Nullable KeyedWorkload keyedWorkload;
     private final TableNames names = new TableNames();
     private final Queue<Event> events = new ConcurrentLinkedQueue<>();
     private final List<WorkloadTable> tables = new CopyOnWriteArrayList<>();
@@ -59,7 +58,7 @@ public final class Workload implements AutoCloseable {
             }
         }
         keyedSeeds = new SplittableRandom(Long.reverse(options.seed()) + 2);
- gapRandom = new SplittableRandom(Long.reverse(options.seed()) + 1);
+        gapRandom = new SplittableRandom(Long.reverse(options.seed()) + 1);
         try (WorkloadClient client = new WorkloadClient(endpoint, events::add, gapRandom.split())) {
             gappedTable = createShuffledTable(client, GAPPED_ROW_COUNT);
             client.commitGapsWithRetries(gappedTable);
@@ -101,10 +100,12 @@ public final class Workload implements AutoCloseable {
         clients.add(() -> runOverlappingWrites(condition));
         clients.add(() -> runSearchesWithGaps(condition));
         KeyedWorkload keyed = keyedWorkload;
- if (keyed != null) {
- Stream.generate(keyedSeeds::split).limit(KEYED_CLIENT_COUNT).forEach(random -> clients.add(() -> keyed.runClient(condition, random)));
- }
- Concurrently.applyToEach(clients, clients.size(), Runnable::run);
+        if (keyed != null) {
+            Stream.generate(keyedSeeds::split)
+                    .limit(KEYED_CLIENT_COUNT)
+                    .forEach(random -> clients.add(() -> keyed.runClient(condition, random)));
+        }
+        Concurrently.applyToEach(clients, clients.size(), Runnable::run);
     }
 
     private void runOverlappingWrites(BooleanSupplier condition) {
@@ -163,7 +164,7 @@ public final class Workload implements AutoCloseable {
                                     .toList(),
                     client::scanTableWithRetries);
             runUntilTimeout(Stream.ofNullable(keyedWorkload).toList(), KeyedWorkload::finishHistory);
- List<Event.Submission> allSearches = ImmutableList.copyOf(Iterables.concat(searches, gapSearches));
+            List<Event.Submission> allSearches = ImmutableList.copyOf(Iterables.concat(searches, gapSearches));
             runUntilTimeout(allSearches, client::readFinalState);
             client.listFits(allSearches);
         }

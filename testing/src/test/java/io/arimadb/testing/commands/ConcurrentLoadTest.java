@@ -17,8 +17,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The file, the table or the connection changes while {@code load} runs. */
 @Tag("process")
@@ -28,17 +26,16 @@ class ConcurrentLoadTest {
     @TempDir
     Path directory;
 
-    /** The new version has the size and the modification time of the old one. */
-    @ParameterizedTest
-    @ValueSource(strings = {"replace", "replace-range"})
-    void rewrittenFileChangesNothing(String option) throws Exception {
-        String table = createTable("rewritten_" + option.length());
+    /** Only --replace-range encodes a file twice. The new version has the size and the modification time of the old one. */
+    @Test
+    void rewrittenFileChangesNothing() throws Exception {
+        String table = createTable("rewritten");
         Path file = writeFile("ts,a,b\n1,10,20\n2,10,20\n");
         FileTime time = Files.getLastModifiedTime(file);
 
         Programs.Result result = loadFile(
-                table + " --" + option,
-                option.equals("replace") ? "FROM STDIN" : "DELETE FROM",
+                table + " --replace-range",
+                "DELETE FROM",
                 false,
                 () -> Files.setLastModifiedTime(writeFile("ts,a,b\n2,10,20\n3,10,20\n"), time));
 

@@ -182,7 +182,7 @@ class LoadCommandTest {
         loadFiles(options, "ts,mw,temperature\n1,1,\n2,2,20.5\n").checkSuccess();
         assertThat(loadFiles(options, "ts,mw\n1,1\n").checkSuccess()).contains("Deleted 1 rows");
         assertRefusal(loadFiles(options, "ts,mw\n2,2\n"), "column \"temperature\" of the row of load_absent at 2");
- assertThat(readValues("load_absent")).containsExactly(1.0, 2.0);
+        assertThat(readValues("load_absent")).containsExactly(1.0, 2.0);
     }
 
     @Test
@@ -190,13 +190,17 @@ class LoadCommandTest {
         String options = "--table load_absent_corrected --replace --series-columns feeder";
         loadFiles(options, "ts,feeder,mw,temperature\n1,a,1,\n2,a,2,20.5\n").checkSuccess();
         loadFiles(options, "ts,feeder,mw\n1,a,3\n").checkSuccess();
-        assertRefusal(loadFiles(options, "ts,feeder,mw\n2,a,4\n", "ts,feeder,mw,temperature\n3,a,1,1\n"), "only some of the files");
- loadFiles(options, "ts,feeder,mw\n2,a,4\n").checkSuccess();
+        assertRefusal(
+                loadFiles(options, "ts,feeder,mw\n2,a,4\n", "ts,feeder,mw,temperature\n3,a,1,1\n"),
+                "only some of the files");
+        loadFiles(options, "ts,feeder,mw\n2,a,4\n").checkSuccess();
 
- assertThat(readValues("load_absent_corrected")).containsExactly(3.0, 4.0);
- try (Client client = new Client(cluster.connect())) {
- assertThat(client.executeQuery("SELECT temperature FROM load_absent_corrected WHERE ts = 2").getColumn("temperature", Double.class)).containsExactly(20.5);
- }
+        assertThat(readValues("load_absent_corrected")).containsExactly(3.0, 4.0);
+        try (Client client = new Client(cluster.connect())) {
+            assertThat(client.executeQuery("SELECT temperature FROM load_absent_corrected WHERE ts = 2")
+                            .getColumn("temperature", Double.class))
+                    .containsExactly(20.5);
+        }
     }
 
     /** Both cases have more runs than get a tombstone each. */

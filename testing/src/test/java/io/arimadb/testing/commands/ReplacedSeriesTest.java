@@ -29,7 +29,8 @@ class ReplacedSeriesTest {
     @Test
     void seriesColumnBecomesTheKeyThatReplaceUpdates() throws Exception {
         Path first = writeFile(formatRows("1.1", 0, 1, 10) + formatRows("1.10", 0, 1, 10));
-        assertThat(replaceRows("keyed", first).checkSuccess()).contains("\"feeder\" text", "PRIMARY KEY (\"feeder\", \"ts\")");
+        assertThat(replaceRows("keyed", first).checkSuccess())
+                .contains("\"feeder\" text", "PRIMARY KEY (\"feeder\", \"ts\")");
         Path corrections = writeFile("2,1.10,7\n8,1.10,7\n10,1.10,7\n");
 
         assertThat(appendRows("keyed", corrections).stderr()).contains("(feeder, ts)=(1.10, 2)", "--replace");
@@ -37,16 +38,20 @@ class ReplacedSeriesTest {
         assertThat(countRows("keyed")).isEqualTo(21);
         assertThat(countRows("keyed WHERE mw = 7 AND feeder = '1.10'")).isEqualTo(3);
 
-        assertThat(appendRows("keyed --replace-range", corrections).checkSuccess()).contains("Deleted 9 rows");
+        assertThat(appendRows("keyed --replace-range", corrections).checkSuccess())
+                .contains("Deleted 9 rows");
         assertThat(countRows("keyed WHERE feeder = '1.1'")).isEqualTo(10);
-        assertThat(appendRows("keyed --series-columns mw", corrections).stderr()).contains("primary key");
+        assertThat(appendRows("keyed --series-columns mw", corrections).stderr())
+                .contains("primary key");
     }
 
     @Test
     void refusesFinalZeroInFloatingPointSeriesColumn() throws Exception {
         appendRows("dotted_float", writeFile(formatRows("1.1", 0, 1, 10))).checkSuccess();
 
-        assertThat(replaceRows("dotted_float", writeFile(formatRows("1.10", 0, 1, 10))).stderr()).contains("identifiers could become equal");
+        assertThat(replaceRows("dotted_float", writeFile(formatRows("1.10", 0, 1, 10)))
+                        .stderr())
+                .contains("identifiers could become equal");
         replaceRows("dotted_float", writeFile(formatRows("2.0", 0, 1, 10))).checkSuccess();
         assertThat(countRows("dotted_float")).isEqualTo(20);
     }
@@ -80,7 +85,8 @@ class ReplacedSeriesTest {
 
     @Test
     void scatteredCorrectionsNeedReplaceTimes() throws Exception {
-        appendRows("scattered", writeFile(formatRows("a", 0, 1, 500) + formatRows("b", 0, 1, 500))).checkSuccess();
+        appendRows("scattered", writeFile(formatRows("a", 0, 1, 500) + formatRows("b", 0, 1, 500)))
+                .checkSuccess();
         Path corrections = writeFile("10,a,7\n110,a,7\n215,a,7\n480,a,7\n");
         assertThat(replaceRows("scattered", corrections).stderr()).contains("--replace-times");
         assertThat(replaceRows("scattered --replace-times", corrections, writeFile(formatRows("a", 500, 1, 100)))

@@ -1,18 +1,18 @@
 package io.arimadb.testing.history;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import com.google.common.base.Splitter;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.arimadb.testing.history.Event.KeyedWrite;
 import io.arimadb.testing.history.Event.RowKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KeyedCheckerTest {
     private static final Set<RowKey> KEYS = Set.of(new RowKey(0, 0), new RowKey(1, 0));
@@ -49,7 +49,8 @@ class KeyedCheckerTest {
 
     @Test
     void refusalNeedsAnotherWriteOfTheKey() {
-        var refused = new KeyedWrite("t", new Interval(5, 6), 7, KeyedWrite.Kind.INSERT, KEYS, Outcome.ABORTED, KeyedWrite.DUPLICATE_KEY);
+        var refused = new KeyedWrite(
+                "t", new Interval(5, 6), 7, KeyedWrite.Kind.INSERT, KEYS, Outcome.ABORTED, KeyedWrite.DUPLICATE_KEY);
 
         assertThat(findViolations(List.of(refused, WRITES.getFirst()))).isEmpty();
         assertThat(findViolations(List.of(refused))).containsExactly(Violation.Kind.UNEXPECTED_ERROR);
@@ -66,9 +67,17 @@ class KeyedCheckerTest {
     }
 
     private static Event.KeyedScan parseScan(String text, long time) {
-        return new Event.KeyedScan("t", new Interval(time, time), Splitter.on(", ").splitToStream(text)
-                .map(row -> Splitter.on(' ').splitToStream(row).map(Integer::valueOf).toList())
-                .map(numbers -> Map.entry(new RowKey(numbers.getFirst(), 0), numbers.subList(1, numbers.size())))
-                .toList());
+        return new Event.KeyedScan(
+                "t",
+                new Interval(time, time),
+                Splitter.on(", ")
+                        .splitToStream(text)
+                        .map(row -> Splitter.on(' ')
+                                .splitToStream(row)
+                                .map(Integer::valueOf)
+                                .toList())
+                        .map(numbers ->
+                                Map.entry(new RowKey(numbers.getFirst(), 0), numbers.subList(1, numbers.size())))
+                        .toList());
     }
 }

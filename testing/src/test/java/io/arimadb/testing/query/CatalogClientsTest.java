@@ -36,7 +36,8 @@ class CatalogClientsTest {
         connection = cluster.connect();
         try (var statement = connection.createStatement()) {
             statement.execute("CREATE TABLE listed_load (ts timestamptz, \"Load MW\" double precision, note text)");
- statement.execute("CREATE TABLE keyed_load (ts date, mw real, \"Meter\" text, PRIMARY KEY (\"Meter\", ts))");
+            statement.execute(
+                    "CREATE TABLE keyed_load (ts date, mw real, \"Meter\" text, PRIMARY KEY (\"Meter\", ts))");
         }
     }
 
@@ -99,9 +100,11 @@ class CatalogClientsTest {
         assertThat(readRows(metadata.getProcedures(null, null, "%"))).isEmpty();
         assertThat(readRows(metadata.getPrimaryKeys(null, "public", "listed_load")))
                 .isEmpty();
-        assertThat(readRows(metadata.getPrimaryKeys(null, "public", "keyed_load"), "KEY_SEQ", "COLUMN_NAME", "PK_NAME")).containsExactlyInAnyOrder("1|Meter|keyed_load_pkey", "2|ts|keyed_load_pkey");
- assertThat(readRows(metadata.getIndexInfo(null, "public", "keyed_load", true, true), "COLUMN_NAME")).containsExactly("Meter", "ts");
- assertThat(readRows(metadata.getImportedKeys(null, "public", "listed_load")))
+        assertThat(readRows(metadata.getPrimaryKeys(null, "public", "keyed_load"), "KEY_SEQ", "COLUMN_NAME", "PK_NAME"))
+                .containsExactlyInAnyOrder("1|Meter|keyed_load_pkey", "2|ts|keyed_load_pkey");
+        assertThat(readRows(metadata.getIndexInfo(null, "public", "keyed_load", true, true), "COLUMN_NAME"))
+                .containsExactly("Meter", "ts");
+        assertThat(readRows(metadata.getImportedKeys(null, "public", "listed_load")))
                 .isEmpty();
         assertThat(readRows(metadata.getIndexInfo(null, "public", "listed_load", false, true)))
                 .isEmpty();

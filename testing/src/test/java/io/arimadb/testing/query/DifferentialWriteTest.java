@@ -82,7 +82,7 @@ class DifferentialWriteTest {
         }
     }
 
-    /** Each statement has more runs of keys than get a tombstone each. */
+    /** Each statement changes thousands of runs of keys, which a table of one series rewrites. */
     @ParameterizedTest
     @ValueSource(strings = {KEYED_TABLE, "meter text, ts timestamp, kwh float8, note text"})
     void largeStatementsMatchPostgres(String definition) throws SQLException {

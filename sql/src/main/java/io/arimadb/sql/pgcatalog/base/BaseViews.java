@@ -60,7 +60,7 @@ public final class BaseViews {
                             relation -> Lists.transform(
                                     relation.columns(), column -> column.type().getOid()))
                     .withColumn("not_null_columns", PgType.TEXT_ARRAY, Relation::notNullColumns)
-.withColumn("key_columns", PgType.TEXT_ARRAY, Relation::keyColumns),
+                    .withColumn("key_columns", PgType.TEXT_ARRAY, Relation::keyColumns),
             scope -> Stream.concat(
                     scope.getTables().listTables().stream().map(BaseViews::describeTable),
                     Views.getViews().stream().map(BaseViews::describeView)));
@@ -188,7 +188,8 @@ public final class BaseViews {
             long rowCount,
             long byteCount,
             List<ResultColumn> columns,
-            List<String> notNullColumns, List<String> keyColumns) {}
+            List<String> notNullColumns,
+            List<String> keyColumns) {}
 
     private record TableGrant(String tableName, Grant grant) {}
 
@@ -221,8 +222,9 @@ public final class BaseViews {
                 table.storedRowCount(),
                 table.byteCount(),
                 TableColumns.getResultColumns(schema),
-                notNullColumns, schema.listPrimaryKeyNames());
- }
+                notNullColumns,
+                schema.listPrimaryKeyNames());
+    }
 
     private static Relation describeView(View<?> view) {
         int index = List.copyOf(Views.getViews()).indexOf(view);
@@ -232,7 +234,9 @@ public final class BaseViews {
                 User.FIRST_ADMINISTRATOR,
                 0,
                 0,
-                view.rowType().getColumns(), List.of(), List.of());
+                view.rowType().getColumns(),
+                List.of(),
+                List.of());
     }
 
     private static long getUserOid(String name) {

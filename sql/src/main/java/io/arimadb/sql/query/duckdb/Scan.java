@@ -61,7 +61,8 @@ public abstract class Scan {
             }
 
             @Override
-            public void close() { Scan.this.close();
+            public void close() {
+                Scan.this.close();
             }
         };
     }

@@ -6,7 +6,6 @@ import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** The columns of a table as queries see them. */
 public final class TableColumns {
