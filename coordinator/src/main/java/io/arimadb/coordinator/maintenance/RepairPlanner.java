@@ -134,11 +134,11 @@ final class RepairPlanner {
                 .flatMap(List::stream)
                 .filter(workerId -> targets.isWritable(workerId) && !availableIds.contains(workerId))
                 .findFirst();
+        boolean isUrgent = availableIds.size() < 2 || Collections.disjoint(replicaSet, failedWorkerIds);
         if (preferredId.isPresent()) {
             reserveCopies(blockId, replicas, replicaSet);
-            return Optional.of(createCopy(blockId, sourceIds, preferredId.get(), true));
+            return Optional.of(createCopy(blockId, sourceIds, preferredId.get(), isUrgent));
         }
-        boolean isUrgent = availableIds.size() < 2 || Collections.disjoint(replicaSet, failedWorkerIds);
         // Each holder has other substitutes, so the remaining zones share the copies.
         List<Integer> holderIds = rotateForBlock(listRetainedReplicas(blockId, replicas), blockId);
         long byteCount = sizes.get().estimateBytes(blockId);
