@@ -43,6 +43,9 @@ final class ClusteringPlanner {
     /** For each range, the rows of the other blocks that it encloses and that have no deleted rows. */
     private final Map<KeyRange, Long> enclosedRowCounts = new HashMap<>();
 
+    /** For each range, the stored rows of the other blocks that it encloses and that may have deleted rows. */
+    private final Map<KeyRange, Long> partlyDeletedRowCounts = new HashMap<>();
+
     /** {@code intervals} partition the keys into ranges of at most {@code blockRows} rows. */
     ClusteringPlanner(TableSnapshot table, List<CountedInterval> intervals, int blockRows) {
         this.table = table;
@@ -64,13 +67,9 @@ final class ClusteringPlanner {
         List<KeyRange> keys = Lists.transform(intervals, CountedInterval::range);
         for (BlockEntry block : otherBlocks) {
             int index = KeyRange.findStartIndex(keys, block.keyRange());
-            if (index < keys.size()
-                    && keys.get(index).encloses(block.keyRange())
-                    && table.tombstones()
-                                    .select(KeyRangeSet.of(block.keyRange()), block.commitOrder())
-                                    .size()
-                            == 0) {
-                enclosedRowCounts.merge(keys.get(index), block.rowCount(), Long::sum);
+            if (index < keys.size() && keys.get(index).encloses(block.keyRange())) {
+                boolean hasDeletions = table.tombstones().deletesAny(block.keyRange(), block.commitOrder());
+                (hasDeletions ? partlyDeletedRowCounts : enclosedRowCounts).merge(keys.get(index), block.rowCount(), Long::sum);
             }
         }
     }
@@ -124,7 +123,7 @@ final class ClusteringPlanner {
     List<TableRange> chooseRanges() {
         return ranges.stream()
                 .filter(range -> range.rowCount() > 0)
-                .filter(range -> hasManyAddedRows(range) || hasManyDeletions(range) || hasManyLaterBlocks(range))
+                .filter(range -> hasManyAddedRows(range) || hasManyDeletions(range) || hasManyDeletedRows(range) || hasManyLaterBlocks(range))
                 .toList();
     }
 
@@ -156,6 +155,15 @@ final class ClusteringPlanner {
                 table.tombstones().select(KeyRangeSet.of(range.keys()), order).size();
         return tombstoneCount > Math.max(MIN_TOLERATED_TOMBSTONE_COUNT, range.rowCount() / ROWS_PER_TOLERATED_TOMBSTONE)
                 || (base != null && tombstoneCount > 0 && table.estimateDeletedFraction(base) >= MAX_DELETED_FRACTION);
+    }
+
+    /** Deleted rows of the base can hide as many added rows from the other tests, if their block has deletions too. */
+    private boolean hasManyDeletedRows(TableRange range) {
+        BlockEntry base = range.baseBlock();
+        long otherRowCount = partlyDeletedRowCounts.getOrDefault(range.keys(), 0L);
+        return base != null
+                && otherRowCount >= minRowCount
+                && base.rowCount() + otherRowCount - range.rowCount() >= Math.max(minRowCount, range.rowCount() / 3);
     }
 
     /** A chunk is built from every block whose key range overlaps it, however few rows it finds there. */
