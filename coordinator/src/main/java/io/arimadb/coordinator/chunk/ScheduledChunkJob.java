@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.chunk;
 
+import java.time.Duration;
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
 import com.google.common.collect.Lists;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link ChunkJob} as the scheduler runs it: a task is a chunk, and an attempt is one worker's share of them. */
 final class ScheduledChunkJob implements Job {
+    private static final long READ_POLL_NANOS = Duration.ofMillis(25).toNanos();
+
     private final ChunkCluster cluster;
     private final ChunkPlacement placement;
     private final WorkerLoads loads;
@@ -188,8 +191,8 @@ final class ScheduledChunkJob implements Job {
             return FluentFuture.from(Futures.submitAsync(this::createRequest, executor))
                     .transformAsync(
                             request -> {
-                                preparationNanos = clock.getNanos() - startNanos;
                                 isPass = request.getTasksCount() > 0;
+                                preparationNanos = clock.getNanos() - startNanos;
                                 readsFromPeers = request.getPartialSumsCount() == 0
                                         && request.getItemsList().stream()
                                                 .anyMatch(item -> item.getPass().getHistoryReadsCount() > 0);
@@ -275,6 +278,7 @@ final class ScheduledChunkJob implements Job {
             Metrics.counter("arimadb.chunk.hedges").increment();
             countRetries();
             isStraggler = true;
+            loads.recordStraggler(getWorkerId(), cluster.getScheduler().getClock().getNanos());
             // The attempt may never end, and has taken at least this long.
             addSpeedSample(work, cluster.getScheduler().getClock().getNanos() - startNanos);
         }
@@ -292,6 +296,14 @@ final class ScheduledChunkJob implements Job {
                     loads.runsOtherJob(getWorkerId(), job)
                             || cluster.hasSearchOfOtherTable(
                                     context.getSnapshot().id()));
+            // A lone read has no other attempt to be compared with, and the hedge of a pass may need it as history.
+            boolean isRead = preparationNanos != Long.MAX_VALUE && !isPass && !work.includesBuild();
+            if (isRead && chunks.size() == 1 && elapsedNanos < delayNanos) {
+                if (!loads.isStragglerSince(getWorkerId(), startNanos)) {
+                    return Math.min(delayNanos, elapsedNanos + READ_POLL_NANOS);
+                }
+                delayNanos = 0;
+            }
             if (elapsedNanos < delayNanos) {
                 return delayNanos;
             }

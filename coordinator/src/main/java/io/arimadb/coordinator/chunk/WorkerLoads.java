@@ -1,14 +1,17 @@
 package io.arimadb.coordinator.chunk;
 
+import java.util.HashMap;
+import java.util.Map;
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.util.concurrent.ListenableFuture;
 
-/** The passes and builds that run on each worker. Thread-safe. */
+/** The passes and builds that run on each worker, and when it last was a straggler. Thread-safe. */
 final class WorkerLoads {
     private final ListMultimap<Integer, Load> loadsByWorker = ArrayListMultimap.create();
+    private final Map<Integer, Long> stragglerNanosByWorker = new HashMap<>();
 
     private record Load(SeriesContext context, ChunkJob job) {}
 
@@ -25,6 +28,15 @@ final class WorkerLoads {
 
     synchronized boolean runsOtherSearch(int workerId, SeriesContext context) {
         return loadsByWorker.get(workerId).stream().anyMatch(load -> !load.context.equals(context));
+    }
+
+    synchronized void recordStraggler(int workerId, long nanos) {
+        stragglerNanosByWorker.put(workerId, nanos);
+    }
+
+    /** Returns whether any job has found the worker to be a straggler after {@code nanos}. */
+    synchronized boolean isStragglerSince(int workerId, long nanos) {
+        return stragglerNanosByWorker.getOrDefault(workerId, nanos) - nanos > 0;
     }
 
     private synchronized void removeLoad(int workerId, Load load) {
