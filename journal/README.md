@@ -51,6 +51,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Processor time of redistribution](redistribution.md)
 - [The exchange on unequal machines](exchange.md)
 - [From a load's commit to sorted ranges](cold-sort.md)
+- [The cold and the restarted search on 100 machines](cold-search.md)
 - [The end of a pass on machines whose speed varies](preemption.md)
 - [Preloading](preloading.md)
 - [One scheduler, and its simulation](scheduler.md)

@@ -33,6 +33,13 @@ final class WorkerWarmUp implements AutoCloseable {
 
     private interface Step {
         void run() throws InterruptedException;
+
+        default Step andThen(Step next) {
+            return () -> {
+                run();
+                next.run();
+            };
+        }
     }
 
     private final LongSupplier expectedBlockBytes;
@@ -47,19 +54,20 @@ final class WorkerWarmUp implements AutoCloseable {
             WorkerDirectory peers) {
         this.expectedBlockBytes = expectedBlockBytes;
         KernelWarmUp.IdleWait idleWait = () -> activity.waitUntilIdle(CODE_IDLE_DURATION);
+        Thread kernelThread = startStep(
+                "Kernel", MIN_BLOCK_BYTES, () -> KernelWarmUp.compileKernels(SummaryTask::warmUpLoops, idleWait));
+        // Every search needs the kernels, and after a restart it needs little else. So they get a single core first.
+        Step kernelWait = Runtime.getRuntime().availableProcessors() == 1 ? kernelThread::join : () -> {};
         threads = List.of(
-                startStep(
-                        "Kernel",
-                        MIN_BLOCK_BYTES,
-                        () -> KernelWarmUp.compileKernels(SummaryTask::warmUpLoops, idleWait)),
-                startStep("Draw", MIN_BLOCK_BYTES, () -> DrawWarmUp.runRounds(idleWait)),
+                kernelThread,
+                startStep("Draw", MIN_BLOCK_BYTES, kernelWait.andThen(() -> DrawWarmUp.runRounds(idleWait))),
                 startStep("Filter", MIN_FILTER_BLOCK_BYTES, () -> FilterWarmUp.compileLoops(idleWait)),
-                startStep("Memory", MIN_BLOCK_BYTES, () -> maintainMemoryReserve(store, activity)),
-                startStep("Redistribution", MIN_REDISTRIBUTION_BLOCK_BYTES, () -> {
+                startStep("Memory", MIN_BLOCK_BYTES, kernelWait.andThen(() -> maintainMemoryReserve(store, activity))),
+                startStep("Redistribution", MIN_REDISTRIBUTION_BLOCK_BYTES, kernelWait.andThen(() -> {
                     redistribution.runRounds(idleWait);
                     LOGGER.info("Redistribution warm-up finished");
                     redistribution.connectToPeers(idleWait, peers);
-                }));
+                })));
     }
 
     @Override

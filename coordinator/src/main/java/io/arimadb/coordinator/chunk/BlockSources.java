@@ -12,6 +12,7 @@ import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.TombstonesMessage;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.Tombstones;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -48,6 +49,11 @@ public final class BlockSources {
         }
     }
 
+    /** Returns the number of distinct replica sets, which bounds the calls of one fetch. */
+    public int getSourceCount() {
+        return blocksByReplicas.size();
+    }
+
     /** Returns selections of one source each, which share each group's blocks between its replicas. */
     public List<Selection> splitBetweenReplicas() {
         TombstoneSelector tombstones = new TombstoneSelector(snapshot, keys);
@@ -70,9 +76,12 @@ public final class BlockSources {
     public Selection selectForReader(int readerId, KeyRangeSet ranges) {
         List<BlockSource> sources = new ArrayList<>();
         List<BlockEntry> selected = new ArrayList<>();
+        // This runs for every batch of a sort, over all blocks of a load, which mostly has no tombstone.
+        boolean hasTombstones = !snapshot.tombstones().isEmpty();
         blocksByReplicas.forEach((replicas, blocks) -> {
             List<BlockEntry> overlapping = blocks.stream()
-                    .filter(block -> snapshot.canHaveRows(block, ranges))
+                    .filter(block ->
+                            hasTombstones ? snapshot.canHaveRows(block, ranges) : ranges.overlaps(block.keyRange()))
                     .toList();
             if (!overlapping.isEmpty()) {
                 int firstIndex = replicas.contains(readerId)
@@ -85,7 +94,10 @@ public final class BlockSources {
         Collections.rotate(
                 sources,
                 readerId * sources.size() / Math.max(1, workers.getLiveWorkers().size()));
-        return new Selection(sources, BlockMessages.toMessage(snapshot.selectTombstones(selected, ranges)));
+        return new Selection(
+                sources,
+                BlockMessages.toMessage(
+                        hasTombstones ? snapshot.selectTombstones(selected, ranges) : Tombstones.EMPTY));
     }
 
     private BlockSource addRelay(BlockSource source, int readerId) {

@@ -65,6 +65,10 @@ final class ChunkBalancer {
                 limitCapacities(workers, activeSeries),
                 cluster.catalog().getLocalState().getReplicationFactor());
         for (Series series : activeSeries) {
+            // A second copy would cost a call to every source, and leave its worker once the block has replicas.
+            if (sortedRanges.isSorting(series.table, cluster)) {
+                continue;
+            }
             BlockLayout layout = sortedRanges.getLayout(series.table, cluster);
             Map<Chunk, List<Integer>> replicas = layout.findReplicas(series.chunks);
             Map<Integer, List<Chunk>> batches;

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.chunk;
 
-import java.time.Duration;
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
 import com.google.common.collect.Lists;
@@ -19,6 +18,7 @@ import io.arimadb.rpc.scheduler.Clock;
 import io.arimadb.rpc.scheduler.Job;
 import io.arimadb.rpc.scheduler.JobState;
 import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -278,7 +278,8 @@ final class ScheduledChunkJob implements Job {
             Metrics.counter("arimadb.chunk.hedges").increment();
             countRetries();
             isStraggler = true;
-            loads.recordStraggler(getWorkerId(), cluster.getScheduler().getClock().getNanos());
+            loads.recordStraggler(
+                    getWorkerId(), cluster.getScheduler().getClock().getNanos());
             // The attempt may never end, and has taken at least this long.
             addSpeedSample(work, cluster.getScheduler().getClock().getNanos() - startNanos);
         }

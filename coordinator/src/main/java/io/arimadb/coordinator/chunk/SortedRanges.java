@@ -99,6 +99,13 @@ public final class SortedRanges {
         sortsByTableId.remove(sort.base.id(), sort);
     }
 
+    /** Returns whether ranges of the table are being sorted, or have a sorted block that is not committed yet. */
+    boolean isSorting(TableSnapshot table, ChunkCluster cluster) {
+        Sort sort = sortsByTableId.get(table.id());
+        return runningSortsByTableId.containsKey(table.id())
+                || (sort != null && cluster.catalog().getLocalState().isTransactionOpen(sort.getTransactionId()));
+    }
+
     /** Counts a series as open until the result is run. Clustering replicates slowly meanwhile. */
     public Runnable openSeries() {
         openSeriesCount.incrementAndGet();

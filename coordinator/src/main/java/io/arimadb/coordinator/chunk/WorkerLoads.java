@@ -1,12 +1,12 @@
 package io.arimadb.coordinator.chunk;
 
-import java.util.HashMap;
-import java.util.Map;
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.util.concurrent.ListenableFuture;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The passes and builds that run on each worker, and when it last was a straggler. Thread-safe. */
 final class WorkerLoads {

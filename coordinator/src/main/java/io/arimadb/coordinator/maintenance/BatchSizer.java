@@ -4,23 +4,31 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Sizes the batches of a {@link RangeSortJob} so that all workers finish together. A worker's <em>share</em> of the
- * unsorted bytes is in proportion to those that it has sorted. Sizes are decoded bytes. Not thread-safe.
+ * Sizes the batches of a {@link RangeSortJob} so that there are few, and all workers finish together. A worker's
+ * <em>share</em> of the unsorted bytes is in proportion to those that it has sorted. Sizes are estimated bytes of slices.
+ * Not thread-safe.
  */
 final class BatchSizer {
-    /** Every batch costs a call to each source, whatever its size. */
-    private static final long MIN_BATCH_BYTES = 16 << 20;
+    /** Every batch costs a call to each source, which takes about as long as moving and sorting a third of this. */
+    private static final long MIN_BYTES_PER_SOURCE = 256 << 10;
 
-    /** Two such batches fit in the memory budget of a heap of 1 GiB. */
+    private static final long MIN_BATCH_BYTES = 4 << 20;
+
+    /** Two such batches fit in the memory budget of a heap of 1.2 GiB. */
     private static final long MAX_BATCH_BYTES = 64 << 20;
 
-    /** The limit while a worker's speed is unknown, and the weight of the assumption that it is average. */
-    private static final long FIRST_BATCH_BYTES = 32 << 20;
+    /** While a worker's speed is unknown, a batch for each of its cores takes this part of its share. */
+    private static final int FIRST_SHARE_DIVISOR = 5;
 
-    private static final int BATCHES_PER_SHARE = 3;
+    /** Later, a batch for each core takes this part of the share that no running batch covers. */
+    private static final int LATER_SHARE_DIVISOR = 2;
 
     private final long totalBytes;
     private final int workerCount;
+
+    /** The weight of the assumption that a worker is average. */
+    private final double priorBytes;
+
     private final Map<Integer, Progress> progressByWorker = new HashMap<>();
     private long sortedBytes;
 
@@ -33,6 +41,12 @@ final class BatchSizer {
     BatchSizer(long totalBytes, int workerCount) {
         this.totalBytes = totalBytes;
         this.workerCount = workerCount;
+        priorBytes = 1 + (double) totalBytes / Math.max(1, workerCount) / 2;
+    }
+
+    /** Returns the size below which the calls to {@code sourceCount} sources would be much of a batch's time. */
+    static long getMinBatchBytes(int sourceCount) {
+        return Math.clamp(MIN_BYTES_PER_SOURCE * sourceCount, MIN_BATCH_BYTES, MAX_BATCH_BYTES / 2);
     }
 
     /** An idle worker always has room. A worker has more batches than cores, so that fetching overlaps sorting. */
@@ -42,12 +56,31 @@ final class BatchSizer {
                 || (progress.runningCount <= coreCount && progress.runningBytes < getShareBytes(progress));
     }
 
-    long getBatchBytes(int workerId) {
+    long getBatchBytes(int workerId, int coreCount, int sourceCount) {
         Progress progress = getProgress(workerId);
-        return Math.clamp(
-                getShareBytes(progress) / BATCHES_PER_SHARE,
-                MIN_BATCH_BYTES,
-                progress.sortedBytes == 0 ? FIRST_BATCH_BYTES : MAX_BATCH_BYTES);
+        long byteCount = progress.sortedBytes == 0
+                ? totalBytes / Math.max(1, workerCount) / FIRST_SHARE_DIVISOR
+                : (getShareBytes(progress) - progress.runningBytes) / LATER_SHARE_DIVISOR;
+        return Math.clamp(byteCount / Math.max(1, coreCount), getMinBatchBytes(sourceCount), MAX_BATCH_BYTES);
+    }
+
+    /** Returns a measure of the time that a worker needs for its running batches, and for {@code queuedBytes} more. */
+    double estimateRemainingTime(int workerId, long queuedBytes) {
+        Progress progress = getProgress(workerId);
+        return (progress.runningBytes + queuedBytes) / getWeight(progress);
+    }
+
+    /**
+     * Returns how many of another worker's {@code queuedBytes} a helper should take, so that both finish together. A helper
+     * that is still busy takes none if that is too little for a batch.
+     */
+    long getHelpBytes(int helperId, int ownerId, long queuedBytes, int sourceCount) {
+        double excessTime = estimateRemainingTime(ownerId, queuedBytes) - estimateRemainingTime(helperId, 0);
+        Progress helper = getProgress(helperId);
+        long byteCount = (long) (excessTime / (1 / getWeight(helper) + 1 / getWeight(getProgress(ownerId))));
+        return helper.runningCount == 0
+                ? Math.max(1, byteCount)
+                : byteCount < getMinBatchBytes(sourceCount) ? 0 : byteCount;
     }
 
     void startBatch(int workerId, long byteCount) {
@@ -66,8 +99,11 @@ final class BatchSizer {
     }
 
     private long getShareBytes(Progress progress) {
-        double weight = (double) progress.sortedBytes + FIRST_BATCH_BYTES;
-        return (long) ((totalBytes - sortedBytes) * weight / (sortedBytes + FIRST_BATCH_BYTES * workerCount));
+        return (long) ((totalBytes - sortedBytes) * getWeight(progress) / (sortedBytes + priorBytes * workerCount));
+    }
+
+    private double getWeight(Progress progress) {
+        return progress.sortedBytes + priorBytes;
     }
 
     private Progress getProgress(int workerId) {

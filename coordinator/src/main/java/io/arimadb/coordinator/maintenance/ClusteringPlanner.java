@@ -69,7 +69,8 @@ final class ClusteringPlanner {
             int index = KeyRange.findStartIndex(keys, block.keyRange());
             if (index < keys.size() && keys.get(index).encloses(block.keyRange())) {
                 boolean hasDeletions = table.tombstones().deletesAny(block.keyRange(), block.commitOrder());
-                (hasDeletions ? partlyDeletedRowCounts : enclosedRowCounts).merge(keys.get(index), block.rowCount(), Long::sum);
+                (hasDeletions ? partlyDeletedRowCounts : enclosedRowCounts)
+                        .merge(keys.get(index), block.rowCount(), Long::sum);
             }
         }
     }
@@ -123,7 +124,10 @@ final class ClusteringPlanner {
     List<TableRange> chooseRanges() {
         return ranges.stream()
                 .filter(range -> range.rowCount() > 0)
-                .filter(range -> hasManyAddedRows(range) || hasManyDeletions(range) || hasManyDeletedRows(range) || hasManyLaterBlocks(range))
+                .filter(range -> hasManyAddedRows(range)
+                        || hasManyDeletions(range)
+                        || hasManyDeletedRows(range)
+                        || hasManyLaterBlocks(range))
                 .toList();
     }
 

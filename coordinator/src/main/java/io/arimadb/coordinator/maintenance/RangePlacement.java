@@ -40,8 +40,11 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPol
     /** Keeps the catalog record of one compaction under its limit. */
     private static final int MAX_RANGE_COUNT = 1 << 15;
 
-    /** Returns this placement without its fullest workers, if the others have room for all of {@code chosen}. */
-    RangePlacement omitFullWorkers(List<TableRange> allRanges, List<TableRange> chosen) {
+    /** The ranges that each worker sorts, and the placement that chooses the other replicas of their blocks. */
+    record Assignment(RangePlacement placement, Map<Integer, List<TableRange>> rangesByWorker) {}
+
+    /** As {@link #assignRanges}, but without the fullest workers if the others have room for all of {@code chosen}. */
+    Assignment assignWithoutFullWorkers(List<TableRange> allRanges, List<TableRange> chosen) {
         List<WorkerStatus> candidates = workers.stream()
                 .filter(worker -> getUsableBytes(worker) > 0)
                 .sorted(Comparator.comparingDouble(RangePlacement::getUsableBytes))
@@ -57,11 +60,11 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPol
             RangePlacement reduced = new RangePlacement(state, candidates, policy, table);
             Map<Integer, List<TableRange>> assigned = reduced.balanceRanges(allRanges, chosen);
             if (reduced.selectFittingRanges(assigned).equals(assigned)) {
-                return reduced;
+                return new Assignment(reduced, assigned);
             }
             candidates = candidates.subList(Math.ceilDiv(candidates.size(), OMITTED_WORKER_DIVISOR), candidates.size());
         }
-        return this;
+        return new Assignment(this, assignRanges(allRanges, chosen));
     }
 
     /**

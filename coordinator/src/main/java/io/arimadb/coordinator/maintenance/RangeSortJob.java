@@ -23,6 +23,7 @@ import io.arimadb.storage.KeyRangeSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has workers sort ranges into blocks on their own disks. A task is a range, and an attempt is a batch of them. A worker
- * that has finished its own ranges takes unsorted ones from the end of the longest queue, so slow machines sort less.
+ * that has finished its own ranges takes unsorted ones from the worker that would finish last, so slow machines sort less.
  */
 final class RangeSortJob implements Job {
     private static final int MAX_BATCH_RANGE_COUNT = 64;
@@ -55,6 +56,10 @@ final class RangeSortJob implements Job {
     private final TableSnapshot table;
     private final long transactionId;
     private final long rowBytes;
+
+    /** The stored size of a row, and one byte for the work on rows that take almost none. */
+    private final double sliceRowBytes;
+
     private final List<TableRange> ranges = new ArrayList<>();
     private final List<Integer> plannedWorkerIds = new ArrayList<>();
     private final Map<Integer, WrittenBlock> blocksByIndex = new ConcurrentSkipListMap<>();
@@ -81,6 +86,7 @@ final class RangeSortJob implements Job {
         table = targets.table();
         this.transactionId = transactionId;
         rowBytes = table.estimateRowBytes();
+        sliceRowBytes = 1 + (double) table.sumStoredBytes() / Math.max(1, table.sumStoredRows());
         rangesByWorker.forEach((workerId, assigned) -> {
             ranges.addAll(assigned);
             plannedWorkerIds.addAll(Collections.nCopies(assigned.size(), workerId));
@@ -89,7 +95,7 @@ final class RangeSortJob implements Job {
         ledger = new DiskLedger(targets, rowCount);
         rangesByWorker.forEach((workerId, assigned) -> assigned.forEach(range -> ledger.tryReserve(workerId, range)));
         placedWorkerIds = Set.copyOf(rangesByWorker.keySet());
-        sizer = new BatchSizer(rowBytes * rowCount, rangesByWorker.size());
+        sizer = new BatchSizer(estimateSliceBytes(rowCount), rangesByWorker.size());
     }
 
     /** Returns the blocks that have been sorted so far, in key order, each with its one replica. */
@@ -150,7 +156,8 @@ final class RangeSortJob implements Job {
         for (WorkerStatus worker : workers.values()) {
             Deque<Integer> queue = queues.getOrDefault(worker.id(), new ArrayDeque<>());
             while (!queue.isEmpty() && sizer.hasRoom(worker.id(), worker.coreCount())) {
-                attempts.add(new SortAttempt(worker.id(), takeBatch(worker.id(), queue, _ -> true), sources));
+                attempts.add(new SortAttempt(
+                        worker.id(), takeBatch(queue, chooseBatchBytes(worker, sources, queue), _ -> true), sources));
             }
         }
         // A small table stays on the workers that it was placed on.
@@ -165,10 +172,11 @@ final class RangeSortJob implements Job {
                         .filter(queue -> !ranges.get(queue.getValue().getLast()).isMoved())
                         .filter(queue -> !workers.containsKey(queue.getKey())
                                 || ranges.get(queue.getValue().getLast()).isUnsorted())
-                        .map(Map.Entry::getValue)
-                        .max(Comparator.comparingInt(Deque::size))
-                        .map(queue -> takeBatch(
-                                worker.id(), queue.reversed(), range -> ledger.tryReserve(worker.id(), range)))
+                        .max(Comparator.comparingDouble(queue -> workers.containsKey(queue.getKey())
+                                ? sizer.estimateRemainingTime(
+                                        queue.getKey(), estimateSliceBytes(sumRowCounts(queue.getValue())))
+                                : Double.MAX_VALUE))
+                        .map(queue -> takeOthersBatch(worker, workers.get(queue.getKey()), queue.getValue(), current))
                         .filter(batch -> !batch.isEmpty())
                         .ifPresent(batch -> attempts.add(new SortAttempt(worker.id(), batch, current)));
             }
@@ -186,15 +194,45 @@ final class RangeSortJob implements Job {
         return cluster.getScheduler().getClock().getNanos();
     }
 
+    private long estimateSliceBytes(long rowCount) {
+        return (long) (sliceRowBytes * rowCount);
+    }
+
+    private long sumRowCounts(Collection<Integer> indexes) {
+        return indexes.stream().mapToLong(index -> ranges.get(index).rowCount()).sum();
+    }
+
+    private long chooseBatchBytes(WorkerStatus worker, BlockSources batchSources, Deque<Integer> queue) {
+        int sourceCount = batchSources.getSourceCount();
+        long batchBytes = sizer.getBatchBytes(worker.id(), worker.coreCount(), sourceCount);
+        long queuedBytes = estimateSliceBytes(sumRowCounts(queue));
+        // A short remainder would cost as many calls as a whole batch.
+        return queuedBytes < batchBytes + BatchSizer.getMinBatchBytes(sourceCount) / 2 ? queuedBytes : batchBytes;
+    }
+
+    /** Removes a batch, which may be empty, from the end of another worker's queue. {@code owner} is null if it gets no ranges. */
+    private List<Integer> takeOthersBatch(
+            WorkerStatus helper, @Nullable WorkerStatus owner, Deque<Integer> queue, BlockSources batchSources) {
+        long batchBytes = chooseBatchBytes(helper, batchSources, queue);
+        if (owner != null) {
+            long queuedBytes = estimateSliceBytes(sumRowCounts(queue));
+            batchBytes = Math.min(
+                    batchBytes,
+                    sizer.getHelpBytes(helper.id(), owner.id(), queuedBytes, batchSources.getSourceCount()));
+        }
+        return batchBytes == 0
+                ? List.of()
+                : takeBatch(queue.reversed(), batchBytes, range -> ledger.tryReserve(helper.id(), range));
+    }
+
     /** Removes a batch from the head of {@code queue}. It ends before the first range that {@code reserver} refuses. */
-    private List<Integer> takeBatch(int workerId, Deque<Integer> queue, Predicate<TableRange> reserver) {
-        long batchBytes = sizer.getBatchBytes(workerId);
+    private List<Integer> takeBatch(Deque<Integer> queue, long batchBytes, Predicate<TableRange> reserver) {
         List<Integer> batch = new ArrayList<>();
         long rowCount = 0;
         while (!queue.isEmpty() && batch.size() < MAX_BATCH_RANGE_COUNT) {
             TableRange range = ranges.get(queue.getFirst());
             rowCount += range.rowCount();
-            if ((!batch.isEmpty() && rowCount * rowBytes > batchBytes) || !reserver.test(range)) {
+            if ((!batch.isEmpty() && estimateSliceBytes(rowCount) > batchBytes) || !reserver.test(range)) {
                 break;
             }
             batch.add(queue.removeFirst());
@@ -217,10 +255,7 @@ final class RangeSortJob implements Job {
             this.indexes = indexes;
             this.batchSources = batchSources;
             blockCount += indexes.size();
-            byteCount = rowBytes
-                    * indexes.stream()
-                            .mapToLong(index -> ranges.get(index).rowCount())
-                            .sum();
+            byteCount = estimateSliceBytes(sumRowCounts(indexes));
             sizer.startBatch(workerId, byteCount);
         }
 
@@ -253,7 +288,7 @@ final class RangeSortJob implements Job {
                     newRowCount += ranges.get(indexes.get(i)).rowCount();
                 }
             }
-            sizer.endBatch(workerId, byteCount, rowBytes * newRowCount);
+            sizer.endBatch(workerId, byteCount, estimateSliceBytes(newRowCount));
         }
 
         @Override
@@ -293,7 +328,8 @@ final class RangeSortJob implements Job {
                     .setTombstones(selection.tombstones())
                     .addAllColumnTypeCodes(Lists.transform(table.schema().getColumnTypes(), ColumnType::getCode))
                     .setKeyColumnIndex(table.schema().timeColumnIndex())
-                    .setRowBytes(rowBytes);
+                    .setRowBytes(rowBytes)
+                    .setSliceRowBytes(sliceRowBytes);
             for (int i = 0; i < batch.size(); i++) {
                 request.addRangesBuilder()
                         .setKeys(BlockMessages.toMessage(batch.get(i).keys()))

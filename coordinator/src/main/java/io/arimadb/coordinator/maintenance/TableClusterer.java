@@ -70,12 +70,17 @@ record TableClusterer(MaintenanceContext context, PlanCache plans, SortedRanges 
     }
 
     /** Returns the ranges that are due and that the disks have room for, by the worker that should sort them. */
-    Map<Integer, List<TableRange>> assignRanges(TableSnapshot table, ClusteringPlanner planner) {
+    RangePlacement.Assignment assignRanges(TableSnapshot table, ClusteringPlanner planner) {
         RangePlacement targets = createPlacement(table, context.listWritableWorkers());
         List<TableRange> chosen = planner.chooseRanges();
-        if (!chosen.isEmpty()) {
-            return targets.omitFullWorkers(planner.getRanges(), chosen).assignRanges(planner.getRanges(), chosen);
-        }
+        RangePlacement.Assignment assignment = targets.assignWithoutFullWorkers(planner.getRanges(), chosen);
+        return chosen.isEmpty()
+                ? new RangePlacement.Assignment(assignment.placement(), assignMovesToAnsweringWorkers(targets, planner))
+                : assignment;
+    }
+
+    private Map<Integer, List<TableRange>> assignMovesToAnsweringWorkers(
+            RangePlacement targets, ClusteringPlanner planner) {
         if (assignMovedRanges(targets, planner).isEmpty()) {
             return Map.of();
         }
@@ -87,7 +92,7 @@ record TableClusterer(MaintenanceContext context, PlanCache plans, SortedRanges 
                 .toList();
         return answering.size() < targets.state().getReplicationFactor()
                 ? Map.of()
-                : assignMovedRanges(createPlacement(table, answering), planner);
+                : assignMovedRanges(createPlacement(targets.table(), answering), planner);
     }
 
     /** Returns the command that commits the compaction {@code transactionId}, whose base is {@code table}.
@@ -99,9 +104,9 @@ record TableClusterer(MaintenanceContext context, PlanCache plans, SortedRanges 
                 .orElseThrow(() -> new ArimadbException(ErrorCode.SERIALIZATION_FAILURE, "the table has shrunk"));
         List<KeyRange> emptyRanges = verifyEmptyRanges(table, planner);
         Predicate<WrittenBlock> isIntact = context.watchReplicas();
-        RangePlacement targets = createPlacement(table, context.listWritableWorkers())
-                .omitFullWorkers(planner.getRanges(), planner.chooseRanges());
-        RangeSortJob job = new RangeSortJob(context, targets, transactionId, assignRanges(table, planner));
+        RangePlacement.Assignment assignment = assignRanges(table, planner);
+        RangePlacement targets = assignment.placement();
+        RangeSortJob job = new RangeSortJob(context, targets, transactionId, assignment.rangesByWorker());
         Runnable untrackAction =
                 sortedRanges.trackProgress(new SortedRanges.RunningSort(table, () -> listSharedBlocks(job)));
         Stopwatch stopwatch = Stopwatch.createStarted(context.ticker());

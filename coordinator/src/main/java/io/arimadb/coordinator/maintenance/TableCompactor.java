@@ -190,7 +190,10 @@ final class TableCompactor implements AutoCloseable {
         CompactionBackoff backoff = needsClustering ? failedClusterings : failedMoves;
         if (planner.isPresent()
                 && !backoff.isDelayed(table)
-                && !clusterer.assignRanges(table, planner.get()).isEmpty()) {
+                && !clusterer
+                        .assignRanges(table, planner.get())
+                        .rangesByWorker()
+                        .isEmpty()) {
             run.clusteringStart.set(true);
             return runCompaction(
                     backoff,

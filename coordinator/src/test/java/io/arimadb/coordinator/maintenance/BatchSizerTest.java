@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import org.junit.jupiter.api.Test;
 
@@ -9,20 +10,31 @@ class BatchSizerTest {
     private static final int FAST_ID = 1;
     private static final int SLOW_ID = 2;
 
+    private static final int SOURCE_COUNT = 64;
+
     private final BatchSizer sizer = new BatchSizer(2048 * MIB, 2);
 
     @Test
-    void growsAndThenShrinksTheBatches() {
-        assertThat(sizer.getBatchBytes(FAST_ID)).isEqualTo(32 * MIB);
-        sortBytes(FAST_ID, 32 * MIB);
-        assertThat(sizer.getBatchBytes(FAST_ID)).isEqualTo(64 * MIB);
-        sortBytes(FAST_ID, 2000 * MIB);
-        assertThat(sizer.getBatchBytes(FAST_ID)).isEqualTo(16 * MIB);
+    void shrinksTheBatchesTowardsTheEnd() {
+        assertThat(sizer.getBatchBytes(FAST_ID, 1, SOURCE_COUNT)).isEqualTo(64 * MIB);
+        sortBytes(FAST_ID, 1920 * MIB);
+        assertThat(sizer.getBatchBytes(FAST_ID, 1, SOURCE_COUNT)).isBetween(32 * MIB, 63 * MIB);
+        sortBytes(FAST_ID, 120 * MIB);
+        assertThat(sizer.getBatchBytes(FAST_ID, 1, SOURCE_COUNT)).isEqualTo(16 * MIB);
+        assertThat(sizer.getBatchBytes(FAST_ID, 1, 1)).isEqualTo(4 * MIB);
+    }
+
+    @Test
+    void dividesTheFirstBatchesBetweenTheCores() {
+        BatchSizer smallSizer = new BatchSizer(400 * MIB, 2);
+
+        assertThat(smallSizer.getBatchBytes(FAST_ID, 1, 1)).isEqualTo(40 * MIB);
+        assertThat(smallSizer.getBatchBytes(FAST_ID, 4, 1)).isEqualTo(10 * MIB);
     }
 
     @Test
     void givesASlowWorkerNoSecondBatchNearTheEnd() {
-        sortBytes(FAST_ID, 1800 * MIB);
+        sortBytes(FAST_ID, 1872 * MIB);
         sortBytes(SLOW_ID, 128 * MIB);
         assertThat(sizer.hasRoom(SLOW_ID, 1)).isTrue();
         sizer.startBatch(FAST_ID, 16 * MIB);
@@ -31,6 +43,17 @@ class BatchSizerTest {
         assertThat(sizer.hasRoom(FAST_ID, 1)).isTrue();
         sizer.startBatch(FAST_ID, 16 * MIB);
         assertThat(sizer.hasRoom(FAST_ID, 1)).isFalse();
+    }
+
+    @Test
+    void helperTakesWhatLetsBothWorkersFinishTogether() {
+        sortBytes(FAST_ID, 1024 * MIB);
+        sizer.startBatch(SLOW_ID, 16 * MIB);
+
+        // With the assumption of average speed, the helper counts as three times as fast.
+        assertThat(sizer.getHelpBytes(FAST_ID, SLOW_ID, 64 * MIB, SOURCE_COUNT)).isCloseTo(60 * MIB, within(1024L));
+        sizer.startBatch(FAST_ID, 200 * MIB);
+        assertThat(sizer.getHelpBytes(FAST_ID, SLOW_ID, 64 * MIB, SOURCE_COUNT)).isZero();
     }
 
     private void sortBytes(int workerId, long byteCount) {

@@ -37,6 +37,22 @@ class ColdSearchScenarioTest {
         assertThat(earlyBlockCount).isLessThan(cluster.blockContents.size() / 2);
     }
 
+    /** A second copy that is built from the unsorted blocks costs as many calls as a whole batch of the sort. */
+    @Test
+    void secondCopiesWaitUntilTheSortedBlocksAreCommitted() {
+        SimulatedTable.Insert load = writes.drawLoad(true);
+        startSearch(load);
+
+        cluster.loop.runUntil(
+                () -> table.getSnapshot().blocksById().size() != load.blocks().size(), TIMEOUT);
+        int chunkCount = table.getSnapshot().blocksById().size();
+        long earlyBuildCount = countBuiltChunks();
+        cluster.loop.runFor(Duration.ofMinutes(1));
+
+        assertThat(earlyBuildCount).isEqualTo(chunkCount);
+        assertThat(countBuiltChunks()).isGreaterThanOrEqualTo(2L * chunkCount);
+    }
+
     /** {@code ClusteredSearchTest} counts the same work on real processes, where it needs a minimum hedge delay. */
     @Test
     void defaultHedgeDelaysRepeatNoWorkOfHealthyWorkers() {
@@ -48,10 +64,7 @@ class ColdSearchScenarioTest {
 
         int chunkCount = table.getSnapshot().blocksById().size();
         assertThat(cluster.blockContents).hasSize(load.blocks().size() + chunkCount);
-        assertThat(cluster.workers.stream()
-                        .mapToLong(worker -> worker.chunks.builtChunkCount)
-                        .sum())
-                .isEqualTo(chunkCount);
+        assertThat(countBuiltChunks()).isEqualTo(chunkCount);
     }
 
     @Test
@@ -83,6 +96,12 @@ class ColdSearchScenarioTest {
 
         assertThat(cluster.workers)
                 .allSatisfy(worker -> assertThat(worker.chunks.droppedTableIds).containsExactly(tableId));
+    }
+
+    private long countBuiltChunks() {
+        return cluster.workers.stream()
+                .mapToLong(worker -> worker.chunks.builtChunkCount)
+                .sum();
     }
 
     private SimulatedSearch startSearch(SimulatedTable.Insert load) {

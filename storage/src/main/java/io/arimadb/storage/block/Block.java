@@ -121,6 +121,13 @@ public final class Block {
         return totalBytes[0];
     }
 
+    /** Returns whether a page starts within {@code keys}, which proves without any read that a row has such a key. */
+    public boolean hasPageStartIn(KeyRange keys) {
+        long[] firstKeys = getPageFirstKeys();
+        int index = BlockReader.countKeysBelow(firstKeys, firstKeys.length, keys.firstKey());
+        return index < firstKeys.length && firstKeys[index] <= keys.lastKey();
+    }
+
     private interface PageRunVisitor {
         void visitRun(int offset, int count);
     }

@@ -95,32 +95,55 @@ final class BlockSliceReader {
     FetchRowsResponse fetchRows(FetchRowsRequest request, BufferLease lease, SendQueue.Slot slot) {
         // A separate key, so that the peers do not wait for this worker's sorts.
         String queueKey = request.getQueueKey() + ":(sending)";
-        slot.reserveBytes(HEAP_BYTES_PER_SLICE_BYTE * executor.call(queueKey, () -> sumPageBytes(request)));
+        Selection selection = executor.call(queueKey, () -> selectBlocks(request));
+        slot.reserveBytes(HEAP_BYTES_PER_SLICE_BYTE * selection.pageBytes);
         return executor.call(queueKey, () -> {
             try (var memory = new RewriteMemory(budget, budget.openReservation("(sent texts)", "sending rows"));
                     Scratch scratch = Scratch.acquireForReading()) {
-                return sliceBlocks(request, lease, memory, scratch);
+                return sliceBlocks(request, selection.blocks, lease, memory, scratch);
             }
         });
     }
 
-    /** Slices are about as large as their pages, unless deletions make them repeat a page's texts. */
-    private long sumPageBytes(FetchRowsRequest request) {
+    /** Returns the blocks that have a row in the ranges. Of a load that is shuffled in runs, most have none. */
+    private Selection selectBlocks(FetchRowsRequest request) {
         KeyRangeSet keys = new KeyRangeSet(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
         int[] columnIndexes = Ints.toArray(request.getColumnIndexesList());
+        List<SourceBlock> blocks = new ArrayList<>();
         long byteCount = 0;
-        for (SourceBlock source : listBlocks(request.getBlocksList())) {
-            Block block = blockOpener.apply(source.id);
-            for (KeyRange range : listOverlappingRanges(block, keys)) {
-                byteCount += block.sumPageBytes(range, columnIndexes);
+        try (Scratch scratch = Scratch.acquireForReading()) {
+            for (SourceBlock source : listBlocks(request.getBlocksList())) {
+                Block block = blockOpener.apply(source.id);
+                long blockBytes = 0;
+                for (KeyRange range : listOverlappingRanges(block, keys)) {
+                    blockBytes += hasRows(block, range, scratch) ? block.sumPageBytes(range, columnIndexes) : 0;
+                }
+                if (blockBytes > 0) {
+                    blocks.add(source);
+                    byteCount += blockBytes;
+                }
             }
         }
-        return byteCount;
+        return new Selection(blocks, byteCount);
+    }
+
+    /** Counts deleted rows too, and reads at most one page of keys. */
+    private static boolean hasRows(Block block, KeyRange range, Scratch scratch) {
+        if (block.hasPageStartIn(range)) {
+            return true;
+        }
+        block.prefetchPages(range);
+        return scratch.reader().countRows(block, range, KeyRangeSet.EMPTY) > 0;
     }
 
     /** Reads all ranges of a block together, so that a page that two of them share is verified and searched once. */
     private FetchRowsResponse sliceBlocks(
-            FetchRowsRequest request, BufferLease lease, RewriteMemory memory, Scratch scratch) throws IOException {
+            FetchRowsRequest request,
+            List<SourceBlock> blocks,
+            BufferLease lease,
+            RewriteMemory memory,
+            Scratch scratch)
+            throws IOException {
         List<KeyRange> ranges = List.copyOf(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
         List<List<InputStream>> slicesByRange = Stream.<List<InputStream>>generate(ArrayList::new)
                 .limit(ranges.size())
@@ -130,7 +153,7 @@ final class BlockSliceReader {
         int[] byteCounts = new int[ranges.size()];
         ByteWriter output = scratch.output();
         Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
-        for (SourceBlock source : listBlocks(request.getBlocksList())) {
+        for (SourceBlock source : blocks) {
             Block block = blockOpener.apply(source.id);
             KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
             prefetchPages(block, keys, columnIndexes);
@@ -194,4 +217,7 @@ final class BlockSliceReader {
     }
 
     private record SourceBlock(BlockId id, CommitOrder order) {}
+
+    /** Slices are about as large as their pages, unless deletions make them repeat a page's texts. */
+    private record Selection(List<SourceBlock> blocks, long pageBytes) {}
 }

@@ -16,6 +16,7 @@ import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 
 /** Both ends of {@code FetchRows} on the bulk transport. A response is the length and the slices of each range. Thread-safe. */
@@ -23,6 +24,7 @@ public final class BulkRows implements AutoCloseable {
     private final BlockSliceReader sliceReader;
     private final BufferPool buffers;
     private final MemoryBudget budget;
+    private final Runnable callListener;
     private final BulkClient client;
     private final BulkServer server;
 
@@ -30,18 +32,36 @@ public final class BulkRows implements AutoCloseable {
     public record Config(NodeAddress bindAddress, TlsFiles tls, IntSupplier workerId) {}
 
     BulkRows(Config config, ChunkClient peers, BlockSliceReader sliceReader, BufferPool buffers, MemoryBudget budget) {
+        this(
+                config,
+                workerId -> findBulkAddress(peers, workerId),
+                () -> Metrics.counter("arimadb.bulk.calls").increment(),
+                sliceReader,
+                buffers,
+                budget);
+    }
+
+    /** {@code callListener} runs after each fetch that this transport has served for the worker. */
+    BulkRows(
+            Config config,
+            IntFunction<NodeAddress> addressFinder,
+            Runnable callListener,
+            BlockSliceReader sliceReader,
+            BufferPool buffers,
+            MemoryBudget budget) {
+        this.callListener = callListener;
         this.sliceReader = sliceReader;
         this.buffers = buffers;
         this.budget = budget;
-        client = new BulkClient(config.tls, workerId -> {
-            int port = peers.call(workerId, stub -> stub.getBulkPort(Acknowledgement.getDefaultInstance()))
-                    .getPort();
-            return new NodeAddress(
-                    requireNonNull(peers.directory().getAddresses().get(workerId))
-                            .host(),
-                    port);
-        });
+        client = new BulkClient(config.tls, addressFinder);
         server = new BulkServer(config.bindAddress, config.tls, config.workerId, this::computeResponse);
+    }
+
+    private static NodeAddress findBulkAddress(ChunkClient peers, int workerId) {
+        int port = peers.call(workerId, stub -> stub.getBulkPort(Acknowledgement.getDefaultInstance()))
+                .getPort();
+        return new NodeAddress(
+                requireNonNull(peers.directory().getAddresses().get(workerId)).host(), port);
     }
 
     int getPort() {
@@ -60,7 +80,7 @@ public final class BulkRows implements AutoCloseable {
                 response.addEncodedRows(
                         lease.fillBuffers(buffer -> socket.readBytes(buffer, 0, buffer.length), socket.readLength()));
             }
-            Metrics.counter("arimadb.bulk.calls").increment();
+            callListener.run();
             return response.build();
         });
     }

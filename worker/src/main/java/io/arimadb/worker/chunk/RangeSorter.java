@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -37,8 +38,19 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
     /** Short slices are larger than the pages that they become. */
     private static final long MAX_RANGE_SLICE_BYTES = 2L * BlockEncoder.MAX_FILE_SIZE;
 
-    /** Sorts the ranges together, or one at a time if together they need more memory than the estimate allowed for. */
+    /** Sorts the ranges in as few batches as the memory budget allows. */
     SortRangesResponse sortRanges(SortRangesRequest request) {
+        int rangeCount = request.getRangesCount();
+        while (rangeCount > 1
+                && estimateBytes(request, request.getRangesList().subList(0, rangeCount))
+                        > exchange.budget().getMaxStepBytes()) {
+            rangeCount = Math.ceilDiv(rangeCount, 2);
+        }
+        return sortInBatches(request, rangeCount, this::sortBatchOrEachRange);
+    }
+
+    /** Sorts the ranges together, or one at a time if together they need more memory than the estimate allowed for. */
+    private SortRangesResponse sortBatchOrEachRange(SortRangesRequest request) {
         try {
             return sortBatch(request, 0);
         } catch (ArimadbException e) {
@@ -47,15 +59,28 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
                 throw e;
             }
         }
+        return sortInBatches(
+                request, 1, batch -> sortBatch(batch, exchange.budget().getMaxStepBytes()));
+    }
+
+    private static SortRangesResponse sortInBatches(
+            SortRangesRequest request, int batchRangeCount, Function<SortRangesRequest, SortRangesResponse> sorter) {
         SortRangesResponse.Builder response = SortRangesResponse.newBuilder();
-        for (SortRangesRequest.Range range : request.getRangesList()) {
-            SortRangesResponse part = sortBatch(
-                    request.toBuilder().clearRanges().addRanges(range).build(),
-                    exchange.budget().getMaxStepBytes());
+        for (List<SortRangesRequest.Range> ranges : Lists.partition(request.getRangesList(), batchRangeCount)) {
+            SortRangesResponse part = sorter.apply(
+                    request.toBuilder().clearRanges().addAllRanges(ranges).build());
             response.addAllBlocks(part.getBlocksList())
                     .setFetchedByteCount(response.getFetchedByteCount() + part.getFetchedByteCount());
         }
         return response.build();
+    }
+
+    /** Counts every range as slices and as a block, and one at a time as columns and in the sorter. */
+    private static long estimateBytes(SortRangesRequest request, List<SortRangesRequest.Range> ranges) {
+        IntSummaryStatistics rowCounts =
+                ranges.stream().mapToInt(SortRangesRequest.Range::getRowCount).summaryStatistics();
+        return (long) (2 * request.getSliceRowBytes() * rowCounts.getSum())
+                + (2 * request.getRowBytes() + ChunkBuilder.BYTES_PER_SORTED_ROW) * rowCounts.getMax();
     }
 
     /** Stores no block unless all of them fit in memory. */
@@ -78,11 +103,12 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
                                         .sum()
                                 >= MIN_BULK_ROW_COUNT)
                 .build();
-        IntSummaryStatistics rowCounts =
-                ranges.stream().mapToInt(SortRangesRequest.Range::getRowCount).summaryStatistics();
-        // Every range as slices and as a block, and one at a time as columns.
-        long sorterBytes = ChunkBuilder.BYTES_PER_SORTED_ROW * rowCounts.getMax();
-        long byteCount = request.getRowBytes() * (rowCounts.getSum() + 2L * rowCounts.getMax()) + sorterBytes;
+        long sorterBytes = ChunkBuilder.BYTES_PER_SORTED_ROW
+                * ranges.stream()
+                        .mapToInt(SortRangesRequest.Range::getRowCount)
+                        .max()
+                        .orElseThrow();
+        long byteCount = estimateBytes(request, ranges);
         SortRangesResponse.Builder response = SortRangesResponse.newBuilder();
         RewriteMemory memory = new RewriteMemory(
                 exchange.budget(), exchange.reserveMemory(template, Math.max(byteCount, minReservedBytes)));

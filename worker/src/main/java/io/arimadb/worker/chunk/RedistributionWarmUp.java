@@ -6,6 +6,9 @@ import com.google.common.collect.Lists;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.kernel.KernelWarmUp.IdleWait;
+import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.summary.SeriesSummary;
+import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
@@ -14,13 +17,19 @@ import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.ChunkMessages;
+import io.arimadb.rpc.chunk.TaskMessages;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.BuildChunksRequest;
+import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.CountKeysRequest;
+import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.KeyGrid;
+import io.arimadb.rpc.proto.PassInput;
 import io.arimadb.rpc.proto.PlannedChunk;
+import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.SortRangesRequest;
+import io.arimadb.rpc.proto.ValueSlice;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.CommitOrder;
@@ -38,6 +47,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +60,11 @@ import org.jspecify.annotations.Nullable;
 public record RedistributionWarmUp(
         @Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget, IntConsumer peerConnector) {
     private static final int ROUND_COUNT = 24;
+
+    /** Above the calls after which C1 compiles a method. A sort on 100 workers would make a quarter of them. */
+    private static final int BULK_FETCH_COUNT = 1000;
+
+    private static final int BULK_FETCH_ROW_COUNT = 2048;
     private static final int BLOCK_COUNT = 64;
     private static final int BLOCKS_PER_SOURCE = 8;
     private static final int RANGE_COUNT = 4;
@@ -57,6 +72,7 @@ public record RedistributionWarmUp(
     private static final int RUN_ROW_COUNT = 4096;
     private static final int DELETED_ROW_COUNT = 48;
     private static final long CHUNK_MEMORY_BYTES = 8 << 20;
+    private static final Duration BUFFER_IDLE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration DIRECTORY_POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration CONNECTION_INTERVAL = Duration.ofMillis(50);
 
@@ -69,12 +85,13 @@ public record RedistributionWarmUp(
             .setIntervalCount(RANGE_COUNT)
             .build();
 
-    /** Takes about two seconds of processor time, and calls {@code idleWait} before each step. */
+    /** Takes about three seconds of processor time, and calls {@code idleWait} before each step. */
     public void runRounds(IdleWait idleWait) throws InterruptedException {
         Map<BlockId, Block> blocks = new ConcurrentHashMap<>();
         createShuffledBlocks().forEach(block -> blocks.put(block.getId(), block));
         SortRangesRequest request = createRequest();
         BuildChunksRequest buildRequest = createBuildRequest(request);
+        List<ProcessChunksRequest> chunkRequests = createChunkRequests(buildRequest);
         CountKeysRequest countRequest = CountKeysRequest.newBuilder()
                 .addGrids(GRID)
                 .addAllBlocks(request.getSources(0).getBlocksList())
@@ -102,8 +119,44 @@ public record RedistributionWarmUp(
                     client.call(0, stub -> stub.countKeys(countRequest));
                     client.call(0, stub -> stub.sortRanges(request));
                     client.call(0, stub -> stub.buildChunks(buildRequest));
+                    chunkRequests.forEach(chunkRequest -> client.call(0, stub -> stub.processChunks(chunkRequest)));
                     store.dropChunks(Lists.transform(buildRequest.getChunksList(), PlannedChunk::getId));
                 }
+                if (tls != null) {
+                    runBulkFetches(tls, blocks, client, request.getSources(0), idleWait);
+                }
+            }
+        }
+    }
+
+    /** Fetches short ranges, since the code of a call runs once whatever its size. */
+    private void runBulkFetches(
+            TlsFiles files, Map<BlockId, Block> blocks, ChunkClient client, BlockSource source, IdleWait idleWait)
+            throws InterruptedException {
+        NodeAddress bindAddress =
+                new NodeAddress(InetAddress.getLoopbackAddress().getHostAddress(), 0);
+        AtomicInteger port = new AtomicInteger();
+        BufferPool buffers = new BufferPool(budget, BUFFER_IDLE_TIMEOUT);
+        try (BulkRows bulk = new BulkRows(
+                new BulkRows.Config(bindAddress, files, () -> 0),
+                _ -> new NodeAddress(bindAddress.host(), port.get()),
+                () -> {},
+                new BlockSliceReader(id -> requireNonNull(blocks.get(id)), executor, budget),
+                buffers,
+                budget)) {
+            port.set(bulk.getPort());
+            RowFetcher fetcher = new RowFetcher(client, bulk);
+            for (int index = 0; index < BULK_FETCH_COUNT; index++) {
+                idleWait.waitUntilIdle();
+                long firstKey = (long) index * BULK_FETCH_ROW_COUNT % (RANGE_COUNT << RANGE_ROWS_LOG2);
+                FetchRowsRequest template = FetchRowsRequest.newBuilder()
+                        .addColumnIndexes(1)
+                        .addRanges(BlockMessages.toMessage(new KeyRange(firstKey, firstKey + BULK_FETCH_ROW_COUNT - 1)))
+                        .setIsBulk(true)
+                        .build();
+                BufferLease lease = buffers.openLease();
+                fetcher.fetchResponses(template, List.of(source), lease);
+                lease.releaseBuffers();
             }
         }
     }
@@ -174,6 +227,28 @@ public record RedistributionWarmUp(
                     .setInterval(range.getKeys());
         }
         return request.build();
+    }
+
+    /** Returns the requests with which a search begins: descriptions, reads and the first level of a summary. */
+    private static List<ProcessChunksRequest> createChunkRequests(BuildChunksRequest buildRequest) {
+        ProcessChunksRequest.Builder descriptions = ProcessChunksRequest.newBuilder();
+        ProcessChunksRequest.Builder reads = ProcessChunksRequest.newBuilder();
+        ProcessChunksRequest.Builder summary = ProcessChunksRequest.newBuilder()
+                .addTasks(TaskMessages.toMessage(
+                        new SummaryTask(new Differencing(List.of(1)), SeriesSummary.LEVELS.getFirst(), 0, null)))
+                .setMaxChunkRowCount(1 << RANGE_ROWS_LOG2);
+        long firstRowIndex = 0;
+        for (PlannedChunk chunk : buildRequest.getChunksList()) {
+            ChunkItem item = ChunkItem.newBuilder()
+                    .setIndex(descriptions.getItemsCount())
+                    .setView(ChunkStore.toWholeView(chunk.getId()))
+                    .build();
+            descriptions.addItems(item.toBuilder().setDescribe(true));
+            reads.addItems(item.toBuilder().setRead(ValueSlice.newBuilder().setCount(RUN_ROW_COUNT)));
+            summary.addItems(item.toBuilder().setPass(PassInput.newBuilder().setFirstRowIndex(firstRowIndex)));
+            firstRowIndex += chunk.getStoredRowCount();
+        }
+        return List.of(descriptions.build(), reads.build(), summary.build());
     }
 
     /** The receiver's id differs from that of the sources, so that it fetches them. */

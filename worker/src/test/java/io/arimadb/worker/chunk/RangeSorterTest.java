@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -52,6 +53,8 @@ class RangeSorterTest {
     private final MemoryBudget budget = new MemoryBudget(32 << 20);
     private final Map<BlockId, Block> sources = new HashMap<>();
     private final List<Block> sortedBlocks = new CopyOnWriteArrayList<>();
+    private final AtomicInteger openCount = new AtomicInteger();
+    private double sliceRowBytes = 8;
 
     @BeforeEach
     void startWorkers() {
@@ -68,7 +71,7 @@ class RangeSorterTest {
                     null,
                     List.of(new ChunkService(
                             chunks,
-                            id -> requireNonNull(sources.get(id)),
+                            this::openSource,
                             bytes -> sortedBlocks.add(Block.wrap(bytes)),
                             workers,
                             executor,
@@ -135,6 +138,19 @@ class RangeSorterTest {
     }
 
     @Test
+    void batchThatIsKnownToBeTooLargeIsFetchedInPartsThatFit() {
+        addTextBlock(20_000, key -> Strings.padEnd("row " + key, 1000, 'x'));
+        sliceRowBytes = 1024;
+
+        SortRangesResponse response = sortRanges(1, 20, 1000);
+
+        assertThat(response.getBlocksList()).hasSize(20);
+        assertThat(sortedBlocks).hasSize(20).allMatch(block -> block.getRowCount() == 1000);
+        // Each of four fetches opens the source to select it and to slice it.
+        assertThat(openCount).hasValue(8);
+    }
+
+    @Test
     void sortThatOutgrowsItsReservationEvictsCaches() {
         addTextBlock(4500, key -> Strings.padEnd("row " + key, 1000, 'x'));
         MemoryBudget.Reservation index = budget.chargeBytes("(blocks)", "the index of stored blocks", 5 << 20);
@@ -144,6 +160,11 @@ class RangeSorterTest {
 
             assertThat(sortRanges(1, 1, 4500).getBlocksList()).hasSize(1);
         }
+    }
+
+    private Block openSource(BlockId id) {
+        openCount.incrementAndGet();
+        return requireNonNull(sources.get(id));
     }
 
     private void assertRefusedForSize(ThrowingCallable sort) {
@@ -176,6 +197,7 @@ class RangeSorterTest {
         SortRangesRequest.Builder request = SortRangesRequest.newBuilder()
                 .setQueueKey("sort")
                 .setRowBytes(16)
+                .setSliceRowBytes(sliceRowBytes)
                 .addAllColumnTypeCodes(
                         Lists.transform(sources.values().iterator().next().getColumnTypes(), ColumnType::getCode));
         request.addSourcesBuilder()
