@@ -9,6 +9,8 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** One user's connections. Unbounded, since an open-loop request must never wait for an earlier one. Thread-safe. */
 final class ConnectionPool implements AutoCloseable {
+    private static final int VALIDATION_TIMEOUT_SECONDS = 10;
+
     private final Deque<Connection> idleConnections = new ConcurrentLinkedDeque<>();
     private final Endpoint endpoint;
 
@@ -19,9 +21,13 @@ final class ConnectionPool implements AutoCloseable {
         }
     }
 
-    /** Discards the connection if {@code function} throws. */
+    /** Skips the connections to a coordinator that has died. Discards the connection if {@code function} throws. */
     <T> T callWithConnection(CheckedFunction<Connection, T> function) throws Exception {
         Connection idleConnection = idleConnections.poll();
+        while (idleConnection != null && !idleConnection.isValid(VALIDATION_TIMEOUT_SECONDS)) {
+            idleConnection.close();
+            idleConnection = idleConnections.poll();
+        }
         Connection connection = idleConnection == null ? endpoint.connect() : idleConnection;
         try {
             T result = function.apply(connection);

@@ -1,5 +1,8 @@
 package io.arimadb.benchmarks.analysts;
 
+import io.arimadb.benchmarks.Tasks.CheckedFunction;
+import org.postgresql.util.PSQLState;
+import java.sql.Connection;
 import io.arimadb.benchmarks.Measurements;
 import io.arimadb.benchmarks.search.SearchClient;
 import io.arimadb.benchmarks.search.SearchClient.SearchResult;
@@ -36,7 +39,7 @@ final class OpenLoopRun {
     }
 
     void scheduleSearch(double seconds, Analyst analyst, TrackedSeries series, String orders) {
-        scheduleRequest(seconds, "search " + orders, analyst.connections(), series, client -> {
+        scheduleRequest(seconds, "search " + orders, /* isRepeatable= */ true, analyst.connections(), series, client -> {
             int minWriteCount = series.getAcknowledgedWriteCount();
             SearchResult result = client.runSearch(orders);
             searches.add(new CompletedSearch(
@@ -45,7 +48,7 @@ final class OpenLoopRun {
     }
 
     void scheduleWrite(double seconds, String name, TrackedSeries series, Request write) {
-        scheduleRequest(seconds, name, writerConnections, series, client -> {
+        scheduleRequest(seconds, name, /* isRepeatable= */ false, writerConnections, series, client -> {
             write.execute(client);
             writeWaits.addTiming(name, getElapsedSeconds() - seconds);
         });
@@ -67,16 +70,25 @@ final class OpenLoopRun {
         return List.copyOf(failures);
     }
 
+    /** A repeatable request is sent again if its connection is lost, and its wait includes both attempts. */
     private void scheduleRequest(
-            double seconds, String name, ConnectionPool connections, TrackedSeries series, Request request) {
+            double seconds, String name, boolean isRepeatable, ConnectionPool connections, TrackedSeries series, Request request) {
         String table = series.getDefinition().getTableName();
         tasks.add(() -> {
             Blocking.sleep(Duration.ofNanos((long) ((seconds - getElapsedSeconds()) * 1e9)));
+            CheckedFunction<Connection, Boolean> call = connection -> {
+                request.execute(series.getDefinition().createClient(connection));
+                return true;
+            };
             try {
-                connections.callWithConnection(connection -> {
-                    request.execute(series.getDefinition().createClient(connection));
-                    return true;
-                });
+                try {
+                    connections.callWithConnection(call);
+                } catch (SQLException e) {
+                    if (!isRepeatable || !PSQLState.isConnectionError(e.getSQLState())) {
+                        throw e;
+                    }
+                    connections.callWithConnection(call);
+                }
             } catch (Exception e) {
                 failures.add("%s on %s, scheduled at %.1f s: %s".formatted(name, table, seconds, e));
             }
