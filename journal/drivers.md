@@ -41,3 +41,39 @@ One table's searches all run on one driver. Spreading them would need the summar
 - **The contention probe** before a hedge was sent only if this coordinator had another pass on the worker. Another driver's passes would have looked like a slow worker,
   so any unfinished search of another table now counts too.
 - **Searches that were running at a crash** run one at a time. That history is each coordinator's own, so the rule moved from the queue to the driver.
+
+## Short searches
+
+The leader hands a short search to a worker itself. Passing it through a follower would add two hops and save the leader nothing, since it exchanges one message either way.
+Its twelve outcomes arrive together and share one record with those of all searches that ended during the previous commit. It counts as one fit in the queue: counted as twelve, one owner could keep only eight cores busy.
+
+`bench throughput`, 40 feeder series of 35,040 rows, three coordinators and three workers on an otherwise idle 32-core machine, three alternating runs:
+
+| | Searches a second, 64 clients | One client, p50 | Processor time of the busiest coordinator |
+|---|---|---|---|
+| On the leader, second 7 s window | 74 to 88 | 47 ms | 233 to 251 s, of about 410 on all nodes |
+| On workers, with the faster variance below, second window | 182 to 202 | | |
+| The same, fifth window | 226 to 247 | 36 to 41 ms | 109 to 138 s, of about 1,030 |
+
+Nothing serializes them any more: the machine's cores are all busy. A search takes about 90 ms of processor time on the workers and 30 ms on the three coordinators, so 500 a second would need half of that.
+On a worker, the optimizer takes 30% of it and the recent variance 25%, and much of the rest is still JIT compilation after a minute. The coordinators' part is Raft and gRPC; the assigner, the links and the driver together take under 3 ms.
+
+### The end state
+
+I expected the estimator to dominate. But `Forecaster.computeEndState` took 41 of a search's 92 ms, nearly all in `ResidualWindow.estimateVariance`, which forms the errors of 512 steps from 2,048 origins.
+
+| Option | Result |
+|---|---|
+| Compute it at the first forecast | Rejected. The rows may be gone by then, and storing the window takes 16 to 24 KB beside a fit's 4 |
+| Quantiles from a histogram instead of Guava's quickselect | 12 to 3 ms, with the same bits |
+| Filter a window without a seasonal bias once, not twice, and square in the same loop | No gain that the noise let me measure: feeders mostly have a weekly bias |
+| The Vector API with unaligned loads, instead of a shifted copy for each step | No gain within the noise, and it is slow until it is compiled. Dropped |
+| Four seasons in each iteration of `PeriodDetector` | 3.0 to 2.2 ms. Dropped |
+
+The Kalman filter of seasonal orders with gaps is unchanged. It now runs on the table's driver, or on the worker for a short series.
+
+## Priorities
+
+The priority is a prefix of the queue key, which every task already carries, so no message changed. A weight for each key would not do, since a nightly job on a hundred tables has a hundred keys.
+Strict priority would starve a batch task that holds memory or is building a chunk that an interactive search waits for. So batch tasks together get a tenth of the time.
+In the queue, ignoring the batch searches' chunks would bring back the [thrashing](search-admission.md), and waiting for them would not be yielding, so they are preempted: a replay costs only their unfinished fits.

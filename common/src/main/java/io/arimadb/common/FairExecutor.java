@@ -75,7 +75,7 @@ public final class FairExecutor implements AutoCloseable {
         TaskQueue queue = queues.computeIfAbsent(
                 queueKey, key -> new TaskQueue(key, minimumUsedNanos.getOrDefault(Priority.ofQueueKey(key), 0L)));
         queue.tasks.add(new Task<>(queue, callable, future));
-        notifyAll();
+        notify();
         return future;
     }
 
@@ -159,13 +159,13 @@ public final class FairExecutor implements AutoCloseable {
                 next.runningThreads.add(Thread.currentThread());
                 // Breaks ties with keys that arrive before this task is charged.
                 next.usedNanos++;
-                // Batch tasks may have waited for this queue to empty.
-                if (next.tasks.size() == 1
-                        && next.priority == Priority.INTERACTIVE
-                        && minimumUsedNanos.containsKey(Priority.BATCH)) {
-                    notifyAll();
+                Task<?> task = next.tasks.remove();
+                // A submission wakes one thread, which may have taken another task, or emptied the queue that batch
+                // tasks yield to.
+                if (queues.values().stream().anyMatch(queue -> !queue.tasks.isEmpty())) {
+                    notify();
                 }
-                return next.tasks.remove();
+                return task;
             }
             try {
                 wait();

@@ -1,12 +1,11 @@
 package io.arimadb.benchmarks.analysts;
 
-import io.arimadb.benchmarks.Tasks.CheckedFunction;
-import org.postgresql.util.PSQLState;
-import java.sql.Connection;
 import io.arimadb.benchmarks.Measurements;
+import io.arimadb.benchmarks.Tasks.CheckedFunction;
 import io.arimadb.benchmarks.search.SearchClient;
 import io.arimadb.benchmarks.search.SearchClient.SearchResult;
 import io.arimadb.common.Blocking;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.postgresql.util.PSQLState;
 
 /**
  * A schedule of requests, each sent at its time whether or not earlier ones have finished. Waits count from the
@@ -39,19 +39,36 @@ final class OpenLoopRun {
     }
 
     void scheduleSearch(double seconds, Analyst analyst, TrackedSeries series, String orders) {
-        scheduleRequest(seconds, "search " + orders, /* isRepeatable= */ true, analyst.connections(), series, client -> {
-            int minWriteCount = series.getAcknowledgedWriteCount();
-            SearchResult result = client.runSearch(orders);
-            searches.add(new CompletedSearch(
-                    series, seconds, getElapsedSeconds(), minWriteCount, series.getStartedWriteCount(), result));
-        });
+        scheduleRequest(
+                seconds,
+                "search " + orders,
+                /* isRepeatable= */ true,
+                analyst.connections(),
+                series,
+                client -> {
+                    int minWriteCount = series.getAcknowledgedWriteCount();
+                    SearchResult result = client.runSearch(orders);
+                    searches.add(new CompletedSearch(
+                            series,
+                            seconds,
+                            getElapsedSeconds(),
+                            minWriteCount,
+                            series.getStartedWriteCount(),
+                            result));
+                });
     }
 
     void scheduleWrite(double seconds, String name, TrackedSeries series, Request write) {
-        scheduleRequest(seconds, name, /* isRepeatable= */ false, writerConnections, series, client -> {
-            write.execute(client);
-            writeWaits.addTiming(name, getElapsedSeconds() - seconds);
-        });
+        scheduleRequest(
+                seconds,
+                name,
+                /* isRepeatable= */ false,
+                writerConnections,
+                series,
+                client -> {
+                    write.execute(client);
+                    writeWaits.addTiming(name, getElapsedSeconds() - seconds);
+                });
     }
 
     /** Starts the schedule, and returns when every request has finished or failed. */
@@ -72,7 +89,12 @@ final class OpenLoopRun {
 
     /** A repeatable request is sent again if its connection is lost, and its wait includes both attempts. */
     private void scheduleRequest(
-            double seconds, String name, boolean isRepeatable, ConnectionPool connections, TrackedSeries series, Request request) {
+            double seconds,
+            String name,
+            boolean isRepeatable,
+            ConnectionPool connections,
+            TrackedSeries series,
+            Request request) {
         String table = series.getDefinition().getTableName();
         tasks.add(() -> {
             Blocking.sleep(Duration.ofNanos((long) ((seconds - getElapsedSeconds()) * 1e9)));

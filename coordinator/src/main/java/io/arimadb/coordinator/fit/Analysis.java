@@ -50,7 +50,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One analysis call on the leader. It reads the caller's snapshot and changes nothing, so it can be repeated. */
+/** One analysis call on a driver. It reads the caller's snapshot and changes nothing, so it can be repeated. */
 final class Analysis {
     private static final Pattern ROW_OPTION = Pattern.compile("on_duplicate|on_gap");
 

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Joins the catalog's stored searches with the leader's progress. Status and models come from the catalog alone. */
+/** Joins the catalog's stored searches with the drivers' progress. Status and models come from the catalog alone. */
 public final class FitListing {
     private final CatalogState state;
     private final Collection<Search> searches;

@@ -185,7 +185,9 @@ final class SearchDriver implements AutoCloseable {
                             catalog,
                             seriesSource,
                             waitTimeout,
-                            tableId -> Objects.equals(routes.get(tableId), catalog.getCoordinatorId())),
+                            () -> Set.copyOf(
+                                    Maps.filterValues(routes, driverId -> driverId == catalog.getCoordinatorId())
+                                            .keySet())),
                     new AnalysisRunner(catalog, client, seriesSource, waitTimeout));
         }
         return services;

@@ -26,9 +26,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +53,7 @@ final class SeriesPreloader implements AutoCloseable {
     private final SeriesSource seriesSource;
     private final Duration waitTimeout;
 
-    private final LongPredicate isDriven;
+    private final Supplier<Set<Long>> drivenTableIds;
     private final BackgroundLoop loop;
     private final Map<ColumnId, Long> preloadedVersions = new HashMap<>();
 
@@ -64,9 +64,10 @@ final class SeriesPreloader implements AutoCloseable {
         }
     }
 
-    /** @param isDriven whether the table with an id is routed to this driver */
-    SeriesPreloader(Catalog catalog, SeriesSource seriesSource, Duration waitTimeout, LongPredicate isDriven) {
-        this.isDriven = isDriven;
+    /** @param drivenTableIds those of the tables that are routed to this driver */
+    SeriesPreloader(
+            Catalog catalog, SeriesSource seriesSource, Duration waitTimeout, Supplier<Set<Long>> drivenTableIds) {
+        this.drivenTableIds = drivenTableIds;
         this.catalog = catalog;
         this.seriesSource = seriesSource;
         this.waitTimeout = waitTimeout;
@@ -89,11 +90,13 @@ final class SeriesPreloader implements AutoCloseable {
 
     private void runRound() throws InterruptedException {
         CatalogState state = catalog.getLocalState();
-        if (hasLongSearch(state)) {
+        Set<Long> tableIds = drivenTableIds.get();
+        preloadedVersions.keySet().removeIf(id -> !tableIds.contains(id.tableId));
+        if (tableIds.isEmpty() || hasLongSearch(state)) {
             return;
         }
         Map<ColumnId, Search> searches = findLatestSearches(state);
-        preloadedVersions.keySet().removeIf(id -> !searches.containsKey(id) || !isDriven.test(id.tableId));
+        preloadedVersions.keySet().retainAll(searches.keySet());
         // The rest is left to the series that are in memory, and to second copies.
         long remainingBytes = seriesSource.areWorkersJoining() ? 0 : seriesSource.getChunkMemoryBytes() / 2;
         for (Search search : searches.values()) {
@@ -101,7 +104,7 @@ final class SeriesPreloader implements AutoCloseable {
             long byteCount = Double.BYTES * table.sumStoredRows();
             if (isLong(state, table) && byteCount <= remainingBytes) {
                 remainingBytes -= byteCount;
-                if (isDriven.test(table.id()) && isOutdated(search, table)) {
+                if (tableIds.contains(table.id()) && isOutdated(search, table)) {
                     preloadSeries(search);
                     return;
                 }
