@@ -28,6 +28,8 @@ final class RpcProtocol {
     /** Marks the refusal of a call that was meant for another node. */
     private static final Metadata.Key<String> WRONG_NODE_KEY = createKey("arimadb-wrong-node");
 
+    private static final String OWN_VERSIONS = VersionRange.SUPPORTED.toString();
+
     private RpcProtocol() {}
 
     static Metadata.Key<String> createKey(String name) {
@@ -81,13 +83,16 @@ final class RpcProtocol {
     }
 
     private static Metadata addVersion(Metadata headers) {
-        headers.put(VERSION_KEY, VersionRange.SUPPORTED.toString());
+        headers.put(VERSION_KEY, OWN_VERSIONS);
         return headers;
     }
 
     private static Optional<String> findVersionMismatch(String peerName, Metadata headers) {
-        Optional<VersionRange> range =
-                Optional.ofNullable(headers.get(VERSION_KEY)).flatMap(VersionRange::tryParse);
+        String peerVersions = headers.get(VERSION_KEY);
+        if (OWN_VERSIONS.equals(peerVersions)) {
+            return Optional.empty();
+        }
+        Optional<VersionRange> range = Optional.ofNullable(peerVersions).flatMap(VersionRange::tryParse);
         if (range.isEmpty()) {
             return Optional.of(peerName
                     + " runs another release, which has no cluster version; stop all nodes, and upgrade them together");

@@ -33,17 +33,7 @@ public final class RpcServer implements AutoCloseable {
     /** Listens on {@code port}, or on any free port if it is 0. */
     public static RpcServer start(
             String bindHost, int port, @Nullable TlsFiles tls, List<? extends BindableService> services) {
-        return start(bindHost, port, tls, services, Transport.VIRTUAL_THREADS);
-    }
-
-    /** Runs the handlers on {@code executor}, for services that must answer while all carrier threads are busy. */
-    public static RpcServer start(
-            String bindHost,
-            int port,
-            @Nullable TlsFiles tls,
-            List<? extends BindableService> services,
-            Executor executor) {
-        return startServer(bindHost, port, tls, services, builder -> builder.executor(executor));
+        return start(bindHost, port, tls, services, Map.of());
     }
 
     /** Runs the methods in {@code executorsByMethod}, by full name, without any virtual thread. */
@@ -53,38 +43,31 @@ public final class RpcServer implements AutoCloseable {
             @Nullable TlsFiles tls,
             List<? extends BindableService> services,
             Map<String, Executor> executorsByMethod) {
-        ServerCallExecutorSupplier executors = new ServerCallExecutorSupplier() {
-            @Override
-            public <Q, R> Executor getExecutor(ServerCall<Q, R> call, Metadata headers) {
-                return executorsByMethod.getOrDefault(
-                        call.getMethodDescriptor().getFullMethodName(), Transport.VIRTUAL_THREADS);
-            }
-        };
-        // The direct executor runs only the lookup of the method.
-        return startServer(
-                bindHost,
-                port,
-                tls,
-                services,
-                builder -> builder.directExecutor().callExecutor(executors));
+        return start(bindHost, port, tls, services, executorsByMethod, Transport.VIRTUAL_THREADS);
     }
 
-    private static RpcServer startServer(
+    /** Also runs the other methods on {@code defaultExecutor}, for services that must answer while all carrier threads are busy. */
+    public static RpcServer start(
             String bindHost,
             int port,
             @Nullable TlsFiles tls,
             List<? extends BindableService> services,
-            Consumer<NettyServerBuilder> executorConfigurer) {
+            Map<String, Executor> executorsByMethod,
+            Executor defaultExecutor) {
+        UnaryDispatcher dispatcher =
+                new UnaryDispatcher(method -> executorsByMethod.getOrDefault(method, defaultExecutor));
         try {
             NettyServerBuilder builder = NettyServerBuilder.forAddress(
                             new InetSocketAddress(bindHost, port), createCredentials(tls))
                     .intercept(CallerAddress::attachToCall)
                     .intercept(RpcProtocol::checkRequest)
+                    .intercept(dispatcher)
+                    .directExecutor()
+                    .callExecutor(dispatcher)
                     .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)
                     .flowControlWindow(Transport.FLOW_CONTROL_WINDOW_BYTES)
                     .permitKeepAliveTime(1, TimeUnit.SECONDS)
                     .permitKeepAliveWithoutCalls(true);
-            executorConfigurer.accept(builder);
             services.forEach(builder::addService);
             return new RpcServer(builder.build().start());
         } catch (IOException | GeneralSecurityException e) {

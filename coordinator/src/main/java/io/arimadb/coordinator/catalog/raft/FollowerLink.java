@@ -17,6 +17,9 @@ final class FollowerLink {
     private final LogAppender appender;
     private final long term;
     private volatile long acknowledgedNextIndex;
+    private volatile long syncedIndex = RaftLog.INVALID_LOG_INDEX;
+    private volatile long sentCommitIndex;
+    private volatile long sentConfirmedIndex;
     private volatile boolean isAwaitingReply;
 
     /** The follower's log ends at or before this index. An earlier leader may have sent it the whole log. */
@@ -118,13 +121,15 @@ final class FollowerLink {
             acknowledgedNextIndex = request.getEntriesCount() > 0
                     ? reply.getNextIndex()
                     : (request.hasPreviousLog() ? request.getPreviousLog().getIndex() + 1 : 0);
-            if (request.getLeaderCommit() < appender.getRaftLog().getLastCommittedIndex()) {
-                propagateCommitIndex();
+            if (request.getEntriesCount() > 0
+                    && request.getEntriesList().getLast().getTerm() == term) {
+                syncedIndex = request.getEntriesList().getLast().getIndex();
             }
         } else if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
                 && reply.getNextIndex() <= follower.getMatchIndex()) {
             // The follower has lost entries that it acknowledged. This is the only call that lowers its match index.
             follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+            syncedIndex = RaftLog.INVALID_LOG_INDEX;
         }
     }
 
@@ -136,9 +141,21 @@ final class FollowerLink {
         appender.getFollower().updateLastRpcResponseTime();
     }
 
-    /** A busy follower is skipped: its next entries carry the commit index, and heartbeats would displace them. */
-    void propagateCommitIndex() {
-        if (appender.isRunning()
+    /** Returns the last entry of this term that the follower has acknowledged, or -1. */
+    long getSyncedIndex() {
+        return syncedIndex;
+    }
+
+    /** Called before a request that carries these indexes is sent. */
+    void recordProgress(long commitIndex, long confirmedIndex) {
+        sentCommitIndex = commitIndex;
+        sentConfirmedIndex = confirmedIndex;
+    }
+
+    /** Sends a heartbeat if either index is new. A busy follower is skipped: its next entries carry both, and heartbeats would displace them. */
+    void propagateProgress(long commitIndex, long confirmedIndex) {
+        if ((commitIndex > sentCommitIndex || confirmedIndex > sentConfirmedIndex)
+                && appender.isRunning()
                 && acknowledgedNextIndex >= appender.getRaftLog().getNextIndex()) {
             appender.triggerHeartbeat();
         }

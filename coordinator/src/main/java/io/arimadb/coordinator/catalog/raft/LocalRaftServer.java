@@ -169,6 +169,11 @@ final class LocalRaftServer implements AutoCloseable {
         return Optional.ofNullable(division).filter(LocalRaftServer::isRunning);
     }
 
+    /** As {@link #getDivision}, without waiting. */
+    RaftServer.Division getRunningDivision() {
+        return findDivision().orElseThrow(this::createStoppedFailure);
+    }
+
     /** Waits for a restart that is in progress. */
     RaftServer.Division getDivision() {
         return findDivision()

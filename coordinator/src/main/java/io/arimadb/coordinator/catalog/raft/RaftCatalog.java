@@ -69,7 +69,6 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     /** Done once enough witnesses have answered that no read or commit can use a rolled-back catalog. */
     private final CompletableFuture<Boolean> surveyed = new CompletableFuture<>();
 
-    private final AtomicBoolean arePeersLate = new AtomicBoolean();
     private volatile boolean closed;
     /** Why {@link #surveyed} is not done. */
     private volatile Optional<String> witnessShortage = Optional.empty();
@@ -184,7 +183,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
             waitUntilSurveyed();
         }
         // A prompt confirmation costs less than a selector over a large catalog.
-        if (!arePeersLate.get() && tryConfirmState(state, RETRY_CHECK_INTERVAL)) {
+        if (!node.arePeersLate() && tryConfirmState(state, RETRY_CHECK_INTERVAL)) {
             return;
         }
         if (node.getServer().getUnconfirmedChanges().affects(state, selector) && !tryConfirmState(state, timeout)) {
@@ -198,7 +197,8 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     @Override
     public boolean tryConfirmState(CatalogState state, Duration confirmationTimeout) {
-        return node.getServer().getUnconfirmedChanges().isConfirmed(state) || tryConfirmLocalState(confirmationTimeout);
+        return node.getServer().getUnconfirmedChanges().isConfirmed(state)
+                || tryConfirmPosition(state, confirmationTimeout);
     }
 
     @Override
@@ -272,9 +272,9 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                     : cause;
         }
         if (CommitConfirmation.decommissionsDownWorker(record)) {
-            var _ = tryConfirmLocalState(WorkerWitnesses.TIMEOUT);
+            var _ = tryConfirmPosition(getLocalState(), WorkerWitnesses.TIMEOUT);
         } else if (CommitConfirmation.isRequired(record)) {
-            confirmCommit();
+            confirmCommit(record, applied.resultNow());
         }
     }
 
@@ -291,25 +291,34 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         }
     }
 
-    private void confirmCommit() {
-        CommitConfirmation confirmation = node.createConfirmation(arePeersLate);
-        if (!waitForCommand(confirmation.getResult(), confirmation::sendIfNeeded, confirmation::sendIfNeeded)) {
+    /** {@code state} is the first local one that includes {@code record}. */
+    private void confirmCommit(CatalogRecord record, CatalogState state) {
+        boolean isConfirmed;
+        if (CommitConfirmation.isFrequent(record)) {
+            try (ConfirmationRequest request = new ConfirmationRequest(node, getPositionIndex(state))) {
+                isConfirmed = waitForCommand(request.getResult(), request::sendIfNeeded, request::sendIfNeeded);
+            }
+        } else {
+            CommitConfirmation confirmation = node.createConfirmation();
+            isConfirmed =
+                    waitForCommand(confirmation.getResult(), confirmation::sendIfNeeded, confirmation::sendIfNeeded);
+        }
+        if (!isConfirmed) {
             throw new ArimadbException(
                     ErrorCode.OUTCOME_UNKNOWN,
                     "the change may or may not be committed: "
                             + (isWaitAborted() ? createWaitFailure().getMessage() : describeMissingConfirmation()));
         }
-        node.announceConfirmation();
     }
 
-    private boolean tryConfirmLocalState(Duration confirmationTimeout) {
-        CommitConfirmation confirmation = node.createConfirmation(arePeersLate);
-        boolean isConfirmed =
-                retryUntilDone(confirmation.getResult(), confirmation::sendUnlessAnnounced, confirmationTimeout);
-        if (isConfirmed) {
-            node.announceConfirmation();
+    private boolean tryConfirmPosition(CatalogState state, Duration confirmationTimeout) {
+        try (ConfirmationRequest request = new ConfirmationRequest(node, getPositionIndex(state))) {
+            return retryUntilDone(request.getResult(), request::sendIfNeeded, confirmationTimeout);
         }
-        return isConfirmed;
+    }
+
+    private static long getPositionIndex(CatalogState state) {
+        return state.getLineage().position().getLogIndex();
     }
 
     private boolean isWaitAborted() {
@@ -346,7 +355,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     /** {@code precondition} runs before each attempt to find the leader, and ends the read by throwing. */
     private CatalogState readLatestState(Runnable precondition) {
         Map<String, CatalogPosition> earlierReports = node.getRollbackGuard().getOpenReports();
-        ReadIndexRequest request = new ReadIndexRequest(node, peers);
+        ReadIndexRequest request = new ReadIndexRequest(node);
         Runnable attempt = () -> {
             precondition.run();
             request.sendIfNeeded();
@@ -355,6 +364,10 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
             quorumTracker.recordQuorum();
             CoordinatorStatus leader = request.getResult().resultNow();
             long readIndex = leader.getCommitIndex();
+            node.getHistory()
+                    .mergeConfirmation(
+                            leader.getHistory().getClusterId(),
+                            leader.getHistory().getConfirmedCommit());
             CompletableFuture<CatalogState> applied = watchState(state -> state.getLogIndex() >= readIndex);
             if (retryUntilDone(applied, () -> {}, timeout)) {
                 node.getRollbackGuard().verifyRead(earlierReports, applied.resultNow());
@@ -400,7 +413,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                         .orElse(0)
                 > node.getConfirmedIndex()) {
             // Until this succeeds, commits depend on the previous set of workers too.
-            var _ = tryConfirmLocalState(WITNESS_CHECK_INTERVAL);
+            var _ = tryConfirmPosition(getLocalState(), WITNESS_CHECK_INTERVAL);
         } else {
             // A fit that nobody has read yet must stay readable if nodes fail next.
             var _ = tryConfirmState(getLocalState(), WITNESS_CHECK_INTERVAL);

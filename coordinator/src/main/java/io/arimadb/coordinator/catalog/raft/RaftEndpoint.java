@@ -93,6 +93,13 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
         });
     }
 
+    /** Runs on a network thread. */
+    @Override
+    public void getReadStatus(Acknowledgement request, StreamObserver<CoordinatorStatus> observer) {
+        RpcCalls.respond(
+                observer, () -> node.createReadStatus(node.getServer().getRunningDivision()).build());
+    }
+
     @Override
     public void surveyWitnesses(SurveyWitnessesRequest request, StreamObserver<CoordinatorStatus> observer) {
         RpcCalls.respond(observer, () -> {
@@ -179,6 +186,7 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
             throws IOException {
         history.checkClusterId(request.getClusterId());
         node.checkNotWithdrawn();
+        history.mergeConfirmation(request.getClusterId(), request.getConfirmedCommit());
         byte[] reply = handler.apply(request.getContent().toByteArray()).toByteArray();
         return RatisMessage.newBuilder().setContent(ByteString.copyFrom(reply)).build();
     }

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import io.arimadb.rpc.proto.RaftServiceGrpc;
 import static io.arimadb.coordinator.catalog.raft.log.CatalogFiles.GROUP_ID;
 
 import com.google.common.base.Suppliers;
@@ -94,6 +95,11 @@ final class RaftNode implements AutoCloseable {
     private final MessageSerializer serializer = new MessageSerializer();
     private final ExecutorService handlerThreads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("raft-rpc-", 0).factory());
+    private final CallCoalescer<CoordinatorStatus> readIndexCalls =
+            new CallCoalescer<>(this::sendReadIndexRequest, handlerThreads, System::nanoTime);
+    private final CallCoalescer<Boolean> confirmations =
+            new CallCoalescer<>(this::startConfirmation, handlerThreads, System::nanoTime);
+    private final AtomicBoolean arePeersLate = new AtomicBoolean();
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
     private final RpcServer rpcServer;
@@ -149,6 +155,7 @@ final class RaftNode implements AutoCloseable {
                                             .map(CoordinatorConfig.Peer::raftAddress)
                                             .toList())
                             .interceptServices(List.of(endpoint)),
+                    Map.of(RaftServiceGrpc.getGetReadStatusMethod().getFullMethodName(), Runnable::run),
                     handlerThreads);
         } catch (RuntimeException e) {
             stallGuard.close();
@@ -207,9 +214,39 @@ final class RaftNode implements AutoCloseable {
         return witnesses;
     }
 
-    /** Starts to confirm the local state. */
-    CommitConfirmation createConfirmation(AtomicBoolean arePeersLate) {
-        return new CommitConfirmation(peers, witnesses, history, localState, arePeersLate);
+    /** Returns the attempts to confirm the local state. The peers are told of their success. */
+    CommitConfirmation createConfirmation() {
+        CommitConfirmation confirmation = new CommitConfirmation(peers, witnesses, history, localState, arePeersLate);
+        var _ = confirmation.getResult().thenRunAsync(this::announceConfirmation, handlerThreads);
+        return confirmation;
+    }
+
+    /** Asks the witnesses to confirm the local state, unless the followers' acknowledgements can be expected to. */
+    void requestSharedConfirmation() {
+        if (arePeersLate.get() || config.peers().size() == 1) {
+            var _ = confirmations.requestCall();
+        }
+    }
+
+    /** Returns whether the last confirmation had to do without some coordinator. */
+    boolean arePeersLate() {
+        return arePeersLate.get();
+    }
+
+    /** See {@link PeerClient#requestReadIndex}. It throws if the local log is closed. */
+    CompletableFuture<CoordinatorStatus> requestReadIndex() {
+        var _ = getDivision();
+        return config.peers().size() == 1 ? sendReadIndexRequest() : readIndexCalls.requestCall();
+    }
+
+    private CompletableFuture<CoordinatorStatus> sendReadIndexRequest() {
+        return peers.requestReadIndex(createReadStatus(getDivision()).build());
+    }
+
+    private CompletableFuture<Boolean> startConfirmation() {
+        CommitConfirmation confirmation = createConfirmation();
+        confirmation.sendIfNeeded();
+        return confirmation.getResult();
     }
 
     long getConfirmedIndex() {
@@ -217,9 +254,9 @@ final class RaftNode implements AutoCloseable {
     }
 
     /** Lets the peers read a confirmed commit even if this coordinator and the workers fail next. It awaits no reply. */
-    void announceConfirmation() {
+    private void announceConfirmation() {
         try {
-            var _ = peers.exchangeStatus(getStatusForRead());
+            var _ = peers.exchangeStatus(getStatus());
         } catch (ArimadbException e) {
             LOGGER.debug("Cannot announce a confirmation: {}", e.getMessage());
         }
@@ -347,7 +384,9 @@ final class RaftNode implements AutoCloseable {
     }
 
     CoordinatorStatus getStatus() {
-        CoordinatorStatus.Builder status = getStatusForRead().toBuilder();
+        CoordinatorStatus.Builder status = createReadStatus(getDivision())
+                .putAllWitnessedPositions(rollbackGuard.getWitnessedPositions())
+                .setDiskDelayMillis(getDiskDelay().toMillis());
         TermIndex lastEntry = server.getLastEntry(getDivision());
         findRecovery(lastEntry)
                 .ifPresent(position -> status.setRecovery(position).setRecoveryWitnessed(isRecoveryWitnessed));
@@ -360,11 +399,10 @@ final class RaftNode implements AutoCloseable {
     }
 
     /**
-     * Returns the status without the log's last entry, which a read does not need. Ratis guards that entry with a fair
+     * Returns the part of the status that a read needs, and does not block. Ratis guards the log's last entry with a fair
      * lock, in whose queue concurrent reads and appends would each wait for the scheduling of all earlier threads.
      */
-    CoordinatorStatus getStatusForRead() {
-        RaftServer.Division current = getDivision();
+    CoordinatorStatus.Builder createReadStatus(RaftServer.Division current) {
         // In this order, the commit index is at least that of the epoch's start, and the term at least that of
         // admission.
         boolean isVoter = admission.getStage() == Admission.Stage.VOTING
@@ -381,10 +419,7 @@ final class RaftNode implements AutoCloseable {
                 .setLeader(epoch != 0 && epoch == term)
                 .setVoter(isVoter)
                 .setCommitIndex(commitIndex)
-                .setHistory(history.getHistory())
-                .putAllWitnessedPositions(rollbackGuard.getWitnessedPositions())
-                .setDiskDelayMillis(getDiskDelay().toMillis())
-                .build();
+                .setHistory(history.getHistory());
     }
 
     /** Returns the term that this coordinator leads, once it has applied all earlier terms, and otherwise 0. */
@@ -517,7 +552,7 @@ final class RaftNode implements AutoCloseable {
     }
 
     private void publishState(CatalogState state) {
-        transport.propagateCommitIndex();
+        transport.recordAppliedState(state);
         history.recordProgress(state);
         stateListener.accept(state);
     }

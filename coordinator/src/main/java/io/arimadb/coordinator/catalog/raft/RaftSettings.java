@@ -76,6 +76,8 @@ final class RaftSettings {
         RaftServerConfigKeys.Log.setCorruptionPolicy(properties, RaftServerConfigKeys.Log.CorruptionPolicy.EXCEPTION);
         // Makes Ratis wait for LogSyncer after its own fsync, and not before it.
         RaftServerConfigKeys.Log.StateMachineData.setSync(properties, false);
+        // MessageSerializer admits one append at a time, so Ratis need not order them on another thread.
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
         // Logging the commit index doubles the fsyncs, and a restarted node waits for a leader anyway.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SEGMENT_BYTES);

@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import io.arimadb.coordinator.catalog.raft.witness.AcknowledgedCommits;
+import org.apache.ratis.server.DivisionInfo;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -63,6 +66,8 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final PeerClient peers;
     private final DiskHistoryStore history;
     private final RaftNode node;
+    private final AcknowledgedCommits acknowledgedCommits;
+    private volatile long appliedIndex;
     private final Map<RaftPeerId, FollowerLink> links = new ConcurrentHashMap<>();
     private final Map<Integer, RequestSender> sendersByPeerId = new ConcurrentHashMap<>();
     /** The peers that have answered the latest pre-vote. */
@@ -90,6 +95,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         this.peers = peers;
         this.history = history;
         this.node = node;
+        acknowledgedCommits = new AcknowledgedCommits(history, config.peers().size());
     }
 
     Parameters createParameters() {
@@ -145,9 +151,27 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                 .build();
     }
 
-    /** Tells idle followers of a new commit index now, instead of with the next heartbeat. */
-    void propagateCommitIndex() {
-        links.values().forEach(FollowerLink::propagateCommitIndex);
+    /** Called with each state that this coordinator has applied, before it is published. */
+    void recordAppliedState(CatalogState state) {
+        if (node.getServer().findInfo().filter(DivisionInfo::isLeader).isPresent()) {
+            acknowledgedCommits.addState(state);
+            appliedIndex = state.getLogIndex();
+            propagateProgress();
+        }
+    }
+
+    /** Confirms what the followers have acknowledged, and tells the idle ones now, instead of with the next heartbeat. */
+    private void propagateProgress() {
+        List<FollowerLink> currentLinks = List.copyOf(links.values());
+        long term = currentLinks.stream().mapToLong(FollowerLink::getTerm).max().orElse(0);
+        acknowledgedCommits.confirmCommits(
+                term,
+                currentLinks.stream()
+                        .filter(link -> link.getTerm() == term)
+                        .map(FollowerLink::getSyncedIndex)
+                        .toList());
+        long confirmedIndex = node.getConfirmedIndex();
+        currentLinks.forEach(link -> link.propagateProgress(appliedIndex, confirmedIndex));
     }
 
     @Override
@@ -208,8 +232,10 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
                     .addEntries(request.getEntries(0))
                     .build();
         }
+        link.recordProgress(request.getLeaderCommit(), node.getConfirmedIndex());
         AppendEntriesReplyProto reply = exchangeEntries(sentRequest, link);
-        link.recordReply(request, reply);
+        link.recordReply(sentRequest, reply);
+        propagateProgress();
         long knownIndex = history.getHistory().getCommitIndexes(getRecipientId(request.getServerRequest()));
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
                 && knownIndex <= link.getAppender().getRaftLog().getLastCommittedIndex()) {
@@ -430,7 +456,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     }
 
     private RequestSender getSender(int peerId) {
-        return sendersByPeerId.computeIfAbsent(peerId, _ -> new RequestSender(peers, peerId, history::getClusterId));
+        return sendersByPeerId.computeIfAbsent(peerId, _ -> new RequestSender(peers, peerId, history));
     }
 
     private ListenableFuture<RatisMessage> sendEntries(AppendEntriesRequestProto request) {

@@ -12,20 +12,18 @@ final class ReadIndexRequest {
     private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
 
     private final RaftNode node;
-    private final PeerClient peers;
     private final CompletableFuture<CoordinatorStatus> result = new CompletableFuture<>();
     private Future<?> attempt = CompletableFuture.completedFuture(null);
     private long attemptStartNanos;
 
-    ReadIndexRequest(RaftNode node, PeerClient peers) {
+    ReadIndexRequest(RaftNode node) {
         this.node = node;
-        this.peers = peers;
     }
 
     void sendIfNeeded() {
         if (attempt.isDone() || System.nanoTime() - attemptStartNanos > HEDGE_DELAY.toNanos()) {
             attemptStartNanos = System.nanoTime();
-            attempt = peers.requestReadIndex(node.getStatusForRead()).thenAccept(result::complete);
+            attempt = node.requestReadIndex().thenAccept(result::complete);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.coordinator.catalog.raft.witness.PeerClient;
@@ -22,14 +23,14 @@ final class RequestSender {
 
     private final PeerClient peers;
     private final int peerId;
-    private final Supplier<String> clusterId;
+    private final DiskHistoryStore history;
     private final TransferWindow window = new TransferWindow();
     private final SnapshotProgress snapshotProgress = new SnapshotProgress(System::nanoTime);
 
-    RequestSender(PeerClient peers, int peerId, Supplier<String> clusterId) {
+    RequestSender(PeerClient peers, int peerId, DiskHistoryStore history) {
         this.peers = peers;
         this.peerId = peerId;
-        this.clusterId = clusterId;
+        this.history = history;
     }
 
     SnapshotProgress getSnapshotProgress() {
@@ -107,7 +108,8 @@ final class RequestSender {
     private RatisMessage wrapRequest(MessageLite request) {
         return RatisMessage.newBuilder()
                 .setContent(UnsafeByteOperations.unsafeWrap(request.toByteArray()))
-                .setClusterId(clusterId.get())
+                .setClusterId(history.getClusterId())
+                .setConfirmedCommit(history.getConfirmedCommit())
                 .build();
     }
 }

@@ -38,6 +38,7 @@ class FollowerLinkTest {
                         .setResult(AppendEntriesReplyProto.AppendResult.SUCCESS)
                         .setNextIndex(LAST_INDEX + 1)
                         .build());
+        link.propagateProgress(LAST_INDEX, 0);
 
         assertThat(isHeartbeatTriggered.get()).isEqualTo(expectsHeartbeat);
     }

@@ -70,6 +70,26 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         assertThat(commit.join()).isTrue();
     }
 
+    /** One of the two senders is a follower, which learns of the acknowledgements from the leader. */
+    @Test
+    void submissionNeedsAllAcknowledgementsOrTheWorker() throws IOException {
+        startClusterWithWorker(3);
+        List<CatalogFixture> senders =
+                List.of(new CatalogFixture(cluster.getCatalog(0)), new CatalogFixture(cluster.getCatalog(1)));
+        senders.getFirst().createTable(UserIdentity.FIRST_ADMINISTRATOR, "readings");
+        worker.isDown = true;
+        senders.forEach(sender -> sender.submitSearch(UserIdentity.FIRST_ADMINISTRATOR, "readings"));
+        cluster.stopNodes(2);
+
+        for (CatalogFixture sender : senders) {
+            worker.isDown = true;
+            var submission = startCall(() -> sender.submitSearch(UserIdentity.FIRST_ADMINISTRATOR, "readings"));
+            assertStaysUnconfirmed(submission);
+            long searchId = submission.join();
+            assertThat(cluster.getCatalog(0).read().findSearch(searchId)).isPresent();
+        }
+    }
+
     /** A worker's registration waits for a leader, so it may have reached only one coordinator. */
     @Test
     void workerAtANewAddressAdmitsARestartedMajority() throws IOException {

@@ -90,7 +90,23 @@ public final class CommitConfirmation {
         return command.getDownWorkerIdsList().contains(command.getWorkerId());
     }
 
-    public Future<?> getResult() {
+    /**
+     * Returns whether the followers' acknowledgements suffice for the record. Rarer commands also wait until the peers have applied them,
+     * so that the sessions of a dropped user, for example, fail on every coordinator that is up.
+     */
+    public static boolean isFrequent(CatalogRecord record) {
+        return record.getCommand().hasSubmitSearch()
+                || record.getCommand().getCommitTransaction().getBeginsNextTransaction();
+    }
+
+    static ConfirmedCommit describeCommit(CatalogState state) {
+        return ConfirmedCommit.newBuilder()
+                .setLogIndex(state.getLineage().position().getLogIndex())
+                .setLastWorkerId(state.getWorkers().size())
+                .build();
+    }
+
+    public CompletableFuture<Boolean> getResult() {
         return result;
     }
 
@@ -104,15 +120,6 @@ public final class CommitConfirmation {
             evaluateWorkers();
         }
         peers.listPeerIds().forEach(this::sendToPeer);
-    }
-
-    /** As {@link #sendIfNeeded}, but also accepts another coordinator's confirmation. */
-    public void sendUnlessAnnounced() {
-        if (history.getConfirmedCommit().getLogIndex() >= position.getLogIndex()) {
-            result.complete(true);
-        } else {
-            sendIfNeeded();
-        }
     }
 
     private void sendToPeer(int peerId) {
@@ -190,10 +197,7 @@ public final class CommitConfirmation {
     }
 
     private void completeConfirmation() {
-        history.recordConfirmation(ConfirmedCommit.newBuilder()
-                .setLogIndex(position.getLogIndex())
-                .setLastWorkerId(state.getWorkers().size())
-                .build());
+        history.recordConfirmation(describeCommit(state));
         result.complete(true);
     }
 

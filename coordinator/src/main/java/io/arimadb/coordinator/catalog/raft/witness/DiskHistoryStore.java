@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.catalog.raft.witness;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.IdentityHashMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
@@ -36,6 +38,7 @@ public final class DiskHistoryStore {
     private final boolean expectsSyncedIndex;
     private final boolean isNew;
     private final Map<Integer, Long> logBounds = new HashMap<>();
+    private final Map<CompletableFuture<Boolean>, Long> confirmationWatches = new IdentityHashMap<>();
     private long ownBootCount;
     private CatalogPosition position;
     private boolean hasLostEntries;
@@ -123,10 +126,34 @@ public final class DiskHistoryStore {
         return history.getConfirmedCommit();
     }
 
+    /** Returns a future that is done once {@code logIndex} is confirmed. Cancel it to stop watching. */
+    public synchronized CompletableFuture<?> watchConfirmation(long logIndex) {
+        CompletableFuture<Boolean> watch = new CompletableFuture<>();
+        confirmationWatches.put(watch, logIndex);
+        completeWatches();
+        return watch;
+    }
+
+    /** Ignores the confirmation of a peer that is not known to be of this cluster. */
+    public synchronized void mergeConfirmation(String clusterId, ConfirmedCommit commit) {
+        if (clusterId.equals(history.getClusterId())) {
+            recordConfirmation(commit);
+        }
+    }
+
     synchronized void recordConfirmation(ConfirmedCommit commit) {
         if (commit.getLogIndex() > history.getConfirmedCommit().getLogIndex()) {
             history.setConfirmedCommit(commit);
+            completeWatches();
         }
+    }
+
+    private void completeWatches() {
+        long confirmedIndex = history.getConfirmedCommit().getLogIndex();
+        confirmationWatches
+                .entrySet()
+                .removeIf(watch -> watch.getKey().isDone()
+                        || (watch.getValue() <= confirmedIndex && watch.getKey().complete(true)));
     }
 
     public synchronized void checkClusterId(String clusterId) {

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft.witness;
 
+import io.arimadb.rpc.proto.Acknowledgement;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -29,10 +30,15 @@ public final class PeerClient implements AutoCloseable {
 
     private final CoordinatorConfig config;
     private final RpcChannels channels;
+    private final List<Integer> peerIds;
 
     public PeerClient(CoordinatorConfig config) {
         this.config = config;
         channels = new RpcChannels(config.tls());
+        peerIds = IntStream.range(0, config.peers().size())
+                .filter(id -> id != config.coordinatorId())
+                .boxed()
+                .toList();
     }
 
     public void setClusterId(Supplier<String> clusterId) {
@@ -59,10 +65,7 @@ public final class PeerClient implements AutoCloseable {
     }
 
     List<Integer> listPeerIds() {
-        return IntStream.range(0, config.peers().size())
-                .filter(id -> id != config.coordinatorId())
-                .boxed()
-                .toList();
+        return peerIds;
     }
 
     /** Sends the local status to every peer, and returns their replies by coordinator id. */
@@ -79,8 +82,10 @@ public final class PeerClient implements AutoCloseable {
      */
     public CompletableFuture<CoordinatorStatus> requestReadIndex(CoordinatorStatus local) {
         CompletableFuture<CoordinatorStatus> readIndex = new CompletableFuture<>();
-        List<ListenableFuture<CoordinatorStatus>> replies =
-                new ArrayList<>(exchangeStatus(local).values());
+        List<ListenableFuture<CoordinatorStatus>> replies = new ArrayList<>();
+        for (int id : peerIds) {
+            replies.add(createStub(id, STATUS_TIMEOUT).getReadStatus(Acknowledgement.getDefaultInstance()));
+        }
         replies.add(Futures.immediateFuture(local));
         replies.forEach(
                 reply -> reply.addListener(() -> evaluateReplies(replies, readIndex), MoreExecutors.directExecutor()));
