@@ -71,7 +71,15 @@ final class GroupCommitter {
     private static final class Queue {
         final Deque<Request> requests = new ArrayDeque<>();
         int runningBatchCount;
+        /** Whether the latest batch has yet to make its block durable. */
+        boolean isWriting;
+
         long lastStartNanos;
+
+        /** The block of one batch is written while the record of the previous one is replicated. */
+        boolean canStartBatch() {
+            return runningBatchCount == 0 || (runningBatchCount == 1 && !isWriting);
+        }
     }
 
     GroupCommitter(Writer writer) {
@@ -132,7 +140,7 @@ final class GroupCommitter {
                     waitForChange(request, Long.MAX_VALUE);
                 } else {
                     long delayNanos = queue.lastStartNanos + maxQueueDelay.toNanos() - System.nanoTime();
-                    if (queue.runningBatchCount == 0 || delayNanos <= 0) {
+                    if (queue.canStartBatch() || delayNanos <= 0) {
                         return startBatch(key, queue);
                     }
                     waitForChange(request, delayNanos);
@@ -178,6 +186,7 @@ final class GroupCommitter {
             byteCount += request.rows.getByteSize();
         }
         queue.runningBatchCount++;
+        queue.isWriting = true;
         queue.lastStartNanos = System.nanoTime();
         advanceQueue(key, queue);
         return batch;
@@ -188,7 +197,7 @@ final class GroupCommitter {
         try {
             RowBatch.Builder rows = RowBatch.builder(table.schema().getColumnTypes());
             batch.forEach(request -> rows.appendRows(request.rows, 0, request.rows.getRowCount()));
-            writer.commitRows(key.user(), table, rows.build(), () -> sealBatch(batch));
+            writer.commitRows(key.user(), table, rows.build(), () -> sealBatch(key, queue, batch));
         } catch (RuntimeException e) {
             failure = e;
         } catch (Error e) {
@@ -201,13 +210,15 @@ final class GroupCommitter {
     }
 
     /** From now on, a cancellation cannot keep a request's rows out of the table. */
-    private void sealBatch(List<Request> batch) {
+    private void sealBatch(Key key, Queue queue, List<Request> batch) {
         lock.lock();
         try {
             if (batch.stream().anyMatch(request -> request.stage == Stage.ENDED)) {
                 throw new BatchCanceledException();
             }
             batch.forEach(request -> request.stage = Stage.COMMITTING);
+            queue.isWriting = false;
+            advanceQueue(key, queue);
         } finally {
             lock.unlock();
         }

@@ -64,10 +64,11 @@ class GroupCommitterTest {
         Commit later = queueCommit(4);
 
         batch.write().complete(true);
+        Batch laterBatch = takeBatch(4);
         batch.outcome().completeExceptionally(new ArimadbException(ErrorCode.OUTCOME_UNKNOWN, "no majority"));
 
         commits.forEach(commit -> commit.assertCode(ErrorCode.OUTCOME_UNKNOWN));
-        takeBatch(4).commit();
+        laterBatch.commit();
         later.assertSuccess();
     }
 
