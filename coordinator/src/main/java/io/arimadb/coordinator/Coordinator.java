@@ -163,6 +163,13 @@ public final class Coordinator implements AutoCloseable {
         return fits;
     }
 
+    /** Prepares an orderly {@link #close}: runs {@code sessionDrain} while all services work, and then hands over the leadership. */
+    public void drain(Runnable sessionDrain) {
+        catalog.markStopping();
+        sessionDrain.run();
+        catalog.transferLeadership();
+    }
+
     @Override
     public synchronized void close() {
         while (!closeActions.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.arimadb.rpc;
 
+import java.time.Duration;
 import com.google.common.base.Throwables;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -93,6 +94,11 @@ public final class RpcServer implements AutoCloseable {
 
     public int getPort() {
         return server.getPort();
+    }
+
+    /** Refuses new calls, and returns once the running ones have ended, or after {@code timeout}. */
+    public void drainCalls(Duration timeout) {
+        var _ = RpcCalls.call(() -> server.shutdown().awaitTermination(timeout.toNanos(), TimeUnit.NANOSECONDS));
     }
 
     @Override

@@ -166,6 +166,12 @@ public final class Worker implements AutoCloseable {
         return membership.isDecommissioned();
     }
 
+    /** Prepares an orderly {@link #close}. The coordinators count this worker as down at once, and so assign it nothing more. */
+    public void drainTasks(Duration timeout) {
+        membership.stopHeartbeats();
+        server.drainCalls(timeout);
+    }
+
     @Override
     public void close() {
         warmUp.close();

@@ -1,5 +1,6 @@
 package io.arimadb.cli.server;
 
+import io.arimadb.model.Arguments;
 import io.arimadb.cli.client.Addresses;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.common.Blocking;
@@ -73,6 +74,12 @@ final class NodeOptions {
     @Nullable
     String bindHost;
 
+    @Option(
+            names = "--drain-timeout",
+            paramLabel = "SECONDS",
+            description = "How long running transactions or tasks may continue after SIGTERM (default: ${DEFAULT-VALUE}).")
+    int drainTimeoutSeconds = 5;
+
     /** For a local cluster, whose SQL clients and monitoring need no certificate. */
     @Option(names = "--plaintext-clients", hidden = true)
     boolean hasPlaintextClients;
@@ -85,6 +92,10 @@ final class NodeOptions {
         return coordinators.stream()
                 .map(text -> Addresses.parseAddress(text, DEFAULT_COORDINATOR_RPC_PORT))
                 .toList();
+    }
+
+    Duration getDrainTimeout() {
+        return Duration.ofSeconds(drainTimeoutSeconds);
     }
 
     String getBindHost() throws UnknownHostException {
@@ -131,6 +142,7 @@ final class NodeOptions {
 
     /** Starts a node and serves its metrics and health until the process is terminated. Returns the exit code. */
     int runNode(int httpPort, Callable<RunningNode> starter) throws Exception {
+        Arguments.checkRange("--drain-timeout", drainTimeoutSeconds, 0, Integer.MAX_VALUE);
         if (parentPid != 0) {
             Thread.ofPlatform().daemon().name("parent-monitor").start(this::haltAfterParentExit);
         }
@@ -144,7 +156,7 @@ final class NodeOptions {
         if (expiry != null) {
             Thread.ofPlatform().daemon().name("certificate-monitor").start(expiry::logWarnings);
         }
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node)));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node, monitoring)));
         LOG.info(
                 "Started {} in {} ms",
                 node.description,
@@ -154,7 +166,8 @@ final class NodeOptions {
         return 0;
     }
 
-    private static void stopNode(RunningNode node) {
+    private static void stopNode(RunningNode node, MonitoringServer monitoring) {
+        monitoring.setHealthCheck(() -> Health.of("shutting down"));
         try {
             node.resources.close();
             LOG.info("Stopped");

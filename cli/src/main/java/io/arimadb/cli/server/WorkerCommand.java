@@ -98,8 +98,8 @@ public final class WorkerCommand implements Callable<Integer> {
                     description,
                     () -> disk.findStall().map(Health::of).orElseGet(() -> checkHealth(worker)),
                     () -> {
-                        try (disk) {
-                            worker.close();
+                        try (disk; worker) {
+                            worker.drainTasks(node.getDrainTimeout());
                         }
                     },
                     worker::monitorDirectories);

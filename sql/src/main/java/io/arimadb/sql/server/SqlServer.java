@@ -1,5 +1,6 @@
 package io.arimadb.sql.server;
 
+import java.time.Duration;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.sql.SqlServerConfig;
@@ -41,6 +42,11 @@ public final class SqlServer implements AutoCloseable {
     /** Describes why queries cannot run, if so. It does not block. */
     public Optional<String> findFault() {
         return backend.engine().findFault();
+    }
+
+    /** See {@link ConnectionListener#drainSessions}. */
+    public void drainSessions(Duration timeout) {
+        listener.drainSessions(timeout);
     }
 
     @Override

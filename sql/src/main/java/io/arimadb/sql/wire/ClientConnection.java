@@ -133,6 +133,7 @@ final class ClientConnection {
                     ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION,
                     "this server requires TLS; connect with sslmode=verify-full");
         }
+        sessions.checkNotDraining();
         User user = new ScramAuthenticator(channel, tls)
                 .authenticateUser(startup.user(), backend.catalog().readForLogin(startup.user()));
         if (!startup.database().equals(StartupMessage.DATABASE_NAME)) {

@@ -1,5 +1,7 @@
 package io.arimadb.sql.wire;
 
+import java.util.function.BooleanSupplier;
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -37,6 +39,10 @@ public final class ConnectionListener implements AutoCloseable {
 
     private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
+    /** The time for the drained sessions to send their error. A socket that has not logged in may never get one. */
+    private static final Duration LAST_ERROR_TIMEOUT = Duration.ofMillis(500);
 
     private final SqlServerConfig config;
     private final Backend backend;
@@ -131,6 +137,29 @@ public final class ConnectionListener implements AutoCloseable {
         } catch (IOException e) {
             LOGGER.debug("Cannot close a socket", e);
         }
+    }
+
+    /** Returns once each session has ended its transaction and been told to reconnect, or after {@code timeout}. Cancel requests still work. */
+    public void drainSessions(Duration timeout) {
+        sessions.drainSessions();
+        if (!waitUntil(() -> sessions.getSessionCount() == 0, timeout)) {
+            LOGGER.warn(
+                    "Closing {} sessions whose transactions did not end within {} s",
+                    sessions.getSessionCount(),
+                    timeout.toSeconds());
+        }
+        var _ = waitUntil(() -> sockets.stream().allMatch(Socket::isOutputShutdown), LAST_ERROR_TIMEOUT);
+    }
+
+    private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (!condition.getAsBoolean()) {
+            if (stopwatch.elapsed().compareTo(timeout) >= 0) {
+                return false;
+            }
+            Blocking.sleep(DRAIN_POLL_INTERVAL);
+        }
+        return true;
     }
 
     /** Closes all connections, which aborts their transactions. */

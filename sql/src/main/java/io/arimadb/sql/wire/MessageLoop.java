@@ -59,6 +59,7 @@ final class MessageLoop {
         for (char type = channel.reader().readMessageType();
                 type != ClientMessage.TERMINATE;
                 type = channel.reader().readMessageType()) {
+            handle.recordMessage();
             handle.setIdleTimeout(settings.getIdleTransactionTimeout());
             if (!isAwaitingSync || type == ClientMessage.SYNC) {
                 dispatchMessage(type);

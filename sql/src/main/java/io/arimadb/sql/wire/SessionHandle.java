@@ -34,7 +34,11 @@ final class SessionHandle {
     private final ScheduledExecutorService timer;
     private final Cancellation cancellation;
     private final Instant startTime = Instant.now();
-    private volatile @Nullable String terminationReason;
+    private volatile @Nullable ArimadbException termination;
+    /** Whether the session is outside a transaction, and has read no message since its last ReadyForQuery. */
+    private boolean isIdle;
+
+    private boolean isDraining;
     private String applicationName = "";
     private String state = "idle";
     private String query = "";
@@ -84,8 +88,12 @@ final class SessionHandle {
             case IN_BLOCK -> "idle in transaction";
             case FAILED -> "idle in transaction (aborted)";
         };
-        if (status == TransactionStatus.IDLE) {
+        isIdle = status == TransactionStatus.IDLE;
+        if (isIdle) {
             transactionStartTime = null;
+        }
+        if (isDraining) {
+            drainSession();
         }
     }
 
@@ -105,7 +113,7 @@ final class SessionHandle {
         long intervalMillis = DISCONNECTION_CHECK_INTERVAL.toMillis();
         return timer.scheduleWithFixedDelay(
                 () -> {
-                    if (terminationReason == null && cancellation.hasRunFor(DISCONNECTION_CHECK_INTERVAL)) {
+                    if (termination == null && cancellation.hasRunFor(DISCONNECTION_CHECK_INTERVAL)) {
                         Thread.startVirtualThread(this::terminateIfDisconnected);
                     }
                 },
@@ -119,7 +127,7 @@ final class SessionHandle {
         boolean isDisconnected = inputState == ClientInput.State.UNKNOWN
                 ? isActive() && !sendProbe()
                 : inputState == ClientInput.State.ENDED;
-        if (isDisconnected && terminationReason == null) {
+        if (isDisconnected && termination == null) {
             terminateSession("client disconnection");
         }
     }
@@ -142,9 +150,27 @@ final class SessionHandle {
         }
     }
 
+    /** Called before each message of the client is handled. */
+    synchronized void recordMessage() {
+        isIdle = false;
+    }
+
+    /** Terminates the session as soon as it is idle. Its error is then certain to mean that nothing was changed. */
+    synchronized void drainSession() {
+        isDraining = true;
+        if (isIdle && termination == null) {
+            terminateSession(SessionRegistry.createShutdownError(), "server shutdown");
+        }
+    }
+
     /** Wakes the session's thread, whether it runs a statement, reads or writes. */
     void terminateSession(String reason) {
-        terminationReason = reason;
+        terminateSession(
+                new ArimadbException(ErrorCode.ADMIN_SHUTDOWN, "terminating connection due to " + reason), reason);
+    }
+
+    private void terminateSession(ArimadbException error, String reason) {
+        termination = error;
         cancellation.cancelStatement(reason);
         ConnectionListener.closeQuietly(input::shutDown);
         var _ = timer.schedule(
@@ -152,15 +178,17 @@ final class SessionHandle {
     }
 
     void checkNotTerminated() {
-        if (terminationReason != null) {
-            throw new ConnectionException(createTerminationError());
+        ArimadbException error = termination;
+        if (error != null) {
+            throw new ConnectionException(error);
         }
     }
 
     /** Returns the error to send if {@code failure} is the effect of a termination or of the idle timeout. */
     Optional<ArimadbException> explainFailure(ConnectionException failure) {
-        if (terminationReason != null) {
-            return Optional.of(createTerminationError());
+        ArimadbException error = termination;
+        if (error != null) {
+            return Optional.of(error);
         }
         return failure.getCause() instanceof SocketTimeoutException
                 ? Optional.of(
@@ -168,9 +196,5 @@ final class SessionHandle {
                                 ErrorCode.IDLE_IN_TRANSACTION_TIMEOUT,
                                 "terminating connection due to idle-in-transaction timeout; the transaction was rolled back (see idle_in_transaction_session_timeout)"))
                 : Optional.empty();
-    }
-
-    private ArimadbException createTerminationError() {
-        return new ArimadbException(ErrorCode.ADMIN_SHUTDOWN, "terminating connection due to " + terminationReason);
     }
 }

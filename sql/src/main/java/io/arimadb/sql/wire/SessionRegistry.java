@@ -32,6 +32,7 @@ final class SessionRegistry {
     private final Map<Integer, Entry> entriesByProcessId = new ConcurrentHashMap<>();
     private final int maxSessionCount;
     private final Catalog catalog;
+    private volatile boolean isDraining;
 
     SessionRegistry(int maxSessionCount, Catalog catalog) {
         this.maxSessionCount = maxSessionCount;
@@ -40,6 +41,7 @@ final class SessionRegistry {
     }
 
     synchronized CancelKey registerSession(User user, SessionHandle session) {
+        checkNotDraining();
         checkSessionLimits(user);
         while (true) {
             CancelKey key = new CancelKey(RANDOM.nextInt(1, Integer.MAX_VALUE), RANDOM.nextInt());
@@ -58,6 +60,27 @@ final class SessionRegistry {
         if (entry != null && entry.secret == key.secret) {
             entry.session.getCancellation().cancelStatement("user request");
         }
+    }
+
+    /** Refuses new sessions, and ends each of the others once it is outside a transaction. */
+    synchronized void drainSessions() {
+        isDraining = true;
+        entriesByProcessId.values().forEach(entry -> entry.session.drainSession());
+    }
+
+    void checkNotDraining() {
+        if (isDraining) {
+            throw createShutdownError();
+        }
+    }
+
+    static ArimadbException createShutdownError() {
+        return new ArimadbException(
+                ErrorCode.UNAVAILABLE, "this coordinator is shutting down; connect again, to another or after its restart");
+    }
+
+    int getSessionCount() {
+        return entriesByProcessId.size();
     }
 
     void cancelAllStatements() {

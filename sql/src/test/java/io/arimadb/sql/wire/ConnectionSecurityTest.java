@@ -126,6 +126,24 @@ class ConnectionSecurityTest extends SqlTestBase {
     }
 
     @Test
+    void drainEndsAnIdleSessionAtOnceAndAnotherAfterItsTransaction() throws SQLException {
+        try (SqlServer server = startServer(new SqlServerConfig(HOST, 0, null));
+                Connection idle = connect(server.getPort(), Map.of());
+                Connection open = connect(server.getPort(), Map.of())) {
+            execute(open, "BEGIN");
+
+            server.drainSessions(Duration.ZERO);
+
+            assertSqlError("57P03", () -> execute(idle, "CREATE TABLE drained (ts bigint)"));
+            assertSqlError("57P03", () -> connect(server.getPort(), Map.of()));
+            execute(open, "CREATE TABLE drained (ts bigint)");
+            execute(open, "COMMIT");
+            assertSqlError("57P03", () -> execute(open, "DROP TABLE drained"));
+        }
+        execute("DROP TABLE drained");
+    }
+
+    @Test
     void closesAConnectionThatDoesNotAuthenticateInTime() throws IOException {
         try (SqlServer server = startServer(new SqlServerConfig(HOST, 0, null, 1, Duration.ofMillis(50)));
                 WireClient client = new WireClient(server.getPort())) {

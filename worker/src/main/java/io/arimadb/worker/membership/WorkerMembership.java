@@ -133,9 +133,14 @@ public final class WorkerMembership implements AutoCloseable {
         return witness;
     }
 
+    /** Closes the streams to the coordinators, for good. */
+    public void stopHeartbeats() {
+        context.close();
+    }
+
     @Override
     public void close() {
-        context.close();
+        stopHeartbeats();
         witness.close();
     }
 

@@ -227,6 +227,16 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         node.getTransport().raiseCatchUpIndex(logIndex);
     }
 
+    /** Tells the peers not to hand this coordinator the leadership. It keeps serving until {@link #close}. */
+    public void markStopping() {
+        node.markStopping();
+    }
+
+    /** See {@link LeadershipTransfer#transferLeadership}. */
+    public void transferLeadership() {
+        new LeadershipTransfer(node, peers).transferLeadership();
+    }
+
     @Override
     public void close() {
         closed = true;

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -73,6 +74,20 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     @Override
     public void installSnapshot(RatisMessage message, StreamObserver<RatisMessage> observer) {
         RpcCalls.respond(observer, () -> handleSnapshot(message));
+    }
+
+    /** The campaign is an ordinary one, whose vote requests {@link Admission} checks on both sides. */
+    @Override
+    public void startElection(RatisMessage message, StreamObserver<RatisMessage> observer) {
+        RpcCalls.respond(
+                observer,
+                () -> callRatis(message, content -> {
+                    StartLeaderElectionRequestProto request = StartLeaderElectionRequestProto.parseFrom(content);
+                    return handleMessage(true, division -> {
+                        admission.checkLeader(request.getLeaderLastEntry().getTerm());
+                        return division.getRaftServer().startLeaderElection(request);
+                    });
+                }));
     }
 
     @Override

@@ -106,6 +106,7 @@ final class RaftNode implements AutoCloseable {
     private @Nullable Closeable directoryLock;
     private volatile Optional<CatalogPosition> recovery = Optional.empty();
     private volatile boolean isRecoveryWitnessed;
+    private volatile boolean isStopping;
     private volatile Supplier<Integer> liveWorkerCount = () -> 0;
     private volatile Optional<String> witnessShortage = Optional.empty();
 
@@ -298,6 +299,10 @@ final class RaftNode implements AutoCloseable {
         }
     }
 
+    void markStopping() {
+        isStopping = true;
+    }
+
     String getClusterId() {
         return history.getClusterId();
     }
@@ -392,6 +397,7 @@ final class RaftNode implements AutoCloseable {
                 .ifPresent(position -> status.setRecovery(position).setRecoveryWitnessed(isRecoveryWitnessed));
         return status.setLiveWorkerCount(liveWorkerCount.get())
                 .putAllLogBounds(history.getLogBounds())
+                .setStopping(isStopping)
                 .setLostEntries(history.hasLostEntries())
                 .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())

@@ -299,7 +299,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        throw new IOException("coordinators do not transfer leadership");
+        checkPermission(request.getServerRequest(), () -> {});
+        return StartLeaderElectionReplyProto.parseFrom(
+                waitForReply(getSender(request.getServerRequest()).sendElectionRequest(request), () -> {}));
     }
 
     @Override

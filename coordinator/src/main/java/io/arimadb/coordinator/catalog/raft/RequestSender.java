@@ -56,6 +56,10 @@ final class RequestSender {
         return peers.createStub(peerId, RaftSettings.VOTE_TIMEOUT).requestVote(wrapRequest(request));
     }
 
+    ListenableFuture<RatisMessage> sendElectionRequest(MessageLite request) {
+        return createStub(request).startElection(wrapRequest(request));
+    }
+
     /** {@code partListener} runs whenever the follower acknowledges a part. */
     ListenableFuture<RatisMessage> sendEntries(AppendEntriesRequestProto request, Runnable partListener) {
         if (request.getSerializedSize() <= MAX_UNSPLIT_BYTES) {

@@ -63,6 +63,23 @@ class RaftCatalogTest extends RaftCatalogTestBase {
     }
 
     @Test
+    void leadershipIsHandedToAPeerThatKeepsEveryCommit() throws IOException {
+        startCluster(3);
+        int leaderId = cluster.waitForLeader();
+        createUser(leaderId, "before");
+
+        // A transfer can time out on a busy machine.
+        await().atMost(CatalogCluster.TIMEOUT).until(() -> {
+            cluster.getCatalog(leaderId).transferLeadership();
+            return cluster.waitForLeader() != leaderId;
+        });
+        createUser(leaderId, "after");
+
+        assertUserExists("before", 0, 1, 2);
+        assertUserExists("after", 0, 1, 2);
+    }
+
+    @Test
     void commandsApplyExactlyOnceAcrossLeaderLoss() throws IOException {
         startCluster(3);
         int leaderId = cluster.waitForLeader();
