@@ -33,7 +33,7 @@ final class CatalogSize {
     private static final long BYTES_PER_FUTURE_OUTCOME = 4096;
 
     /** An estimate is kept for one record for each this many of its elements, which bounds its cost for each record. */
-    private static final long ELEMENTS_PER_RECORD = 2000;
+    private static final long ELEMENTS_PER_RECORD = 200;
 
     private final long maxBytes;
     private long estimatedBytes;

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.catalog.raft.witness;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Optional;
 import io.arimadb.rpc.proto.Acknowledgement;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
@@ -31,6 +33,8 @@ public final class PeerClient implements AutoCloseable {
     private final CoordinatorConfig config;
     private final RpcChannels channels;
     private final List<Integer> peerIds;
+    /** The peers whose replies sufficed for the last read, which the next one asks. All, until that read has succeeded. */
+    private final AtomicReference<List<Integer>> readPeerIds;
 
     public PeerClient(CoordinatorConfig config) {
         this.config = config;
@@ -39,6 +43,7 @@ public final class PeerClient implements AutoCloseable {
                 .filter(id -> id != config.coordinatorId())
                 .boxed()
                 .toList();
+        readPeerIds = new AtomicReference<>(peerIds);
     }
 
     public void setClusterId(Supplier<String> clusterId) {
@@ -83,7 +88,7 @@ public final class PeerClient implements AutoCloseable {
     public CompletableFuture<CoordinatorStatus> requestReadIndex(CoordinatorStatus local) {
         CompletableFuture<CoordinatorStatus> readIndex = new CompletableFuture<>();
         List<ListenableFuture<CoordinatorStatus>> replies = new ArrayList<>();
-        for (int id : peerIds) {
+        for (int id : readPeerIds.getAndSet(peerIds)) {
             replies.add(createStub(id, STATUS_TIMEOUT).getReadStatus(Acknowledgement.getDefaultInstance()));
         }
         replies.add(Futures.immediateFuture(local));
@@ -97,14 +102,21 @@ public final class PeerClient implements AutoCloseable {
         channels.close();
     }
 
-    private static void evaluateReplies(
+    private void evaluateReplies(
             List<ListenableFuture<CoordinatorStatus>> replies, CompletableFuture<CoordinatorStatus> readIndex) {
         boolean isLastReply = replies.stream().allMatch(Future::isDone);
         List<CoordinatorStatus> statuses = replies.stream()
                 .filter(reply -> reply.state() == Future.State.SUCCESS)
                 .map(Future::resultNow)
                 .toList();
-        Quorum.findConfirmedLeader(statuses, replies.size()).ifPresent(readIndex::complete);
+        Optional<CoordinatorStatus> leader = Quorum.findConfirmedLeader(statuses, peerIds.size() + 1);
+        if (leader.isPresent() && !readIndex.isDone()) {
+            readPeerIds.set(statuses.stream()
+                    .map(CoordinatorStatus::getCoordinatorId)
+                    .filter(peerIds::contains)
+                    .toList());
+            readIndex.complete(leader.get());
+        }
         if (isLastReply && !readIndex.isDone()) {
             readIndex.completeExceptionally(
                     new ArimadbException(ErrorCode.UNAVAILABLE, "no majority confirms a leader"));
