@@ -25,21 +25,22 @@ class RpcServerTest {
     private final CompletableFuture<Acknowledgement> writeResult = new CompletableFuture<>();
 
     @AutoClose
-    private final RpcServer server = RpcServer.start(HOST, 0, null, List.of(new BlockServiceGrpc.BlockServiceImplBase() {
-        @Override
-        public void writeBlock(BlockData request, StreamObserver<Acknowledgement> observer) {
-            writerThread.complete(Thread.currentThread());
-            RpcCalls.respond(observer, writeResult::get);
-        }
+    private final RpcServer server =
+            RpcServer.start(HOST, 0, null, List.of(new BlockServiceGrpc.BlockServiceImplBase() {
+                @Override
+                public void writeBlock(BlockData request, StreamObserver<Acknowledgement> observer) {
+                    writerThread.complete(Thread.currentThread());
+                    RpcCalls.respond(observer, writeResult::get);
+                }
 
-        @Override
-        public void readBlock(BlockIdMessage request, StreamObserver<BlockData> observer) {
-            if (request.getSequence() > 0) {
-                throw new IllegalStateException("a planted failure");
-            }
-            RpcCalls.respond(observer, BlockData::getDefaultInstance);
-        }
-    }));
+                @Override
+                public void readBlock(BlockIdMessage request, StreamObserver<BlockData> observer) {
+                    if (request.getSequence() > 0) {
+                        throw new IllegalStateException("a planted failure");
+                    }
+                    RpcCalls.respond(observer, BlockData::getDefaultInstance);
+                }
+            }));
 
     private final NodeAddress address = new NodeAddress(HOST, server.getPort());
 

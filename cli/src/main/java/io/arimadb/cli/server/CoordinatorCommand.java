@@ -117,7 +117,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
                     description,
                     () -> checkHealth(coordinator, sqlServer),
                     () -> {
-                        try (coordinator; sqlServer) {
+                        try (coordinator;
+                                sqlServer) {
                             coordinator.drain(() -> sqlServer.drainSessions(node.getDrainTimeout()));
                         }
                     },

@@ -1,9 +1,9 @@
 package io.arimadb.cli.server;
 
-import io.arimadb.model.Arguments;
 import io.arimadb.cli.client.Addresses;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.common.Blocking;
+import io.arimadb.model.Arguments;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.TlsFiles;
 import java.io.IOException;
@@ -77,7 +77,8 @@ final class NodeOptions {
     @Option(
             names = "--drain-timeout",
             paramLabel = "SECONDS",
-            description = "How long running transactions or tasks may continue after SIGTERM (default: ${DEFAULT-VALUE}).")
+            description =
+                    "How long running transactions or tasks may continue after SIGTERM (default: ${DEFAULT-VALUE}).")
     int drainTimeoutSeconds = 5;
 
     /** For a local cluster, whose SQL clients and monitoring need no certificate. */

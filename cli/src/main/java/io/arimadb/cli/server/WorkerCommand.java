@@ -98,7 +98,8 @@ public final class WorkerCommand implements Callable<Integer> {
                     description,
                     () -> disk.findStall().map(Health::of).orElseGet(() -> checkHealth(worker)),
                     () -> {
-                        try (disk; worker) {
+                        try (disk;
+                                worker) {
                             worker.drainTasks(node.getDrainTimeout());
                         }
                     },

@@ -1,12 +1,12 @@
 package io.arimadb.sql.server;
 
-import java.time.Duration;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.sql.SqlServerConfig;
 import io.arimadb.sql.engine.DuckDbQueryEngine;
 import io.arimadb.sql.session.Backend;
 import io.arimadb.sql.wire.ConnectionListener;
+import java.time.Duration;
 import java.util.Optional;
 
 /** A coordinator's SQL endpoint, which speaks version 3 of the PostgreSQL protocol. */

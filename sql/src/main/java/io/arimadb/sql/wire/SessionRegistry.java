@@ -76,7 +76,8 @@ final class SessionRegistry {
 
     static ArimadbException createShutdownError() {
         return new ArimadbException(
-                ErrorCode.UNAVAILABLE, "this coordinator is shutting down; connect again, to another or after its restart");
+                ErrorCode.UNAVAILABLE,
+                "this coordinator is shutting down; connect again, to another or after its restart");
     }
 
     int getSessionCount() {

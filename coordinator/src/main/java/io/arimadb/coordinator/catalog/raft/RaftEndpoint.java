@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -27,6 +26,7 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.function.CheckedFunction;
@@ -112,7 +112,9 @@ final class RaftEndpoint extends RaftServiceGrpc.RaftServiceImplBase {
     @Override
     public void getReadStatus(Acknowledgement request, StreamObserver<CoordinatorStatus> observer) {
         RpcCalls.respond(
-                observer, () -> node.createReadStatus(node.getServer().getRunningDivision()).build());
+                observer,
+                () -> node.createReadStatus(node.getServer().getRunningDivision())
+                        .build());
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import io.arimadb.rpc.proto.RaftServiceGrpc;
 import static io.arimadb.coordinator.catalog.raft.log.CatalogFiles.GROUP_ID;
 
 import com.google.common.base.Suppliers;
@@ -34,6 +33,7 @@ import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
+import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.SurveyWitnessesRequest;
 import java.io.Closeable;
 import java.io.IOException;

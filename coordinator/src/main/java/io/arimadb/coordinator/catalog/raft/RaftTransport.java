@@ -1,8 +1,5 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import io.arimadb.coordinator.catalog.raft.witness.AcknowledgedCommits;
-import org.apache.ratis.server.DivisionInfo;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -14,6 +11,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.RaftStateMachine.SuspectFile;
+import io.arimadb.coordinator.catalog.raft.witness.AcknowledgedCommits;
 import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
 import io.arimadb.coordinator.catalog.raft.witness.PeerClient;
 import io.arimadb.coordinator.config.CoordinatorConfig;
@@ -23,6 +21,7 @@ import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -47,6 +46,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;

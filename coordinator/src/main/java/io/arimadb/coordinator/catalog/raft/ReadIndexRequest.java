@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import io.arimadb.coordinator.catalog.raft.witness.PeerClient;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -1,14 +1,13 @@
 package io.arimadb.coordinator.catalog.raft;
 
-import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.protobuf.UnsafeByteOperations;
+import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
 import io.arimadb.coordinator.catalog.raft.witness.PeerClient;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.RatisMessage;
 import io.arimadb.rpc.proto.RequestPart;
 import java.time.Duration;
-import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;

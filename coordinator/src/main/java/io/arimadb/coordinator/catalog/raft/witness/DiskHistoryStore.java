@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.catalog.raft.witness;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.IdentityHashMap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
@@ -19,9 +17,11 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What this coordinator knows that each coordinator's disk once held. Coordinators exchange and persist it, so that one

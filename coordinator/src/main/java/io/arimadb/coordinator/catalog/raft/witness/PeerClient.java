@@ -1,8 +1,5 @@
 package io.arimadb.coordinator.catalog.raft.witness;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Optional;
-import io.arimadb.rpc.proto.Acknowledgement;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -14,6 +11,7 @@ import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.NodeIdCheck;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.WorkerIdCheck;
+import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.WitnessServiceGrpc;
@@ -21,8 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
