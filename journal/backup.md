@@ -22,6 +22,26 @@ file with a record missing or moved. A record's length has its own checksum, so 
 A running fit pins an older version of its table than the backup holds. Resubmitting it after the restore would include later
 rows and break P4, and backing up each pinned version could multiply the size. It is restored as failed.
 
+## Increments
+
+A day adds a thousandth to a table of three years, but each backup copied all of it.
+
+| Option | Assessment |
+|---|---|
+| The blocks that the base lacks | Clustering rewrites blocks without changing a row, so the day after a load would be a full copy. A restore would also need tombstones and commit orders |
+| The key ranges in the change log | Precise, but the log has 4,096 entries: one commit a second loses the base in about an hour |
+| The ranges of the blocks and tombstones that are newer than the base | Needs no history, but is as coarse as a block. A deletion of whole blocks leaves no trace, so keys outside all older blocks must count as changed too; that costs nothing where there are no rows |
+| **The intersection of the last two** | Each covers all changes. The base is described by one version for each table |
+
+A recovered catalog can give a table's id and version to other rows, so the base also names its position in the log, which must be part of the cluster's history.
+
+The client merges the files while it sends them, newest first, and drops the older rows in replaced ranges. Merging on the server would keep every table's write buffer open until the
+last file. Choosing tables and omitting failed ones needs no code on the server either.
+
+Parts written through several coordinators were considered: copies at different versions, followed by one increment since the earliest, give a consistent snapshot. But the result is one file on one
+client, whose network and disk are no faster than a coordinator's. So only the decoding and encoding are parallel. That took 1e8 rows from 32 s to 18 s, in one run each
+at a load of about 100 on 32 cores, which shows little; it has not been timed on a quiet machine.
+
 ## An atomic restore
 
 A log record is limited to 4 MB. At 500 fits a day, the models exceed that within weeks.

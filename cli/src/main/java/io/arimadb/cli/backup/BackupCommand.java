@@ -1,8 +1,11 @@
 package io.arimadb.cli.backup;
 
+import com.google.common.collect.Lists;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.ProgressBars;
+import io.arimadb.coordinator.backup.BackupOutline;
+import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.rpc.MessageFile;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -11,10 +14,15 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.Callable;
 import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code arimadb backup}. */
@@ -25,6 +33,19 @@ public final class BackupCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "The file to create. It must not exist.")
     Path file = Path.of("");
 
+    @Option(
+            names = "--table",
+            paramLabel = "TABLE",
+            description = "Writes only this table, and no users or models. Can be repeated.")
+    List<String> tableNames = new ArrayList<>();
+
+    @Option(
+            names = "--since",
+            paramLabel = "BASE",
+            description = "Writes only the rows that changed since this backup, which a restore then needs too.")
+    @Nullable
+    Path baseFile;
+
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
@@ -34,6 +55,7 @@ public final class BackupCommand implements Callable<Integer> {
         if (Files.exists(file)) {
             throw new FileAlreadyExistsException(file.toString());
         }
+        String statement = createStatement();
         Path directory = file.toAbsolutePath().resolveSibling("").toRealPath();
         // A temporary file has mode 600.
         Path partialFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
@@ -42,13 +64,25 @@ public final class BackupCommand implements Callable<Integer> {
                 OutputStream output = ProgressBar.wrap(
                         new BufferedOutputStream(Files.newOutputStream(partialFile), BUFFER_BYTES),
                         ProgressBars.createBuilder("Backing up", -1).setUnit(" KiB", 1024))) {
-            client.getCopyManager().copyOut("BACKUP TO STDOUT", output);
+            client.getCopyManager().copyOut(statement, output);
         }
         MessageFile.syncPath(partialFile);
         BackupFile backup = BackupFile.verifyFile(partialFile);
         Files.move(partialFile, file);
         MessageFile.syncPath(directory);
         System.out.println("Wrote %s to %s.".formatted(backup.describeContent(), file));
-        return 0;
+        return backup.reportFailures() ? 1 : 0;
+    }
+
+    private String createStatement() throws IOException {
+        String tables = tableNames.isEmpty()
+                ? ""
+                : " TABLE " + String.join(", ", Lists.transform(tableNames, SqlQuoting::quoteIdentifier));
+        String base = baseFile == null
+                ? ""
+                : " SINCE '%s'"
+                        .formatted(Base64.getEncoder()
+                                .encodeToString(BackupOutline.readBase(baseFile).toByteArray()));
+        return "BACKUP" + tables + " TO STDOUT" + base;
     }
 }

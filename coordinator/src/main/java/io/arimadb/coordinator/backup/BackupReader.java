@@ -7,6 +7,8 @@ import io.arimadb.storage.CorruptDataException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /** Reads the format of {@link BackupWriter}. It returns a record only after verifying it. */
@@ -14,6 +16,7 @@ public final class BackupReader {
     private final InputStream input;
     private final CRC32C checksum = new CRC32C();
     private final BackupRecord.Header header;
+    private final List<String> tableNames = new ArrayList<>();
     private long offset;
 
     /** Reads the header, or throws if {@code input} is not a backup that this release can read. */
@@ -43,8 +46,16 @@ public final class BackupReader {
         BackupRecord record;
         do {
             record = readRecord();
+            if (record.hasTable()) {
+                tableNames.add(record.getTable().getName());
+            }
         } while (!record.hasTrailer());
         return record.getTrailer();
+    }
+
+    /** Returns the names of the tables that {@link #readToEnd} has passed. */
+    public List<String> getTableNames() {
+        return tableNames;
     }
 
     /** Returns the next record. The trailer is the last one, and proves that the backup is complete. */

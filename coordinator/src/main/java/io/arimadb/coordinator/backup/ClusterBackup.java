@@ -1,63 +1,134 @@
 package io.arimadb.coordinator.backup;
 
-import com.google.protobuf.ByteString;
+import static java.util.Comparator.comparingLong;
+
+import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogBackup;
 import io.arimadb.coordinator.catalog.CatalogMessages;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.ReadView;
-import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.BackupBase;
 import io.arimadb.rpc.proto.BackupRecord;
+import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.StoredCatalog;
-import io.arimadb.rpc.proto.StoredTable;
-import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.SeriesDictionary;
-import io.arimadb.storage.codec.RowBatchCodec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 
-/** Writes one snapshot of all tables, users and searches. It streams the visible rows, and copies no block file. */
+/** Writes one snapshot of all tables, users and searches, or of chosen tables. It streams the visible rows, and copies no block file. */
 public final class ClusterBackup {
     private static final int SERIES_PER_RECORD = 1 << 14;
+    private static final Set<ErrorCode> TABLE_FAILURE_CODES = Set.of(ErrorCode.UNAVAILABLE, ErrorCode.DATA_CORRUPTED);
 
     private final ReadView view;
     private final CatalogBackup catalog;
+    private final List<TableSnapshot> tables;
+    private final boolean hasOnlyTables;
+    private final BackupBase base;
     private final long snapshotMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    private final BackupRecord.Trailer.Builder trailer = BackupRecord.Trailer.newBuilder();
 
-    /** Refuses an {@code actor} who is not an administrator, and pins every table until {@code view} is closed. */
-    public ClusterBackup(ReadView view, UserIdentity actor) {
+    /**
+     * Refuses an {@code actor} who is not an administrator, and pins the tables until {@code view} is closed.
+     *
+     * @param tableNames empty for the whole cluster
+     * @param base the default instance for a full backup
+     */
+    public ClusterBackup(ReadView view, UserIdentity actor, List<String> tableNames, BackupBase base) {
+        CatalogState state = view.getCatalogState();
         this.view = view;
-        catalog = new CatalogBackup(view.getCatalogState());
+        this.base = base;
+        catalog = new CatalogBackup(state);
         catalog.checkAdministrator(actor);
-        catalog.state().getTables().forEach(table -> view.getTable(table.name()));
+        hasOnlyTables = !tableNames.isEmpty();
+        tables = (hasOnlyTables ? tableNames.stream().distinct().map(state::getTable) : state.getTables().stream())
+                .sorted(comparingLong(TableSnapshot::id))
+                .toList();
+        checkBase(state, base);
+        tables.forEach(table -> view.getTable(table.name()));
     }
 
-    /** Returns the number of rows. A failure leaves {@code output} without a trailer. */
+    /** Returns the number of rows. A failure leaves {@code output} without a trailer, unless only a table's rows are unreadable. */
     public long writeBackup(OutputStream output) throws IOException {
         BackupWriter writer = new BackupWriter(output);
-        writer.writeRecord(BackupRecord.newBuilder()
-                .setHeader(BackupRecord.Header.newBuilder()
-                        .setSnapshotMicros(snapshotMicros)
-                        .setCatalog(catalog.exportUsersAndIds())));
-        BackupRecord.Trailer.Builder trailer = BackupRecord.Trailer.newBuilder();
-        for (StoredCatalog.Search search :
-                catalog.exportSearches(snapshotMicros).toList()) {
+        writer.writeRecord(BackupRecord.newBuilder().setHeader(createHeader()));
+        for (StoredCatalog.Search search : hasOnlyTables
+                ? List.<StoredCatalog.Search>of()
+                : catalog.exportSearches(snapshotMicros).toList()) {
             writer.writeRecord(BackupRecord.newBuilder().setSearch(search));
             trailer.setSearchCount(trailer.getSearchCount() + 1);
         }
-        for (StoredTable table : catalog.exportTables().toList()) {
-            writer.writeRecord(BackupRecord.newBuilder().setTable(table));
-            writeSeries(catalog.state().getTable(table.getName()).series(), writer);
-            trailer.setTableCount(trailer.getTableCount() + 1)
-                    .setRowCount(trailer.getRowCount() + writeRows(table, writer));
+        for (TableSnapshot table : tables) {
+            writeTable(table, writer);
         }
         writer.writeRecord(BackupRecord.newBuilder().setTrailer(trailer));
         return trailer.getRowCount();
+    }
+
+    /** A table's id and version identify its rows only within one history of one cluster. */
+    private static void checkBase(CatalogState state, BackupBase base) {
+        CatalogPosition position = base.getPosition();
+        if (!base.getBackupId().isEmpty()
+                && !(position.getClusterId().equals(state.getClusterId())
+                        && state.getLineage().includesRecord(position.getIncarnation(), position.getLogIndex()))) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the base backup is of another cluster, or has commits that this cluster has lost; take a full backup");
+        }
+    }
+
+    private BackupRecord.Header.Builder createHeader() {
+        CatalogState state = catalog.state();
+        BackupBase.Builder identity = BackupBase.newBuilder()
+                .setBackupId(UUID.randomUUID().toString())
+                .setPosition(state.getLineage().position().toBuilder().setClusterId(state.getClusterId()));
+        tables.forEach(table -> identity.putVersionsByTableId(table.id(), table.version()));
+        BackupRecord.Header.Builder header = BackupRecord.Header.newBuilder()
+                .setSnapshotMicros(snapshotMicros)
+                .setIdentity(identity)
+                .setBaseBackupId(base.getBackupId())
+                .setHasOnlyTables(hasOnlyTables);
+        return hasOnlyTables ? header : header.setCatalog(catalog.exportUsersAndIds());
+    }
+
+    private void writeTable(TableSnapshot table, BackupWriter writer) throws IOException {
+        writer.writeRecord(BackupRecord.newBuilder().setTable(CatalogBackup.exportTable(table)));
+        trailer.setTableCount(trailer.getTableCount() + 1);
+        writeSeries(table.series(), writer);
+        KeyRangeSet keys = KeyRangeSet.ALL;
+        if (base.containsVersionsByTableId(table.id())) {
+            keys = ChangedKeys.findChangedKeys(table, base.getVersionsByTableIdOrThrow(table.id()));
+            writer.writeRecord(BackupRecord.newBuilder()
+                    .setReplacedKeys(BackupRecord.KeyRanges.newBuilder()
+                            .addAllRanges(Lists.transform(keys.ranges(), BlockMessages::toMessage))));
+        }
+        try {
+            if (!keys.isEmpty()) {
+                writeRows(table, keys, writer);
+            }
+        } catch (ArimadbException e) {
+            if (!TABLE_FAILURE_CODES.contains(e.getCode())) {
+                throw e;
+            }
+            trailer.addFailuresBuilder()
+                    .setTableId(table.id())
+                    .setTableName(table.name())
+                    .setMessage(e.getMessage());
+        }
     }
 
     /** The series keep their ordinals, on which the keys in the table's change log depend. */
@@ -69,21 +140,20 @@ public final class ClusterBackup {
         }
     }
 
-    private long writeRows(StoredTable table, BackupWriter writer) throws IOException {
+    private void writeRows(TableSnapshot table, KeyRangeSet keys, BackupWriter writer) throws IOException {
         ScanRequest request = new ScanRequest(
-                table.getName(),
-                IntStream.range(0, table.getSchema().getColumnsCount()).boxed().toList(),
-                KeyRange.ALL,
+                table.name(),
+                table.schema().listColumnIndexes(),
+                keys,
+                List.of(),
                 ScanRequest.RowOrder.UNORDERED,
                 ScanRequest.NO_LIMIT);
-        long rowCount = 0;
-        try (RowCursor scan = view.scanRows(request)) {
-            for (RowBatch rows = scan.readBatch(); rows != null; rows = scan.readBatch()) {
+        try (EncodedScan scan = new EncodedScan(view, request)) {
+            for (Optional<EncodedScan.Batch> batch = scan.readBatch(); batch.isPresent(); batch = scan.readBatch()) {
                 Blocking.checkInterrupted();
-                writer.writeRecord(BackupRecord.newBuilder().setRows(ByteString.copyFrom(RowBatchCodec.encode(rows))));
-                rowCount += rows.getRowCount();
+                writer.writeRecord(BackupRecord.newBuilder().setRows(batch.get().bytes()));
+                trailer.setRowCount(trailer.getRowCount() + batch.get().rowCount());
             }
         }
-        return rowCount;
     }
 }

@@ -1,7 +1,10 @@
 package io.arimadb.coordinator.backup;
 
+import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.CatalogMessages;
 import io.arimadb.coordinator.catalog.CatalogRestore;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -18,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Loads a backup in one transaction. Its rows are written as any others, so they get new blocks and placements. */
@@ -48,6 +52,7 @@ public final class ClusterRestore {
 
     /** Commits once the whole backup is read and verified, and returns the number of rows. */
     public long restoreBackup() throws IOException {
+        checkHeader(false);
         try (ReadView view = transaction.openView()) {
             CatalogRestore.checkUserNames(
                     view.getCatalogState(), reader.getHeader().getCatalog());
@@ -57,8 +62,46 @@ public final class ClusterRestore {
             restoreSearch(record.getSearch());
         }
         stageOutcomes();
+        loadTables(record, _ -> {});
+        transaction.commitRestore(catalog.build());
+        return rowCount;
+    }
+
+    /**
+     * As {@link #restoreBackup}, for a backup of chosen tables, which become new tables of the transaction's user.
+     *
+     * @param nameChecker throws for a name that a new table cannot have
+     */
+    public long restoreTables(Consumer<String> nameChecker) throws IOException {
+        checkHeader(true);
+        loadTables(reader.readRecord(), nameChecker);
+        transaction.commit();
+        return rowCount;
+    }
+
+    private void checkHeader(boolean hasOnlyTables) {
+        if (!reader.getHeader().getBaseBackupId().isEmpty()) {
+            throw createUnmergedError("is an increment");
+        }
+        if (reader.getHeader().getHasOnlyTables() != hasOnlyTables) {
+            throw createUnmergedError(hasOnlyTables ? "is of a whole cluster" : "has only chosen tables");
+        }
+    }
+
+    private static ArimadbException createUnmergedError(String defect) {
+        return new ArimadbException(
+                ErrorCode.INVALID_PARAMETER_VALUE, "the backup %s; restore it with arimadb restore".formatted(defect));
+    }
+
+    /** Reads from {@code firstRecord} to the end, and verifies the trailer. */
+    private void loadTables(BackupRecord firstRecord, Consumer<String> nameChecker) throws IOException {
+        BackupRecord record = firstRecord;
         while (record.hasTable()) {
+            nameChecker.accept(record.getTable().getName());
             record = restoreTable(record.getTable());
+        }
+        if (record.getTrailer().getFailuresCount() > 0) {
+            throw createUnmergedError("has incomplete tables");
         }
         BackupRecord.Trailer expected = BackupRecord.Trailer.newBuilder()
                 .setTableCount(catalog.getTablesCount())
@@ -67,8 +110,6 @@ public final class ClusterRestore {
                 .build();
         reader.checkIntact(
                 record.hasTrailer() && record.getTrailer().equals(expected), "the trailer does not match the records");
-        transaction.commitRestore(catalog.build());
-        return rowCount;
     }
 
     /** Hands the models to the catalog as they arrive, except any that is too large for a record of its own. */
@@ -118,14 +159,27 @@ public final class ClusterRestore {
                                     ordinal, table.schema().getSeriesColumn().type()))
                             .toList());
         }
-        for (; record.hasRows(); record = reader.readRecord()) {
-            RowBatch rows = RowBatchCodec.decode(record.getRows().toByteArray());
-            reader.checkIntact(
-                    rows.getColumnTypes().equals(table.schema().getColumnTypes()),
-                    "rows do not have their table's column types");
-            transaction.append(table.name(), rows);
-            rowCount += rows.getRowCount();
+        try (TaskGroup<Integer> appends = new TaskGroup<>()) {
+            for (; record.hasRows(); record = reader.readRecord()) {
+                if (appends.getPendingCount() == EncodedScan.THREAD_COUNT) {
+                    rowCount += Blocking.await(appends.takeFinished());
+                }
+                ByteString encoded = record.getRows();
+                appends.start(() -> appendRows(table, encoded));
+            }
+            while (appends.getPendingCount() > 0) {
+                rowCount += Blocking.await(appends.takeFinished());
+            }
         }
         return record;
+    }
+
+    private int appendRows(TableSnapshot table, ByteString encoded) {
+        RowBatch rows = RowBatchCodec.decode(encoded.toByteArray());
+        reader.checkIntact(
+                rows.getColumnTypes().equals(table.schema().getColumnTypes()),
+                "rows do not have their table's column types");
+        transaction.append(table.name(), rows);
+        return rows.getRowCount();
     }
 }

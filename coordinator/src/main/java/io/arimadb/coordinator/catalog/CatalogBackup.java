@@ -9,16 +9,15 @@ import java.util.stream.Stream;
 /** The catalog's part of a backup. It names no block, worker or transaction, so it fits a cluster of any size. */
 public record CatalogBackup(CatalogState state) {
     public void checkAdministrator(UserIdentity actor) {
-        state.users.checkAdministrator(actor, "back up the cluster");
+        state.users.checkAdministrator(actor, "back up or restore");
     }
 
     public StoredCatalog exportUsersAndIds() {
         return CatalogCodec.encodeUsersAndIds(state).build();
     }
 
-    public Stream<StoredTable> exportTables() {
-        return state.getTables().stream()
-                .map(table -> TableCodec.encodeDefinition(table, 0).build());
+    public static StoredTable exportTable(TableSnapshot table) {
+        return TableCodec.encodeDefinition(table, 0).build();
     }
 
     /** A running fit is exported as failed at {@code timeMicros}: it needs an older snapshot than the backup holds. */

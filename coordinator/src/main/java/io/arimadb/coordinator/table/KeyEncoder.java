@@ -24,7 +24,7 @@ import java.util.function.Function;
  *
  * @param seriesAdder returns a dictionary that has the given distinct, encoded ids
  */
-record KeyEncoder(TableSnapshot table, Function<List<byte[]>, SeriesDictionary> seriesAdder) {
+public record KeyEncoder(TableSnapshot table, Function<List<byte[]>, SeriesDictionary> seriesAdder) {
     /** Returns rows that have all columns of the table as a block stores them. */
     RowBatch encodeRows(RowBatch rows) {
         TableSchema schema = table.schema();
@@ -38,7 +38,7 @@ record KeyEncoder(TableSnapshot table, Function<List<byte[]>, SeriesDictionary> 
     }
 
     /** {@code keyColumns} has the columns of {@link TableSchema#getKeyColumnIndexes}. */
-    long[] encodeKeys(RowBatch keyColumns) {
+    public long[] encodeKeys(RowBatch keyColumns) {
         long[] keys = keyColumns.getColumn(keyColumns.getColumnCount() - 1).copyLongs();
         KeyCodec codec = table.schema().getKeyCodec();
         if (codec.isPacked()) {

@@ -8,6 +8,7 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.SeriesDictionary;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A consistent snapshot of all tables. Thread-safe. */
 public interface ReadView extends AutoCloseable {
@@ -44,6 +45,11 @@ public interface ReadView extends AutoCloseable {
 
     /** Starts a scan, which must be closed before this view. */
     RowCursor scanRows(ScanRequest request);
+
+    /** Divides an unordered scan without a limit into at most {@code maxPartCount} scans of different blocks. Each supplier opens one. */
+    default List<Supplier<RowCursor>> splitScan(ScanRequest request, int maxPartCount) {
+        return List.of(() -> scanRows(request));
+    }
 
     /**
      * Aggregates, on the workers, the rows with {@code keys}, which is not empty, that pass all {@code filters}. With no

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -11,6 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.pcollections.TreePMap;
 
 /** Reads the tables of one catalog state, each once {@link Catalog#confirmRead} has returned for it. */
 final class SnapshotView implements ReadView {
@@ -81,6 +85,18 @@ final class SnapshotView implements ReadView {
     @Override
     public RowCursor scanRows(ScanRequest request) {
         return scanFactory.apply(openReader(request.tableName(), request.keys()), request);
+    }
+
+    @Override
+    public List<Supplier<RowCursor>> splitScan(ScanRequest request, int maxPartCount) {
+        TableReader reader = openReader(request.tableName(), request.keys());
+        TableSnapshot table = reader.getTable();
+        List<BlockEntry> blocks = reader.listBlocks();
+        return Lists.partition(blocks, Math.max(1, Math.ceilDiv(blocks.size(), maxPartCount))).stream()
+                .map(part ->
+                        table.withManifest(TreePMap.from(Maps.uniqueIndex(part, BlockEntry::id)), table.tombstones()))
+                .<Supplier<RowCursor>>map(part -> () -> scanFactory.apply(openReader(part, request.keys()), request))
+                .toList();
     }
 
     @Override

@@ -223,7 +223,9 @@ class CatalogRestoreTest {
                 List.of(FitOutcome.newBuilder().setFitId(1).setResult(MODEL).build())));
         CatalogBackup export = new CatalogBackup(source.read());
         return export.exportUsersAndIds().toBuilder()
-                .addAllTables(export.exportTables().toList())
+                .addAllTables(export.state().getTables().stream()
+                        .map(CatalogBackup::exportTable)
+                        .toList())
                 .addAllSearches(export.exportSearches(0).toList())
                 .build();
     }

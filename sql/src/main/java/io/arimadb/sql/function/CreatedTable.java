@@ -1,10 +1,7 @@
 package io.arimadb.sql.function;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
-import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.relation.RowType;
@@ -26,11 +23,6 @@ record CreatedTable(String name, long rowCount) {
 
     /** Returns {@code name}, or throws if a query could not refer to a table of that name. */
     static String checkName(String name) {
-        if (name.isEmpty()) {
-            throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "the table name must not be empty");
-        }
-        SqlLimits.checkLimit(
-                "the byte length of the table name", name.getBytes(UTF_8).length, SqlLimits.MAX_IDENTIFIER_BYTES);
         PgCatalog.checkTableName(name);
         return name;
     }

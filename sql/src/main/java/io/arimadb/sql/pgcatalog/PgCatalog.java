@@ -6,9 +6,11 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.SqlLimits;
 import io.arimadb.sql.view.Views;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -50,6 +52,13 @@ public final class PgCatalog {
 
     /** Throws if a system view would hide a table called {@code name}. */
     public static void checkTableName(String name) {
+        if (name.isEmpty()) {
+            throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "the table name must not be empty");
+        }
+        SqlLimits.checkLimit(
+                "the byte length of the table name",
+                name.getBytes(StandardCharsets.UTF_8).length,
+                SqlLimits.MAX_IDENTIFIER_BYTES);
         if (findView("", name).isPresent() || Views.findView(name).isPresent()) {
             throw new ArimadbException(
                     ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists as a system view".formatted(name));

@@ -49,10 +49,10 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
             case Statement.CopyTableOut copy -> Plan.ofCommand(() -> copies.copyTableOut(copy));
             case Statement.CopyQueryOut copy -> Plan.ofCommand(() -> copies.copyQueryOut(copy));
             case Statement.ChangeGrants change -> Plan.ofCommand(() -> tables.changeGrants(change));
-            case Statement.Backup _ ->
-                Plan.ofCommand(() -> createBackupCommands().sendBackup());
-            case Statement.Restore _ ->
-                Plan.ofCommand(() -> createBackupCommands().receiveBackup());
+            case Statement.Backup backup ->
+                Plan.ofCommand(() -> createBackupCommands().sendBackup(backup));
+            case Statement.Restore restore ->
+                Plan.ofCommand(() -> createBackupCommands().receiveBackup(restore));
             case Statement.UserStatement change -> Plan.ofCommand(() -> changeUser(change));
         };
     }

@@ -197,11 +197,11 @@ public sealed interface Statement {
     record ChangeGrants(boolean isGranted, List<String> tableNames, List<Grant> grants, List<String> notices)
             implements WriteStatement {}
 
-    /** BACKUP TO STDOUT. */
-    record Backup() implements Statement {}
+    /** BACKUP [TABLE name, ...] TO STDOUT [SINCE base]. An omitted part is empty. */
+    record Backup(List<String> tableNames, String encodedBase) implements Statement {}
 
-    /** RESTORE FROM STDIN. */
-    record Restore() implements WriteStatement {}
+    /** RESTORE [TABLES] FROM STDIN. */
+    record Restore(boolean hasOnlyTables) implements WriteStatement {}
 
     /** CREATE USER. */
     record CreateUser(String name, String password, boolean administrator) implements UserStatement {}

@@ -144,14 +144,8 @@ public final class StatementParser {
             case "truncate" -> parseTruncate(cursor);
             case "grant" -> new GrantParser(cursor, true).parseStatement();
             case "revoke" -> new GrantParser(cursor, false).parseStatement();
-            case "backup" -> {
-                cursor.expectWords("to", "stdout");
-                yield new Statement.Backup();
-            }
-            case "restore" -> {
-                cursor.expectWords("from", "stdin");
-                yield new Statement.Restore();
-            }
+            case "backup" -> BackupParser.parseBackup(cursor);
+            case "restore" -> BackupParser.parseRestore(cursor);
             case "analyze", "vacuum" -> MaintenanceParser.parseMaintenance(cursor, command);
             case "update" -> UpdateParser.parseUpdate(cursor);
             default ->

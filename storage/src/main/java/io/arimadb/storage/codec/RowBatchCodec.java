@@ -33,6 +33,12 @@ public final class RowBatchCodec {
         return output.toByteArray();
     }
 
+    public static int readRowCount(byte[] bytes) {
+        ByteReader input = new ByteReader(bytes);
+        var _ = readColumnTypes(input);
+        return input.readBoundedVarint("row count", Integer.MAX_VALUE);
+    }
+
     public static RowBatch decode(byte[] bytes) {
         ByteReader input = new ByteReader(bytes);
         List<ColumnVector> columns =

@@ -32,6 +32,8 @@ class BackupCommandTest {
     private static final Duration STALL_DURATION = Duration.ofSeconds(15);
 
     private static final List<String> SETUP_STATEMENTS = List.of(
+            // Only the backup's pin must keep the blocks that are removed meanwhile.
+            "SELECT arimadb_set_retention('0')",
             "CREATE USER alice PASSWORD 'password'",
             "CREATE USER loader PASSWORD 'password'",
             // First in the backup, and larger than the sockets' buffers.
