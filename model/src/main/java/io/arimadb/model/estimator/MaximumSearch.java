@@ -64,9 +64,16 @@ final class MaximumSearch {
 
     private final FitOptions options;
     private final CssEstimator filledSeriesEstimator;
+    private final boolean hasHessiansOfSeries;
     private final Map<Order, Memo<Maximum>> maxima = new ConcurrentHashMap<>();
 
     MaximumSearch(FitOptions options) {
+        this(options, true);
+    }
+
+    /** @param hasHessiansOfSeries whether the likelihoods differ from the series' sums of squares only by its gaps */
+    MaximumSearch(FitOptions options, boolean hasHessiansOfSeries) {
+        this.hasHessiansOfSeries = hasHessiansOfSeries;
         this.options = options;
         filledSeriesEstimator = new CssEstimator(options);
     }
@@ -150,12 +157,14 @@ final class MaximumSearch {
                 .keySet());
     }
 
-    private static Result iterateFrom(Start start, LikelihoodIteration iteration, SummaryLevels levels) {
+    private Result iterateFrom(Start start, LikelihoodIteration iteration, SummaryLevels levels) {
         ParameterTransform transform = levels.getTransform();
         boolean needsCompensation = RoundingCheck.predictsFailure(
                 transform, levels.getSummary().getRowCount(), start.point(), start.sumOfSquares());
         // On a short series the differences cost little, and are more accurate.
-        if (start.isMinimum() && isLong(levels.getSummary().getRowCount())) {
+        if (hasHessiansOfSeries
+                && start.isMinimum()
+                && isLong(levels.getSummary().getRowCount())) {
             return iteration.maximizeFromMinimum(start.point(), levels.getHessianSource(start), needsCompensation);
         }
         return iteration.maximize(

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.Memo;
 import io.arimadb.model.Arguments;
-import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitPhase;
@@ -13,40 +12,51 @@ import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.RegressionEstimate;
 import io.arimadb.model.estimator.MaximumSearch.Maximum;
+import io.arimadb.model.forecast.ColumnFilter;
 import io.arimadb.model.iteration.ChunkedObjective;
 import io.arimadb.model.iteration.Objective;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.iteration.SequentialObjective;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.likelihood.Likelihood;
-import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.optimizer.LikelihoodIteration;
 import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.regression.ErrorSeries;
 import io.arimadb.model.regression.LeastSquares;
 import io.arimadb.model.regression.ProfileLikelihood;
+import io.arimadb.model.regression.ProfileLikelihood.Source;
 import io.arimadb.model.regression.RegressionSeries;
 import io.arimadb.model.regression.RegressionSpec;
+import io.arimadb.model.regression.SummaryProfile;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.ReferenceSeries;
 import io.arimadb.model.start.SummaryLevels;
 import io.arimadb.model.summary.Residuals;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.DoubleStream;
-import org.apache.commons.numbers.core.DD;
 
 /**
  * Fits regressions with ARIMA errors (docs/regressors.md). Least squares gives a first series of errors, whose estimate starts a
- * {@link MaximumSearch} on the {@link ProfileLikelihood}. Both run on the reference chunks, and other chunks confirm the end.
+ * {@link MaximumSearch} on the {@link ProfileLikelihood}. Both run on the reference chunks, the search on their summary where it can. The rows then confirm the end.
  *
  * <p>An instance serves the orders of one search on one series. Thread-safe.
  */
 final class RegressionEstimator {
-    /** What the orders with one differencing share. {@code coefficients} are those of least squares. */
-    private record Pilot(double[] coefficients, MaximumSearch search, Estimator estimator) {}
+    /** What the orders with one differencing share. */
+    private record Pilot(LeastSquares leastSquares, SummaryProfile summary, MaximumSearch search, Estimator estimator) {
+        Pilot(LeastSquares leastSquares, FitOptions options) {
+            this(
+                    leastSquares,
+                    new SummaryProfile(leastSquares),
+                    new MaximumSearch(options, false),
+                    new Estimator(options));
+        }
+    }
 
     private final FitOptions options;
     private final Map<ModelSpec, Memo<Pilot>> pilots = new ConcurrentHashMap<>();
@@ -68,14 +78,11 @@ final class RegressionEstimator {
         RegressionSeries reference = series.withRows(ReferenceSeries.of(rows));
         ModelSpec differencing = LeastSquares.removeArmaTerms(options.getSpec(order));
         Pilot pilot = pilots.computeIfAbsent(differencing, _ -> new Memo<>())
-                .get(() -> new Pilot(
-                        LeastSquares.estimateCoefficients(reference, differencing),
-                        new MaximumSearch(options),
-                        new Estimator(options)));
+                .get(() -> new Pilot(LeastSquares.estimate(reference, differencing), options));
         if (termCount > 0 && series.spec().method() == RegressionSpec.Method.JOINT) {
             return fitJointly(series, reference, order, pilot, listener, isSequential);
         }
-        ErrorSeries errors = series.getErrors(pilot.coefficients, order);
+        ErrorSeries errors = series.getErrors(pilot.leastSquares.coefficients(), order);
         FittedModel model = isSequential
                 ? pilot.estimator.fitOrderSequentially(readAllValues(errors), errors, order)
                 : pilot.estimator.fitOrder(errors, order, listener);
@@ -83,7 +90,9 @@ final class RegressionEstimator {
         double[] standardErrors =
                 DoubleStream.generate(() -> Double.NaN).limit(termCount).toArray();
         return model.withRegression(
-                new RegressionEstimate(pilot.coefficients, standardErrors), model.lastValues(), model.lastResiduals());
+                new RegressionEstimate(pilot.leastSquares.coefficients(), standardErrors),
+                model.lastValues(),
+                model.lastResiduals());
     }
 
     private FittedModel fitJointly(
@@ -93,24 +102,23 @@ final class RegressionEstimator {
             Pilot pilot,
             FitListener listener,
             boolean isSequential) {
-        ErrorSeries pilotErrors = reference.getErrors(pilot.coefficients, order);
+        ErrorSeries pilotErrors = reference.getErrors(pilot.leastSquares.coefficients(), order);
         SummaryLevels levels = LikelihoodEstimator.summarizeSeries(pilotErrors, order, options);
         boolean hasReferenceChunks = !isSequential && !(reference.rows() instanceof ReferenceSeries);
         Maximum maximum = pilot.search.findMaximum(
                 pilotErrors,
                 order,
                 hasReferenceChunks ? listener : FitListener.NONE,
-                (nested, passes) -> createProfile(reference, nested, pilot, passes, false));
+                (nested, passes) -> createProfile(reference, reference, nested, pilot, passes, Source.SUMMARY));
         AtomicReference<ProfileLikelihood> profile = new AtomicReference<>();
         LikelihoodIteration iteration = Likelihoods.createIteration(
-                passes -> profile.updateAndGet(_ -> createProfile(series, order, pilot, passes, isSequential)),
+                passes -> profile.updateAndGet(_ -> createProfile(
+                        series, reference, order, pilot, passes, isSequential ? Source.SEQUENTIAL : Source.CHUNKS)),
                 order,
                 levels.getTransform(),
                 listener);
         listener.onPhase(FitPhase.ITERATING);
-        // The evaluation also solves for the regressors' coefficients at the end of the search.
-        Maximum confirmed = maximum.confirmWith(iteration);
-        Maximum result = hasReferenceChunks ? maximum : confirmed;
+        Maximum result = maximum.confirmWith(iteration);
         FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, levels, result);
         RegressionEstimate estimate = requireNonNull(profile.get())
                 .estimateRegression(
@@ -130,18 +138,41 @@ final class RegressionEstimator {
                 estimate,
                 errors.readValues(rowCount - valueCount, valueCount),
                 residualCount > 0 && options.isSumOfSquares(errors.getFilledRowCount())
-                        ? new Residuals(model, errors).readValues(rowCount - residualCount, residualCount)
+                        ? computeLastResiduals(model, errors)
                         : model.lastResiduals());
     }
 
+    /** Reads only the last rows, unless the filter depends on all. */
+    private static double[] computeLastResiduals(FittedModel model, ChunkedSeries errors) {
+        OptionalInt warmUpLength = ColumnFilter.findWarmUpLength(model.order(), model.coefficients());
+        int tailLength = (int) Math.min(errors.getRowCount(), warmUpLength.orElse(0));
+        ChunkedSeries rows = warmUpLength.isEmpty()
+                ? errors
+                : LocalSeries.of(errors.readValues(errors.getRowCount() - tailLength, tailLength), 1);
+        return new Residuals(model, rows)
+                .readValues(
+                        rows.getRowCount() - model.order().getMaLag(),
+                        model.order().getMaLag());
+    }
+
     private ProfileLikelihood createProfile(
-            RegressionSeries series, Order order, Pilot pilot, PassListener passes, boolean isSequential) {
+            RegressionSeries series,
+            RegressionSeries reference,
+            Order order,
+            Pilot pilot,
+            PassListener passes,
+            Source source) {
+        boolean hasSummary = options.isSumOfSquares(series.rows().getFilledRowCount());
         return new ProfileLikelihood(
-                series,
-                Likelihoods.getSpec(order, options),
-                pilot.coefficients,
-                errors -> createEvaluator(errors, order, passes, isSequential),
-                isSequential);
+                new ProfileLikelihood.Problem(
+                        series,
+                        reference,
+                        Likelihoods.getSpec(order, options),
+                        pilot.leastSquares,
+                        hasSummary ? pilot.summary : null),
+                source,
+                passes,
+                errors -> createEvaluator(errors, order, passes, source == Source.SEQUENTIAL));
     }
 
     private Likelihood createEvaluator(ChunkedSeries errors, Order order, PassListener passes, boolean isSequential) {
@@ -153,18 +184,13 @@ final class RegressionEstimator {
         Objective objective = isSequential
                 ? new SequentialObjective(readAllValues(errors), order)
                 : new ChunkedObjective(errors, order, options, passes);
-        long residualCount = errors.getRowCount() - order.getConditioningRowCount();
+
         return (candidates, precision) -> candidates.stream()
                 .map(coefficients -> objective.evaluate(coefficients, DerivativeOrder.GRADIENT, precision))
-                .map(evaluation -> new LikelihoodSums(
-                        evaluation.preciseSse(),
-                        DD.ZERO,
-                        residualCount,
-                        evaluation.preciseGradient(),
-                        DoubleDoubles.createZeros(evaluation.preciseGradient().length),
-                        evaluation.boundaryMismatch(),
-                        precision,
-                        0))
+                .map(evaluation -> ProfileLikelihood.createSums(
+                                errors, order, evaluation.preciseSse(), evaluation.preciseGradient())
+                        .withBoundaryMismatch(evaluation.boundaryMismatch())
+                        .withRounding(precision, 0))
                 .toList();
     }
 

@@ -26,6 +26,9 @@ public final class LikelihoodIteration {
     /** Two evaluations of one point on a ridge must agree this closely. */
     private static final double MAX_RELATIVE_ERROR = 1e-8;
 
+    /** A likelihood that reports all its passes, so that an evaluation without a report is not one. */
+    public interface ReportingLikelihood extends Likelihood {}
+
     /** How a run ended. */
     public enum Outcome {
         /** The Newton step is negligible. */
@@ -73,7 +76,7 @@ public final class LikelihoodIteration {
 
     /** Returns the passes of all runs so far. A sequential evaluator reports none: it takes one for each batch of candidates. */
     public int getPassCount() {
-        return Math.max(reportedPassCount, evaluationCount);
+        return rows instanceof ReportingLikelihood ? reportedPassCount : Math.max(reportedPassCount, evaluationCount);
     }
 
     /**

@@ -65,6 +65,15 @@ public record Design(
         return new Design(transform, storedColumnCount, value, fourier, grid, zone);
     }
 
+    /** Returns this design with other rows in its table, if it has one. */
+    Design withTableCells(double[] cells) {
+        return table == null ? this : withTable(new RegressorTable(table.columnCount(), cells));
+    }
+
+    Design withoutColumns() {
+        return new Design(transform, 0, null, fourier, grid, zone);
+    }
+
     /** Returns a bound on the heap that a {@link DesignReader} takes, with the table. */
     long estimateBytes() {
         long tableLength = table == null ? 0 : table.cells().length;

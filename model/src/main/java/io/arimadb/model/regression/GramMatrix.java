@@ -58,9 +58,14 @@ final class GramMatrix {
         return independentCount == getRegressorCount();
     }
 
-    /** Returns the coefficients of the regressors. Requires {@link #hasFullRank}, as do the next two methods. */
+    /** Returns the coefficients of the regressors. Requires {@link #hasFullRank}, as do the next three methods. */
     double[] solveCoefficients() {
         return solveUpper(factor[independentCount]);
+    }
+
+    /** Multiplies {@code rightSide} by the inverse of the regressors' products. */
+    double[] solveSystem(double[] rightSide) {
+        return solveUpper(solveLower(rightSide, independentCount));
     }
 
     /** Returns the sum of squares at {@link #solveCoefficients}. */

@@ -6,7 +6,6 @@ import io.arimadb.model.forecast.ColumnFilter;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.GapRule;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -28,16 +27,15 @@ record GramPasses(RegressionSeries series, LikelihoodSpec spec) {
                 || (isHistoryLong && canRunSequentially())) {
             return computeSequentially(armaCoefficients, coefficients, hasConstant);
         }
-        Design design = series.design();
-        RegressorTable table = design.table();
+
         GramTask task = new GramTask(
-                table == null ? design : design.withTable(new RegressorTable(table.columnCount(), new double[0])),
+                series.design().withTableCells(new double[0]),
                 spec,
                 armaCoefficients,
                 coefficients,
                 hasConstant,
                 historyLength);
-        List<double[]> chunkInputs = table == null ? List.of() : sliceTable(table, historyLength);
+        List<double[]> chunkInputs = series.sliceTable(series.design().table(), historyLength);
         return GramMatrix.fromSums(rows.runTask(task, chunkInputs).sums(), task.getColumnCount());
     }
 
@@ -74,21 +72,5 @@ record GramPasses(RegressionSeries series, LikelihoodSpec spec) {
                 : 2 * GapRule.of(spec.order()).getMaxRowCount();
         OptionalInt warmUpLength = ColumnFilter.findWarmUpLength(spec.order(), armaCoefficients);
         return warmUpLength.isPresent() ? warmUpLength.getAsInt() + gapLength : Integer.MAX_VALUE;
-    }
-
-    /** Returns, for each chunk, the rows of {@code table} for it and for the chunks of its history. */
-    private List<double[]> sliceTable(RegressorTable table, int historyLength) {
-        List<double[]> chunks = series.describeChunks();
-        List<double[]> slices = new ArrayList<>();
-        for (int chunk = 0; chunk < chunks.size(); chunk++) {
-            int first = chunk;
-            for (long rowCount = 0; rowCount < historyLength && first > 0; ) {
-                rowCount += series.rows().getChunkRowCount(--first);
-            }
-            slices.add(table.slice(
-                            chunks.get(first)[ErrorCheckTask.FIRST_TIME], chunks.get(chunk)[ErrorCheckTask.LAST_TIME])
-                    .cells());
-        }
-        return slices;
     }
 }

@@ -45,12 +45,10 @@ public record GramTask(
 
     @Override
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
-        RegressorTable table = design.table();
+
         boolean startsSeries = input.firstRowIndex() == input.historyRows().getRowCount();
-        GramAccumulator accumulator = new GramAccumulator(
-                this,
-                table == null ? design : design.withTable(new RegressorTable(table.columnCount(), input.chunkInput())),
-                startsSeries);
+        GramAccumulator accumulator =
+                new GramAccumulator(this, design.withTableCells(input.chunkInput()), startsSeries);
         accumulator.consumeRows(input.historyRows(), false);
         for (int start = 0; start < chunk.getRowCount(); start += DesignReader.TILE_ROW_COUNT) {
             accumulator.consumeRows(

@@ -1,18 +1,33 @@
 package io.arimadb.model.regression;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import com.google.common.primitives.Doubles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
 import java.util.List;
 import org.hipparchus.util.MathArrays;
 
-/** Ordinary least squares on the differenced rows. Missing readings count as they do in the likelihood of the differencing alone. */
-public final class LeastSquares {
-    private LeastSquares() {}
+/**
+ * Ordinary least squares on the differenced rows. Missing readings count as they do in the likelihood of the differencing alone.
+ *
+ * @param model from {@link #removeArmaTerms}
+ * @param mean has an element if {@code model} has a mean
+ */
+public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean) {
+    /** Names the products of one round, which later searches of the same rows share. */
+    private record CacheKey(HashCode digest, ModelSpec model, List<Double> mean, int termCount)
+            implements StatisticKey {
+        @Override
+        public long estimateBytes() {
+            return 3L * Double.BYTES * GramMatrix.countSums(termCount + 2);
+        }
+    }
 
     /** Returns what the coefficients of {@code model}'s regression depend on: its differencing and its mean. */
     public static ModelSpec removeArmaTerms(ModelSpec model) {
@@ -21,28 +36,32 @@ public final class LeastSquares {
                 .toList()));
     }
 
-    /**
-     * Returns the coefficients of the regressors, or throws {@code INVALID_SERIES} with the names of those that the rows do not determine.
-     *
-     * @param model from {@link #removeArmaTerms}
-     */
-    public static double[] estimateCoefficients(RegressionSeries series, ModelSpec model) {
+    /** Throws {@code INVALID_SERIES} with the names of the regressors that the rows do not determine. */
+    public static LeastSquares estimate(RegressionSeries series, ModelSpec model) {
         checkFourierTerms(series.spec().fourier(), model.order());
-        double[] coefficients = new double[series.design().countTerms()];
-        double[] mean = new double[model.getCoefficientCount()];
-        GramPasses passes = new GramPasses(series, new LikelihoodSpec(model.order(), false));
+        LeastSquares zero = new LeastSquares(
+                model, new double[series.design().countTerms()], new double[model.getCoefficientCount()]);
         // The second round corrects the rounding errors of a response that is much larger than its errors.
-        for (int round = 0; round < 2 && coefficients.length > 0; round++) {
-            GramMatrix matrix = passes.computeMatrix(mean, coefficients, model.hasMean());
-            if (!matrix.hasFullRank()) {
-                throw new ArimadbException(
-                        ErrorCode.INVALID_SERIES, describeDependency(matrix.findDependency(), series.spec(), model));
-            }
-            double[] step = matrix.solveCoefficients();
-            mean = MathArrays.ebeAdd(mean, Arrays.copyOfRange(step, coefficients.length, step.length));
-            coefficients = MathArrays.ebeAdd(coefficients, Arrays.copyOf(step, coefficients.length));
+        return zero.coefficients.length == 0 ? zero : zero.refine(series).refine(series);
+    }
+
+    private LeastSquares refine(RegressionSeries series) {
+        GramMatrix matrix = series.rows()
+                .memoize(
+                        new CacheKey(
+                                series.computeDigest(coefficients), model, Doubles.asList(mean), coefficients.length),
+                        GramMatrix.class,
+                        () -> new GramPasses(series, new LikelihoodSpec(model.order(), false))
+                                .computeMatrix(mean, coefficients, model.hasMean()));
+        if (!matrix.hasFullRank()) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_SERIES, describeDependency(matrix.findDependency(), series.spec(), model));
         }
-        return coefficients;
+        double[] step = matrix.solveCoefficients();
+        return new LeastSquares(
+                model,
+                MathArrays.ebeAdd(coefficients, Arrays.copyOf(step, coefficients.length)),
+                MathArrays.ebeAdd(mean, Arrays.copyOfRange(step, coefficients.length, step.length)));
     }
 
     private static void checkFourierTerms(FourierTerms fourier, Order order) {

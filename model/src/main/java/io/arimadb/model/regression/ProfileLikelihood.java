@@ -1,13 +1,18 @@
 package io.arimadb.model.regression;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.EvictingQueue;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.FitSums;
+import io.arimadb.model.Order;
 import io.arimadb.model.RegressionEstimate;
+import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.optimizer.LikelihoodIteration;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.summary.SeriesChecks;
 import java.util.Arrays;
@@ -17,13 +22,14 @@ import java.util.Queue;
 import java.util.function.Function;
 import org.apache.commons.numbers.core.DD;
 import org.hipparchus.util.MathArrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The likelihood of a regression with ARIMA errors, as a function of the ARIMA coefficients alone: each evaluation solves for the best
  * coefficients of the regressors (variable projection). At those, the gradient is that of the errors' own likelihood. Not thread-safe.
  */
-public final class ProfileLikelihood implements Likelihood {
-    /** The filter of the regressors and the evaluator of the errors share no recurrence. Their sums of squares must agree this closely. */
+public final class ProfileLikelihood implements LikelihoodIteration.ReportingLikelihood {
+    /** A solution and the evaluation of its errors share no recurrence. Their sums of squares must agree this closely. */
     private static final double MAX_RELATIVE_MISMATCH = 1e-8;
 
     /** The finite differences of the regressors' coefficients take steps of this many standard errors. */
@@ -32,38 +38,72 @@ public final class ProfileLikelihood implements Likelihood {
     /** Fewer than this many evaluations follow the last accepted one, besides the differences of a Hessian. */
     private static final int CACHED_SOLUTION_COUNT = 4;
 
+    /** What gives an evaluation. */
+    public enum Source {
+        /** The summary alone. Where it is not accurate, as {@link #CHUNKS}. */
+        SUMMARY,
+        /** One pass from the summary's solution. Without one, a pass that solves the regression and those of the errors' likelihood. */
+        CHUNKS,
+        /** One filter that reads all rows on the calling thread, and the errors' likelihood. */
+        SEQUENTIAL
+    }
+
+    /**
+     * A regression and its rows.
+     *
+     * @param reference the same rows in their reference chunks
+     * @param summary null unless the likelihood is a conditional sum of squares
+     */
+    public record Problem(
+            RegressionSeries series,
+            RegressionSeries reference,
+            LikelihoodSpec spec,
+            LeastSquares pilot,
+            @Nullable SummaryProfile summary) {}
+
     /** The best coefficients of the regressors at some ARIMA coefficients. */
     private record Solution(double[] armaCoefficients, GramMatrix matrix, double[] coefficients) {}
 
-    private final RegressionSeries series;
+    private final Problem problem;
+    private final Order order;
     private final GramPasses passes;
-    private final double[] pilotCoefficients;
+    private final PassListener listener;
     private final Function<ChunkedSeries, Likelihood> evaluatorFactory;
     private final Queue<Solution> solutions = EvictingQueue.create(CACHED_SOLUTION_COUNT);
-    private boolean isSequential;
+    private Source source;
 
-    /**
-     * @param pilotCoefficients near the regressors' coefficients, which keeps rounding errors small
-     * @param evaluatorFactory creates the likelihood of {@code spec} on a series of errors
-     * @param isSequential whether one filter reads all rows on the calling thread
-     */
+    /** @param evaluatorFactory creates the likelihood of a series of errors, which reports its own passes to {@code listener} */
     public ProfileLikelihood(
-            RegressionSeries series,
-            LikelihoodSpec spec,
-            double[] pilotCoefficients,
-            Function<ChunkedSeries, Likelihood> evaluatorFactory,
-            boolean isSequential) {
-        this.series = series;
-        passes = new GramPasses(series, spec);
-        this.pilotCoefficients = pilotCoefficients;
+            Problem problem,
+            Source source,
+            PassListener listener,
+            Function<ChunkedSeries, Likelihood> evaluatorFactory) {
+        this.problem = problem;
+        this.source = source;
+        this.listener = listener;
         this.evaluatorFactory = evaluatorFactory;
-        this.isSequential = isSequential;
+        order = problem.spec.order();
+        passes = new GramPasses(problem.series, problem.spec);
+    }
+
+    /** Returns the sums of a conditional sum of squares on the rows of {@code series}. */
+    public static LikelihoodSums createSums(ChunkedSeries series, Order order, DD sumOfSquares, DD[] gradient) {
+        return new LikelihoodSums(
+                sumOfSquares,
+                DD.ZERO,
+                series.getRowCount() - order.getConditioningRowCount(),
+                gradient,
+                DoubleDoubles.createZeros(gradient.length),
+                0);
     }
 
     @Override
     public List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision) {
         return candidates.stream()
-                .map(candidate -> evaluateCandidate(candidate, minPrecision))
+                .map(candidate -> findSummaryPoint(DoubleDoubles.getHighParts(candidate))
+                        .filter(_ -> minPrecision == Precision.DOUBLE)
+                        .flatMap(this::evaluateFromSummary)
+                        .orElseGet(() -> evaluateOnRows(candidate, minPrecision)))
                 .toList();
     }
 
@@ -78,15 +118,17 @@ public final class ProfileLikelihood implements Likelihood {
         Solution solution = solutions.stream()
                 .filter(cached -> Arrays.equals(cached.armaCoefficients, armaCoefficients))
                 .findFirst()
-                .or(() -> solveRegression(armaCoefficients))
-                .orElseThrow(() ->
-                        SeriesChecks.createConvergenceFailure(passes.spec().order()));
+                .or(() -> solveOnRows(armaCoefficients))
+                .orElseThrow(() -> SeriesChecks.createConvergenceFailure(order));
         double[] variances = MathArrays.scale(
                 deviations.isPresent() ? sums.sumOfSquares() / sums.observationCount() : Double.NaN,
                 solution.matrix.computeInverseDiagonal());
         for (double[] deviation : deviations.orElse(List.of())) {
-            Optional<Solution> moved =
-                    solveRegression(MathArrays.ebeAdd(armaCoefficients, MathArrays.scale(DIFFERENCE_STEP, deviation)));
+            double[] point = MathArrays.ebeAdd(armaCoefficients, MathArrays.scale(DIFFERENCE_STEP, deviation));
+            Optional<Solution> moved = findSummaryPoint(point)
+                    .map(near ->
+                            createSolution(point, near.matrix(), near.matrix().solveCoefficients()))
+                    .or(() -> solveOnRows(point));
             for (int i = 0; i < variances.length; i++) {
                 double slope = moved.isPresent()
                         ? (moved.get().coefficients[i] - solution.coefficients[i]) / DIFFERENCE_STEP
@@ -98,35 +140,69 @@ public final class ProfileLikelihood implements Likelihood {
                 solution.coefficients, Arrays.stream(variances).map(Math::sqrt).toArray());
     }
 
+    private Optional<SummaryProfile.Point> findSummaryPoint(double[] armaCoefficients) {
+        return problem.summary == null || source == Source.SEQUENTIAL
+                ? Optional.empty()
+                : problem.summary.findPoint(problem.reference, order, armaCoefficients);
+    }
+
+    /** Returns nothing if the rows contradict the summary. */
+    private Optional<LikelihoodSums> evaluateFromSummary(SummaryProfile.Point point) {
+        SummaryProfile.Minimum minimum = source == Source.SUMMARY
+                ? point.findMinimum()
+                : requireNonNull(problem.summary).confirmMinimum(problem.series, point);
+        if (source != Source.SUMMARY) {
+            listener.onPass(minimum.sumOfSquares(), 0);
+        }
+        if (!hasSumOfSquares(point.matrix(), minimum.sumOfSquares())) {
+            return Optional.empty();
+        }
+        solutions.add(createSolution(point.armaCoefficients(), point.matrix(), minimum.changes()));
+        return Optional.of(createSums(
+                problem.series.rows(),
+                order,
+                DD.of(minimum.sumOfSquares()),
+                DoubleDoubles.fromDoubles(minimum.gradient())));
+    }
+
     /** The sums have an infinite mismatch, which the optimizer never accepts, if the regression has no accurate solution. */
-    private LikelihoodSums evaluateCandidate(DD[] candidate, Precision minPrecision) {
-        Solution solution =
-                solveRegression(DoubleDoubles.getHighParts(candidate)).orElse(null);
-        RegressionErrors errors = series.createErrors(
-                solution == null ? pilotCoefficients : solution.coefficients,
-                passes.spec().order());
+    private LikelihoodSums evaluateOnRows(DD[] candidate, Precision minPrecision) {
+        RegressionSeries series = problem.series;
+        Solution solution = solveOnRows(DoubleDoubles.getHighParts(candidate)).orElse(null);
+        RegressionErrors errors =
+                series.createErrors(solution == null ? problem.pilot.coefficients() : solution.coefficients, order);
         LikelihoodSums sums =
                 evaluatorFactory.apply(new ErrorSeries(series, errors, true)).evaluate(candidate, minPrecision);
-        if (solution != null
-                && Math.abs(solution.matrix.getSumOfSquares() / sums.sse().hi() - 1) <= MAX_RELATIVE_MISMATCH) {
+        if (solution != null && hasSumOfSquares(solution.matrix, sums.sse().hi())) {
             solutions.add(solution);
             return sums;
         }
-        if (solution != null && !isSequential && series.rows().getChunkCount() > 1 && passes.canRunSequentially()) {
+        if (solution != null
+                && source != Source.SEQUENTIAL
+                && series.rows().getChunkCount() > 1
+                && passes.canRunSequentially()) {
             // Missing readings can make a filter depend on more rows than its history has.
-            isSequential = true;
-            return evaluateCandidate(candidate, minPrecision);
+            source = Source.SEQUENTIAL;
+            return evaluateOnRows(candidate, minPrecision);
         }
         return sums.withBoundaryMismatch(Double.POSITIVE_INFINITY);
     }
 
-    private Optional<Solution> solveRegression(double[] armaCoefficients) {
-        GramMatrix matrix = isSequential
-                ? passes.filterAllRows(armaCoefficients, pilotCoefficients, false)
-                : passes.computeMatrix(armaCoefficients, pilotCoefficients, false);
+    private static boolean hasSumOfSquares(GramMatrix matrix, double sumOfSquares) {
+        return Math.abs(matrix.getSumOfSquares() / sumOfSquares - 1) <= MAX_RELATIVE_MISMATCH;
+    }
+
+    private Optional<Solution> solveOnRows(double[] armaCoefficients) {
+        GramMatrix matrix = source == Source.SEQUENTIAL
+                ? passes.filterAllRows(armaCoefficients, problem.pilot.coefficients(), false)
+                : passes.computeMatrix(armaCoefficients, problem.pilot.coefficients(), false);
+        listener.onPass(matrix.hasFullRank() ? matrix.getSumOfSquares() : Double.NaN, 0);
         return matrix.hasFullRank()
-                ? Optional.of(new Solution(
-                        armaCoefficients, matrix, MathArrays.ebeAdd(pilotCoefficients, matrix.solveCoefficients())))
+                ? Optional.of(createSolution(armaCoefficients, matrix, matrix.solveCoefficients()))
                 : Optional.empty();
+    }
+
+    private Solution createSolution(double[] armaCoefficients, GramMatrix matrix, double[] changes) {
+        return new Solution(armaCoefficients, matrix, MathArrays.ebeAdd(problem.pilot.coefficients(), changes));
     }
 }

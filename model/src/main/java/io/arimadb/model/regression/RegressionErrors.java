@@ -10,6 +10,7 @@ import io.arimadb.model.series.SeriesRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,9 +91,9 @@ public record RegressionErrors(
                 .putUnencodedChars(
                         Arrays.asList(design.transform(), design.fourier(), design.grid(), design.zone(), gapRule)
                                 .toString());
-        RegressorTable table = design.table();
-        Arrays.stream(table == null ? coefficients : Doubles.concat(coefficients, table.cells()))
-                .forEach(hasher::putDouble);
+        Arrays.stream(coefficients).forEach(hasher::putDouble);
+        Optional.ofNullable(design.table())
+                .ifPresent(table -> hasher.putBytes(table.computeDigest().asBytes()));
         return hasher.hash();
     }
 }

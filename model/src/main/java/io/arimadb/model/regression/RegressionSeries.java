@@ -12,6 +12,7 @@ import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ public record RegressionSeries(ChunkedSeries rows, RegressionSpec spec, Design d
     }
 
     /** Returns the outputs of an {@link ErrorCheckTask}. */
-    List<double[]> describeChunks() {
+    private List<double[]> describeChunks() {
         if (rows.getRowCount() == 0) {
             return List.of();
         }
@@ -81,6 +82,33 @@ public record RegressionSeries(ChunkedSeries rows, RegressionSpec spec, Design d
                         TaskResult.class,
                         () -> rows.runTask(new ErrorCheckTask(errors), List.of()))
                 .chunkOutputs();
+    }
+
+    /** Returns, for each chunk, the cells of {@code table} for it and for the chunks of its history; nothing without a table. */
+    List<double[]> sliceTable(@Nullable RegressorTable table, int historyLength) {
+        if (table == null) {
+            return List.of();
+        }
+        if (rows.getChunkCount() == 1) {
+            return List.of(table.cells());
+        }
+        List<double[]> chunks = describeChunks();
+        List<double[]> slices = new ArrayList<>();
+        for (int chunk = 0; chunk < chunks.size(); chunk++) {
+            int first = chunk;
+            for (long rowCount = 0; rowCount < historyLength && first > 0; ) {
+                rowCount += rows.getChunkRowCount(--first);
+            }
+            slices.add(table.slice(
+                            chunks.get(first)[ErrorCheckTask.FIRST_TIME], chunks.get(chunk)[ErrorCheckTask.LAST_TIME])
+                    .cells());
+        }
+        return slices;
+    }
+
+    /** Returns a hash of the design, with all its table, and of {@code coefficients}. */
+    HashCode computeDigest(double[] coefficients) {
+        return new RegressionErrors(design, coefficients, null).computeDigest();
     }
 
     boolean canSendHistory(int historyLength) {

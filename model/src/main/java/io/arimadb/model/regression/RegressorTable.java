@@ -1,19 +1,25 @@
 package io.arimadb.model.regression;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.grid.GridInference;
 import io.arimadb.model.grid.GridOptions;
 import io.arimadb.model.grid.KeySample;
+import io.arimadb.model.likelihood.solver.VectorLoops;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.TimeGrid;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Regressors that are step functions of the time. The array is never changed.
@@ -25,7 +31,8 @@ public record RegressorTable(int columnCount, double[] cells) {
     /** The limit on the length of {@code cells}, which must fit in a message. */
     public static final int MAX_CELL_COUNT = 1 << 22;
 
-    static final int BOUND_COUNT = 2;
+    private static final int BOUND_COUNT = 2;
+    private static final int DIGEST_BLOCK_LENGTH = 4096;
 
     /** Throws unless a table of {@code rowCount} rows fits. */
     public static void checkSize(String tableName, long rowCount, int columnCount) {
@@ -88,8 +95,40 @@ public record RegressorTable(int columnCount, double[] cells) {
         return new RegressorTable(columnCount, converted);
     }
 
+    HashCode computeDigest() {
+        Hasher hasher = Hashing.sha256().newHasher();
+        ByteBuffer buffer = ByteBuffer.allocate(DIGEST_BLOCK_LENGTH * Double.BYTES);
+        for (int start = 0; start < cells.length; start += DIGEST_BLOCK_LENGTH) {
+            int count = Math.min(DIGEST_BLOCK_LENGTH, cells.length - start);
+            buffer.asDoubleBuffer().put(cells, start, count);
+            hasher.putBytes(buffer.array(), 0, count * Double.BYTES);
+        }
+        return hasher.hash();
+    }
+
     int getRowCount() {
         return cells.length / getWidth();
+    }
+
+    /** Returns infinity after the last row. */
+    double getStartTime(int row) {
+        return row < getRowCount() ? cells[row * getWidth()] : Double.POSITIVE_INFINITY;
+    }
+
+    double[] copyColumn(int column) {
+        return IntStream.range(0, getRowCount())
+                .mapToDouble(row -> cells[row * getWidth() + BOUND_COUNT + column])
+                .toArray();
+    }
+
+    /** Adds the rows from {@code firstRow} times {@code weights} to {@code sums}. A row that applies to no reading has the weight 0, and may have NaN. */
+    void addWeightedRows(int firstRow, double[] weights, double[] sums) {
+        for (int i = 0; i < weights.length; i++) {
+            if (weights[i] != 0) {
+                VectorLoops.addMultiple(
+                        sums, 0, weights[i], cells, (firstRow + i) * getWidth() + BOUND_COUNT, columnCount);
+            }
+        }
     }
 
     /** Returns the last row that starts at or before {@code time}, or -1. The search begins at {@code hintRow}. */

@@ -26,7 +26,7 @@ public record Differencing(List<Integer> periods) {
     }
 
     /** Returns the differenced values, {@link #getLag} fewer than {@code values}, which it overwrites. */
-    double[] apply(double[] values) {
+    public double[] apply(double[] values) {
         int length = values.length;
         for (int period : periods) {
             length = Math.max(length - period, 0);

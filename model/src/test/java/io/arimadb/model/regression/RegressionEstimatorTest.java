@@ -17,6 +17,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.model.FitAssertions;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
+import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.Transform;
 import io.arimadb.model.likelihood.LikelihoodSpec;
@@ -28,6 +29,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +67,65 @@ class RegressionEstimatorTest {
                 data.withOptions(Transform.NONE, "weather", RegressionSpec.Method.JOINT)
                         .fitChunked(order, options, 5),
                 expected);
+    }
+
+    /** Two chunks have lanes that are long enough for the vector path, and 40 have none. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "(0,0,0) | ",
+                "(2,0,2) | ",
+                "(2,1,1) | weather",
+                "(3,1,0) | ",
+                "(1,0,1)(0,1,1)[7] | weather",
+                "(1,0,1)(1,0,0)[12] | "
+            })
+    void completeSeriesTakesOnePass(String order, @Nullable String tableName) {
+        RegressionCase data = RegressionCase.simulate(
+                        RegressionCase.simulateErrors(Order.parse(order), 40_003), "24:1; 365.25:1")
+                .withOptions(Transform.NONE, tableName, RegressionSpec.Method.JOINT);
+        FittedModel expected = data.fitSequentially(order, FitOptions.DEFAULT);
+
+        for (int chunkCount : new int[] {1, 2, 40}) {
+            FittedModel model = data.fitChunked(order, FitOptions.DEFAULT, chunkCount);
+
+            assertSameModel(model, expected);
+            assertThat(model.passCount()).isEqualTo(1);
+            assertThat(model.iterationCount()).isEqualTo(expected.iterationCount());
+            assertRelativelyClose(
+                    "standard errors",
+                    model.regression().standardErrors(),
+                    expected.regression().standardErrors(),
+                    1e-6);
+            assertThat(model.lastResiduals()).containsExactly(expected.lastResiduals(), within(1e-6));
+        }
+    }
+
+    /** The summary belongs to other rows, as if its rounding errors were large. */
+    @Test
+    void rowsCorrectTheSummary() {
+        Order order = Order.of(2, 1, 1);
+        double[] coefficients = {0.5, -0.2, 0.3};
+        RegressionCase data = RegressionCase.simulate(RegressionCase.simulateErrors(order, 40_000), "24:1");
+        RegressionSeries series = data.createSeries(order, 2);
+        LeastSquares pilot = LeastSquares.estimate(series, ModelSpec.of(Order.of(0, 1, 0)));
+        SummaryProfile exact = new SummaryProfile(pilot);
+        SummaryProfile.Minimum expected =
+                exact.findPoint(series, order, coefficients).orElseThrow().findMinimum();
+        Arrays.setAll(
+                data.readings(),
+                row -> data.readings()[row] + 1e-4 * data.regressors().get(0)[row]);
+        SummaryProfile.Point point = new SummaryProfile(pilot)
+                .findPoint(data.createSeries(order, 1), order, coefficients)
+                .orElseThrow();
+
+        SummaryProfile.Minimum corrected = exact.confirmMinimum(series, point);
+
+        assertThat(point.findMinimum().changes()[0]).isCloseTo(expected.changes()[0] + 1e-4, within(1e-12));
+        assertThat(corrected.changes()).containsExactly(expected.changes(), within(1e-12));
+        assertThat(corrected.sumOfSquares()).isCloseTo(expected.sumOfSquares(), withinPercentage(1e-10));
+        assertThat(corrected.gradient()).containsExactly(expected.gradient(), within(0.05));
     }
 
     /** The chunks' own filters, without the fallback to one filter that a fit has. */

@@ -4,14 +4,18 @@ import com.google.common.primitives.Doubles;
 import io.arimadb.model.Order;
 import io.arimadb.model.Transform;
 import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.regression.CrossProductsTask;
 import io.arimadb.model.regression.Design;
 import io.arimadb.model.regression.FourierTerms;
+import io.arimadb.model.regression.GradientTask;
 import io.arimadb.model.regression.GramTask;
 import io.arimadb.model.regression.RegressionErrors;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.regression.RegressorTable;
 import io.arimadb.model.series.GapRule;
+import io.arimadb.rpc.proto.CrossProductsTaskMessage;
 import io.arimadb.rpc.proto.DesignMessage;
+import io.arimadb.rpc.proto.GradientTaskMessage;
 import io.arimadb.rpc.proto.GramTaskMessage;
 import io.arimadb.rpc.proto.RegressionErrorsMessage;
 import io.arimadb.rpc.proto.RegressionSpecMessage;
@@ -93,6 +97,46 @@ public final class RegressionMessages {
                 Doubles.toArray(message.getCoefficientsList()),
                 message.getHasConstant(),
                 message.getHistoryLength());
+    }
+
+    static CrossProductsTaskMessage toMessage(CrossProductsTask task) {
+        return CrossProductsTaskMessage.newBuilder()
+                .setDesign(toMessage(task.design()))
+                .setOrder(task.order().toString())
+                .addAllCoefficients(Doubles.asList(task.coefficients()))
+                .addAllMean(Doubles.asList(task.mean()))
+                .setLagCount(task.lagCount())
+                .build();
+    }
+
+    static CrossProductsTask toTask(CrossProductsTaskMessage message) {
+        return new CrossProductsTask(
+                toDesign(message.getDesign()),
+                Order.parse(message.getOrder()),
+                Doubles.toArray(message.getCoefficientsList()),
+                Doubles.toArray(message.getMeanList()),
+                message.getLagCount());
+    }
+
+    static GradientTaskMessage toMessage(GradientTask task) {
+        return GradientTaskMessage.newBuilder()
+                .setErrors(toMessage(task.errors()))
+                .setOrder(task.order().toString())
+                .addAllArmaCoefficients(Doubles.asList(task.armaCoefficients()))
+                .setWarmUpLength(task.warmUpLength())
+                .setHistoryLength(task.historyLength())
+                .setMaxTableRowCount(task.maxTableRowCount())
+                .build();
+    }
+
+    static GradientTask toTask(GradientTaskMessage message) {
+        return new GradientTask(
+                toErrors(message.getErrors()),
+                Order.parse(message.getOrder()),
+                Doubles.toArray(message.getArmaCoefficientsList()),
+                message.getWarmUpLength(),
+                message.getHistoryLength(),
+                message.getMaxTableRowCount());
     }
 
     private static DesignMessage toMessage(Design design) {

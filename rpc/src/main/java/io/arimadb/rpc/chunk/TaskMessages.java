@@ -12,8 +12,10 @@ import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.likelihood.filter.FilterTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
+import io.arimadb.model.regression.CrossProductsTask;
 import io.arimadb.model.regression.ErrorCheckTask;
 import io.arimadb.model.regression.ErrorTask;
+import io.arimadb.model.regression.GradientTask;
 import io.arimadb.model.regression.GramTask;
 import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
@@ -85,6 +87,8 @@ public final class TaskMessages {
             case ErrorTask task ->
                 message.mergeFrom(toMessage(task.task())).setErrors(RegressionMessages.toMessage(task.errors()));
             case ErrorCheckTask task -> message.setErrorCheck(RegressionMessages.toMessage(task.errors()));
+            case CrossProductsTask task -> message.setCrossProducts(RegressionMessages.toMessage(task));
+            case GradientTask task -> message.setGradient(RegressionMessages.toMessage(task));
             case GramTask task -> message.setGram(RegressionMessages.toMessage(task));
             default -> throw new IllegalArgumentException("no message for task class " + chunkTask.getClass());
         }
@@ -137,6 +141,8 @@ public final class TaskMessages {
                         task.getCenter());
             }
             case ERROR_CHECK -> new ErrorCheckTask(RegressionMessages.toErrors(message.getErrorCheck()));
+            case CROSS_PRODUCTS -> RegressionMessages.toTask(message.getCrossProducts());
+            case GRADIENT -> RegressionMessages.toTask(message.getGradient());
             case GRAM -> RegressionMessages.toTask(message.getGram());
             case TASK_NOT_SET -> throw new IllegalArgumentException("the ChunkTaskMessage has no known task");
         };

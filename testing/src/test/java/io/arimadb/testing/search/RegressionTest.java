@@ -112,6 +112,23 @@ class RegressionTest {
     }
 
     @Test
+    void longCompleteSeriesTakesOnePass() throws SQLException {
+        client.executeQuery(
+                "SELECT * FROM arima_generate('regression_noise', 20000, ar => ARRAY[0.5], d => 1, ma => ARRAY[0.3])");
+        client.executeUpdate(
+                "CREATE TABLE regression_steps AS SELECT 10 * i AS ts, sin(i::float8 * i) AS x FROM generate_series(0, 1999) AS s(i)");
+        client.executeUpdate(
+                "CREATE TABLE regression_long AS SELECT n.ts, value + 2 * x AS value, x FROM regression_noise n JOIN regression_steps s ON s.ts = n.ts / 10 * 10");
+        String query = """
+                SELECT sum(regressor_params[1]) FROM arima_fit('regression_long', 'value', '(1..2,1,0); (1,1,1)', regressors => ARRAY['x'], fourier => '7:1'%s)
+                WHERE pass_count = 1""";
+
+        assertThat(queryNumber(query.formatted("")))
+                .isCloseTo(3 * 2, within(0.2))
+                .isCloseTo(queryNumber(query.formatted(", regressor_table => 'regression_steps'")), within(1e-8));
+    }
+
+    @Test
     void rowsOfATableApplyForOneOfItsIntervals() throws SQLException {
         String options = OPTIONS + ", fourier => '24:1', regressors => ARRAY['holiday']";
         String query = "SELECT sum(forecast) FROM arima_forecast(%d, 48, from_newest_rows => true)";

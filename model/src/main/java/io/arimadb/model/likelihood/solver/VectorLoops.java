@@ -7,7 +7,7 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Loops over array ranges. Their summation orders, and so their bits, do not depend on the vector width. Not thread-safe. */
-final class VectorLoops {
+public final class VectorLoops {
     private static final VectorSpecies<Double> SPECIES = ChunkValues.SPECIES;
     private static final int WIDTH = SPECIES.length();
 
@@ -17,7 +17,7 @@ final class VectorLoops {
     private final double[] laneSums = new double[LANE_COUNT];
 
     /** Adds {@code factor} times {@code count} elements of {@code source} to {@code target}. The ranges must be disjoint. */
-    static void addMultiple(
+    public static void addMultiple(
             double[] target, int targetIndex, double factor, double[] source, int sourceIndex, int count) {
         DoubleVector factors = DoubleVector.broadcast(SPECIES, factor);
         int i = 0;
@@ -70,7 +70,7 @@ final class VectorLoops {
         }
     }
 
-    double computeDot(double[] left, int leftIndex, double[] right, int rightIndex, int count) {
+    public double computeDot(double[] left, int leftIndex, double[] right, int rightIndex, int count) {
         int end = count - count % LANE_COUNT;
         for (int lane = 0; lane < LANE_COUNT; lane += WIDTH) {
             DoubleVector sum = DoubleVector.zero(SPECIES);
