@@ -87,6 +87,8 @@ class DriverTest {
 
     @Test
     void changeOfLeaderRestartsNoSearch() {
+        // The next leader then receives all routes with its own search.
+        TABLES.forEach(table -> assertExpectedModel(submitSearch(table)));
         List<Long> searchIds = TABLES.stream().map(this::startBlockedSearch).toList();
 
         cluster.electLeader(2);
@@ -94,7 +96,7 @@ class DriverTest {
         cluster.sources.forEach(LocalSeriesSource::unblockTables);
 
         searchIds.forEach(this::assertExpectedModel);
-        assertThat(TABLES).allSatisfy(table -> assertThat(countOpenings(table)).containsExactlyInAnyOrder(0, 0, 1));
+        assertThat(TABLES).allSatisfy(table -> assertThat(countOpenings(table)).containsExactlyInAnyOrder(0, 0, 2));
     }
 
     @Test

@@ -50,8 +50,8 @@ class DriverFaultTest {
         cluster.startStoppedNodes();
         table = "series" + System.nanoTime();
         generateTable(table);
-        leaderId = Queries.waitForLeader(cluster);
-        await().atMost(TIMEOUT).until(() -> fetchMetric(leaderId, "arimadb_drivers") == 3);
+        leaderId = await().atMost(TIMEOUT)
+                .until(() -> Queries.waitForLeader(cluster), id -> fetchMetric(id, "arimadb_drivers") == 3);
         List<Double> earlierCounts = IntStream.range(0, 3)
                 .mapToObj(id -> fetchMetric(id, DRIVEN_METRIC))
                 .toList();
