@@ -76,6 +76,10 @@ steps before compensated arithmetic finished them. Lengthening the steps by the 
 errors there. The root of the whole ratio left 2, but put a chunked mean 1.4e-6 from the sequential one. Such means still differ by up to 5e-7. The
 rounding check of the CSS estimator did not predict that, so it is not used to raise the precision.
 
+A fault run then found a mean that was 1.1e-6 off: a (2,0,1) on a random walk in chunks of 100 rows. I suspected the Hessian, but one chunk, three chunks and the sequential filter
+agreed. Only the scan over 320 chunks was noisy, by about 3e-7 standard errors, and its confirmation followed that noise for up to three steps. Doubles may now only confirm a maximum;
+a step needs compensated arithmetic. Of 150 such series, 5 had differed by 2.5e-7 to 7.8e-7, and now differ by at most 4e-8.
+
 Forward differences were also too coarse for the reference: with two roots next to 1, its answer changed by 33% with the step.
 
 ## Other choices

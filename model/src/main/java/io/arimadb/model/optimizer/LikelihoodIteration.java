@@ -114,6 +114,7 @@ public final class LikelihoodIteration {
 
     /**
      * Continues from {@code end}, the result of another evaluator, with its Hessian. Usually one evaluation shows a negligible step.
+     * Otherwise only the highest precision takes steps, since this evaluator may be the less accurate one.
      * On a ridge, rounding errors would decide where a step ends, so the evaluation must only reproduce the likelihood.
      */
     public Result confirm(Result end) {
@@ -122,7 +123,7 @@ public final class LikelihoodIteration {
         }
         if (end.outcome == Outcome.MAXIMUM) {
             for (Precision precision : EnumSet.of(end.precision, maxPrecision)) {
-                Result next = continueFrom(end, precision, MAX_CONFIRMING_STEP_COUNT);
+                Result next = continueFrom(end, precision, precision == maxPrecision ? MAX_CONFIRMING_STEP_COUNT : 0);
                 if (next.outcome == Outcome.MAXIMUM) {
                     return next;
                 }

@@ -29,6 +29,7 @@ import io.arimadb.model.series.LocalSeries;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,6 +198,32 @@ class LikelihoodEstimatorTest {
         double[] steps = new double[1000];
         Arrays.setAll(steps, row -> row < 300 ? 1 : row < 600 ? Double.NaN : 2);
         assertRejected(steps, "(0,1,1)", FitOptions.DEFAULT, "reproduces the series exactly");
+    }
+
+    /** The mean's standard error exceeds the mean, so errors of short chunks that are tiny beside the former would show in it. */
+    @ParameterizedTest
+    @ValueSource(longs = {8, 12, 85})
+    void shortChunksDoNotMoveTheMeanOfARandomWalk(long seed) {
+        Random random = new Random(seed);
+        double[] steps = new double[32_000];
+        double previousNoise = 0;
+        for (int t = 12; t < steps.length; t++) {
+            double noise = random.nextGaussian();
+            steps[t] = 0.5 * steps[t - 1] - 0.3 * steps[t - 2] + 0.3 * steps[t - 12] + noise + 0.6 * previousNoise;
+            previousNoise = noise;
+        }
+        double[] readings = integrateValues(steps);
+        for (int gapIndex = 0; gapIndex < 7; gapIndex++) {
+            int start = 100 + random.nextInt(readings.length - 400);
+            Arrays.fill(readings, start, start + 1 + random.nextInt(48), Double.NaN);
+        }
+        FitOptions options = FitOptions.DEFAULT.withInitialValues(InitialValues.ZERO);
+
+        assertRelativelyClose(
+                "coefficients",
+                fitReadings(readings, "(2,0,1)", options, 320).coefficients(),
+                fitReadingsSequentially(readings, "(2,0,1)", options).coefficients(),
+                TOLERANCE / 10);
     }
 
     private static double[] simulateOrder(String text, int rowCount) {
