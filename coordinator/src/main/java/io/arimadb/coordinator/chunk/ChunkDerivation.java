@@ -22,9 +22,8 @@ public record ChunkDerivation(DerivedChunk message, ByteString digest) {
     private static final int BYTES_PER_PIECE = 48;
 
     public static ChunkDerivation of(DerivedChunk message) {
-        // A commit can change these two fields without changing the chunk's rows.
-        byte[] identity =
-                message.toBuilder().clearExtents().clearReadRowCount().build().toByteArray();
+        // A commit can change the extents without changing the chunk's rows.
+        byte[] identity = message.toBuilder().clearExtents().build().toByteArray();
         return new ChunkDerivation(
                 message,
                 ByteString.copyFrom(Hashing.sha256().hashBytes(identity).asBytes(), 0, 16));

@@ -102,8 +102,9 @@ final class DerivedLayouts {
                         interval.rowCount(),
                         ChunkDerivation.of(template.toBuilder()
                                 .setTimes(BlockMessages.toMessage(interval.range()))
-                                .setReadRowCount(interval.rowCount())
-                                .addPieces(DerivedChunk.Piece.newBuilder().setOrdinal(ordinals[0]))
+                                .addPieces(DerivedChunk.Piece.newBuilder()
+                                        .setOrdinal(ordinals[0])
+                                        .setRowCount(interval.rowCount()))
                                 .build())))
                 .toList();
         return new DerivedLayout(

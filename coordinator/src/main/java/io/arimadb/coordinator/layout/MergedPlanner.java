@@ -83,19 +83,23 @@ final class MergedPlanner {
             }
             DerivedChunk.Builder chunk = template.toBuilder();
             long positionCount = 0;
+            long readingCount = 0;
             for (int index = firstIndex;
                     index < pieces.size() && pieces.get(index).firstPosition <= range.lastKey();
                     index++) {
                 Piece piece = pieces.get(index);
-                chunk.addPiecesBuilder().setOrdinal(piece.ordinal).setFirstPosition(piece.firstPosition);
-                chunk.setReadRowCount(chunk.getReadRowCount() + piece.extent.readingCount());
+                chunk.addPiecesBuilder()
+                        .setOrdinal(piece.ordinal)
+                        .setFirstPosition(piece.firstPosition)
+                        .setRowCount(piece.extent.readingCount());
+                readingCount += piece.extent.readingCount();
                 positionCount += Math.min(range.lastKey(), piece.getLastPosition())
                         - Math.max(range.firstKey(), piece.firstPosition)
                         + 1;
             }
             if (positionCount > 0) {
                 intervals.add(new CountedInterval(
-                        range, Math.min(positionCount, chunk.getReadRowCount()), ChunkDerivation.of(chunk.build())));
+                        range, Math.min(positionCount, readingCount), ChunkDerivation.of(chunk.build())));
             }
         }
         ChunkBoundaries defaultBoundaries = new ChunkBoundaries(listRanges(ChunkBoundaries.DEFAULT_CHUNK_ROWS).stream()

@@ -35,8 +35,8 @@ final class SeriesExtents {
     /** A description, with an error or a warning in some. */
     static final long BYTES_PER_SERIES = 160;
 
-    /** A task reads a series as a whole. */
-    private static final int MAX_ROW_COUNT = 1 << 24;
+    /** A task reads a series as a whole, and its rows must fit in one message. */
+    private static final int MAX_ROW_COUNT = 1 << 22;
 
     private final SeriesBatches batches;
     private final BudgetedCache cache;

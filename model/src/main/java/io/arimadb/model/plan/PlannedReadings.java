@@ -1,5 +1,6 @@
 package io.arimadb.model.plan;
 
+import io.arimadb.model.gaps.GapLayout;
 import io.arimadb.model.gaps.GridSelection;
 import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.gaps.RowOptions;
@@ -19,11 +20,20 @@ public record PlannedReadings(Readings readings, SeriesPlan plan) {
         return plan.onGap() != OnGap.CONSECUTIVE && plan.grid().kind() != TimeGrid.Kind.NONE;
     }
 
-    /** Returns how many grid times the reading at {@code index} is after the first. */
-    public long getPosition(int index) {
-        return plan.statistics().missingCount() == 0
-                ? index
-                : plan.grid().getIndex(readings.keys()[index]) - plan.grid().getIndex(readings.keys()[0]);
+    /** Returns, for each reading, how many grid times it is after the first. The runs have the step 1. */
+    public KeyRuns listPositions() {
+        KeyRuns.Builder runs = new KeyRuns.Builder(1);
+        int[] start = {0};
+        long[] position = {0};
+        if (plan.statistics().missingCount() > 0) {
+            GapLayout.visitGaps(KeyRuns.of(readings), plan.grid(), null, (endIndex, missingCount) -> {
+                runs.addRun(position[0], endIndex - start[0]);
+                position[0] += endIndex - start[0] + missingCount;
+                start[0] = endIndex;
+            });
+        }
+        runs.addRun(position[0], readings.count() - start[0]);
+        return runs.build();
     }
 
     /** Applies the row options and infers the grid, or throws {@code INVALID_SERIES}. */

@@ -21,6 +21,13 @@ public record Readings(long[] keys, double[] values, int count) {
         while (start < end && keys[end - 1] > lastKey) {
             end--;
         }
+        if (start == 0) {
+            Readings prefix = new Readings(keys, values, end);
+            ReadingStatistics statistics = prefix.describe(onDuplicate);
+            if (statistics.duplicates().count() == 0) {
+                return new Selection(prefix, statistics);
+            }
+        }
         long[] selectedKeys = Arrays.copyOfRange(keys, start, end);
         double[] selectedValues = Arrays.copyOfRange(values, start, end);
         ReadingStatistics statistics = new Readings(selectedKeys, selectedValues, end - start).describe(onDuplicate);

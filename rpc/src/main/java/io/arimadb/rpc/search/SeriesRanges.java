@@ -31,7 +31,7 @@ public final class SeriesRanges {
         return ranges;
     }
 
-    /** Returns the keys that {@code chunks} read. They differ only in their pieces and their row counts. */
+    /** Returns the keys that {@code chunks} read. They differ only in their pieces. */
     public static List<KeyRange> listRanges(List<DerivedChunk> chunks) {
         DerivedChunk first = chunks.getFirst();
         return listRanges(

@@ -81,6 +81,23 @@ class SeriesModeTest extends KeyedTableTestBase {
     }
 
     @Test
+    void joinsSeriesWithNullsRowsOffTheGridAndAGapLongerThanAChunk() throws SQLException {
+        insertSeries("b", 3600, "i NOT BETWEEN 500 AND 3000");
+        insertSeries("a", 400, "true");
+        execute("UPDATE t SET value = NULL WHERE meter_id = 'a' AND ts IN ('2024-01-01', '2024-01-05')");
+        execute("UPDATE t SET ts = ts + interval '2 minutes' WHERE ts = '2024-01-07'");
+        mergeTable(
+                "floor(extract(epoch FROM ts - timestamp '2024-01-01') / 3600) + CASE meter_id WHEN 'a' THEN 0 ELSE 400 END",
+                "value IS NOT NULL");
+        execute("INSERT INTO t VALUES ('b', '2024-01-09 00:25', 1e6)");
+        String query =
+                "SELECT ar_params[1], ma_params[1], log_likelihood, row_count, gap_count FROM arima_fit('%s', 'value', '(1,0,1)'%s)";
+
+        assertThat(parseNumbers(queryRows(query.formatted("t", CONCATENATE))))
+                .containsExactly(parseNumbers(queryRows(query.formatted("u", ""))), within(1e-6));
+    }
+
+    @Test
     void poolsSeriesAsIfLongGapsSeparatedThem() throws SQLException {
         insertMeters("i <> 33");
         execute("UPDATE t SET value = value + 1000 WHERE meter_id = 'b'");

@@ -124,6 +124,8 @@ class FitCommandTest {
                         .skip(1)
                         .map(line -> line.substring(0, 2)))
                 .containsExactly("1,", "3,");
+        assertThat(runCommand(fit + "--series-ids 1 --sequential").stderr())
+                .contains("--sequential fits a table of one series");
     }
 
     @Test

@@ -113,10 +113,7 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.overlayCache = new OverlayCache(blockOpener, exchange);
         this.readingsReader = new ReadingsReader(exchange);
         DerivedChunks builder = new DerivedChunks(
-                store,
-                new DerivedChunkReader(readingsReader, executor),
-                executor.getThreadCount() + 1,
-                new ChunkBuilder(store, exchange, overlayCache)::buildChunks);
+                store, readingsReader, executor, new ChunkBuilder(store, exchange, overlayCache)::buildChunks);
         this.loader = new ChunkLoader(store, new RegressionChunks(store, builder::buildChunks, executor)::buildChunks);
         this.rangeSorter = new RangeSorter(exchange, blockSink);
     }

@@ -81,6 +81,23 @@ record RangeExchange(
             int workerId,
             LongConsumer sizeListener,
             Function<Slices, T> consumer) {
+        return callWithSlices(
+                template,
+                sources,
+                workerId,
+                sizeListener,
+                ranges -> executor.callAll(
+                        template.getQueueKey(),
+                        Lists.<Slices, Callable<T>>transform(ranges, slices -> () -> consumer.apply(slices))));
+    }
+
+    /** Applies {@code consumer} to the slices of all ranges on the calling thread. They are valid until it returns. It may be called twice. */
+    <T> T callWithSlices(
+            FetchRowsRequest template,
+            List<BlockSource> sources,
+            int workerId,
+            LongConsumer sizeListener,
+            Function<List<Slices>, T> consumer) {
         Map<Boolean, List<BlockSource>> sourcesByLocality =
                 sources.stream().collect(Collectors.partitioningBy(source -> source.getWorkerIds(0) == workerId));
         List<BlockSource> localSources = sourcesByLocality.getOrDefault(true, List.of());
@@ -96,12 +113,12 @@ record RangeExchange(
         }
     }
 
-    private <T> List<T> fetchAndConsume(
+    private <T> T fetchAndConsume(
             FetchRowsRequest template,
             List<BlockSource> localSources,
             List<BlockSource> remoteSources,
             LongConsumer sizeListener,
-            Function<Slices, T> consumer) {
+            Function<List<Slices>, T> consumer) {
         BufferLease lease = buffers.openLease(sizeListener);
         List<FetchRowsResponse> responses = new ArrayList<>(fetcher.fetchResponses(template, remoteSources, lease));
         int remoteCount = responses.size();
@@ -109,17 +126,17 @@ record RangeExchange(
             responses.add(sliceReader.fetchRows(
                     template.toBuilder().addAllBlocks(source.getBlocksList()).build(), lease));
         }
-        List<Callable<T>> tasks = new ArrayList<>();
+        List<Slices> ranges = new ArrayList<>();
         for (int index = 0; index < template.getRangesCount(); index++) {
             int rangeIndex = index;
             List<ByteString> parts = Lists.transform(responses, response -> response.getEncodedRows(rangeIndex));
             long remoteByteCount = parts.subList(0, remoteCount).stream()
                     .mapToLong(ByteString::size)
                     .sum();
-            tasks.add(() -> consumer.apply(new Slices(rangeIndex, parts, remoteByteCount)));
+            ranges.add(new Slices(rangeIndex, parts, remoteByteCount));
         }
-        List<T> results = executor.callAll(template.getQueueKey(), tasks);
+        T result = consumer.apply(ranges);
         lease.releaseBuffers();
-        return results;
+        return result;
     }
 }

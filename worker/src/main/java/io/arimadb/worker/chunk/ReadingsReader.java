@@ -1,19 +1,36 @@
 package io.arimadb.worker.chunk;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.RowSource;
+import io.arimadb.storage.KeyCodec;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.KeyValueSorter;
 import io.arimadb.storage.codec.ByteReader;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.Map;
 
-/** Reads one numeric column in key ranges, from this worker's blocks and its peers', without building a chunk. Thread-safe. */
+/** Reads one numeric column of whole series, from this worker's blocks and its peers', without building a chunk. Thread-safe. */
 public final class ReadingsReader {
+    /** The fetched slices, the readings, and the scratch memory of their sort. */
+    public static final long BYTES_PER_ROW = 48;
+
     private final RangeExchange exchange;
+
+    /** The non-NULL readings of each series by time, and the bytes that came from other workers. */
+    public record Result(Map<Integer, Readings> readingsByOrdinal, long fetchedByteCount) {
+        public Readings getReadings(int ordinal) {
+            return requireNonNull(readingsByOrdinal.get(ordinal));
+        }
+    }
 
     ReadingsReader(RangeExchange exchange) {
         this.exchange = exchange;
@@ -24,42 +41,91 @@ public final class ReadingsReader {
         return exchange.reserveMemory(createTemplate(source).build(), byteCount);
     }
 
-    /** Returns the non-NULL readings of each range of {@code source}, by storage key. The caller has reserved them.
+    /**
+     * Reads {@code keys} from the blocks of {@code source}. The caller has reserved the rows.
      *
-     * @param fetchListener receives, from any thread, the bytes that came from other workers
+     * @param expectedRowCounts has each ordinal of {@code keys}. A count that is too low costs a copy
      */
-    public List<Readings> readRanges(RowSource source, int columnIndex, LongConsumer fetchListener) {
-        return exchange.processRanges(
-                createTemplate(source).addColumnIndexes(columnIndex).build(),
-                source.getSourcesList(),
+    public Result readSeries(
+            RowSource source, KeyRangeSet keys, KeyCodec codec, int columnIndex, Map<Integer, Long> expectedRowCounts) {
+        FetchRowsRequest template = createTemplate(source)
+                .addColumnIndexes(columnIndex)
+                .addAllRanges(Lists.transform(keys.ranges(), BlockMessages::toMessage))
+                .build();
+        return exchange.callWithSlices(
+                template,
+                keys.isEmpty() ? List.of() : source.getSourcesList(),
                 source.getWorkerId(),
-                slices -> {
-                    fetchListener.accept(slices.remoteByteCount());
-                    return decodeReadings(slices);
-                });
+                _ -> {},
+                ranges -> exchange.executor()
+                        .call(source.getQueueKey(), () -> decodeSeries(ranges, codec, expectedRowCounts)));
     }
 
     private static FetchRowsRequest.Builder createTemplate(RowSource source) {
-        return FetchRowsRequest.newBuilder()
-                .setQueueKey(source.getQueueKey())
-                .addAllRanges(source.getRangesList())
-                .setTombstones(source.getTombstones());
+        return FetchRowsRequest.newBuilder().setQueueKey(source.getQueueKey()).setTombstones(source.getTombstones());
     }
 
-    private static Readings decodeReadings(RangeExchange.Slices slices) {
-        KeyValueBuffer pairs = new KeyValueBuffer();
+    private static Result decodeSeries(
+            List<RangeExchange.Slices> ranges, KeyCodec codec, Map<Integer, Long> expectedRowCounts) {
+        Map<Integer, KeyValueBuffer> buffers = new HashMap<>();
+        expectedRowCounts.forEach((ordinal, rowCount) ->
+                buffers.computeIfAbsent(ordinal, _ -> new KeyValueBuffer()).reserve(Math.toIntExact(rowCount)));
         try (Scratch scratch = Scratch.acquireForReading()) {
-            for (ByteString part : slices.parts()) {
-                for (ByteReader input = new ByteReader(part.toByteArray(), 0, part.size()); input.hasRemaining(); ) {
-                    pairs.appendAll(scratch.decoder().decodeSlice(input));
+            for (RangeExchange.Slices slices : ranges) {
+                for (ByteString part : slices.parts()) {
+                    for (ByteReader input = new ByteReader(part.toByteArray(), 0, part.size());
+                            input.hasRemaining(); ) {
+                        distributeSlice(scratch.decoder().decodeSlice(input), codec, buffers);
+                    }
                 }
             }
         }
-        new KeyValueSorter().sort(pairs);
+        KeyValueSorter sorter = new KeyValueSorter();
+        Map<Integer, Readings> series = new HashMap<>();
+        buffers.forEach((ordinal, pairs) -> {
+            sorter.sort(pairs);
+            series.put(ordinal, dropNulls(pairs));
+        });
+        return new Result(
+                series,
+                ranges.stream().mapToLong(RangeExchange.Slices::remoteByteCount).sum());
+    }
+
+    /** Appends each run of one series in one partition to that series' buffer, with times for its keys. */
+    private static void distributeSlice(KeyValueBuffer slice, KeyCodec codec, Map<Integer, KeyValueBuffer> buffers) {
+        long[] keys = slice.getKeys();
+        for (int start = 0, end; start < slice.size(); start = end) {
+            long firstKey = keys[start];
+            int ordinal = codec.decodeOrdinal(firstKey);
+            long lastKey = codec.isPacked()
+                    ? codec.getPartitionKeys(codec.getPartition(firstKey), ordinal, ordinal)
+                            .lastKey()
+                    : Long.MAX_VALUE;
+            end = keys[slice.size() - 1] <= lastKey ? slice.size() : start + 1;
+            while (end < slice.size() && keys[end] <= lastKey) {
+                end++;
+            }
+            KeyValueBuffer series = requireNonNull(buffers.get(ordinal));
+            int offset = series.size();
+            series.resize(offset + end - start);
+            System.arraycopy(slice.getValues(), start, series.getValues(), offset, end - start);
+            long[] times = series.getKeys();
+            long firstTime = codec.decodeTime(firstKey);
+            long timeStep = codec.timeStep();
+            for (int index = 0; index < end - start; index++) {
+                times[offset + index] = firstTime + (keys[start + index] - firstKey) * timeStep;
+            }
+        }
+    }
+
+    private static Readings dropNulls(KeyValueBuffer pairs) {
         long[] keys = pairs.getKeys();
         double[] values = pairs.getValues();
         int count = 0;
-        for (int index = 0; index < pairs.size(); index++) {
+        while (count < pairs.size() && !Double.isNaN(values[count])) {
+            count++;
+        }
+        for (int index = count; index < pairs.size(); index++) {
             keys[count] = keys[index];
             values[count] = values[index];
             count += KeyValueBuffer.isNull(values[index]) ? 0 : 1;

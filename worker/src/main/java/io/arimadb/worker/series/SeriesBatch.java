@@ -18,8 +18,8 @@ import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesBatchResponse;
 import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesResult;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRangeSet;
-import io.arimadb.worker.chunk.KeyedRows;
 import io.arimadb.worker.chunk.ReadingsReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,8 @@ final class SeriesBatch {
     private static final long MAX_GROUP_ROW_COUNT = 1 << 20;
 
     private final SeriesBatchRequest request;
-    private final KeyedRows rows;
+    private final ReadingsReader reader;
+    private final KeyCodec codec;
     private final SeriesOperation operation;
     private final TimeSlicer slicer;
     private final MemoryBudget budget;
@@ -43,24 +44,27 @@ final class SeriesBatch {
         this.request = request;
         this.slicer = slicer;
         this.budget = budget;
-        rows = new KeyedRows(reader, request.getRows(), BlockMessages.fromMessage(request.getKeyCodec()));
+        this.reader = reader;
+        codec = BlockMessages.fromMessage(request.getKeyCodec());
         operation = new SeriesOperation(request);
     }
 
     SeriesBatchResponse computeResponse(ChunkClient peers) {
-        ListMultimap<Integer, KeyedRows.Part> allParts = rows.countRows(peers);
-        KeyRangeSet keys = rows.codec().coverTimes(Lists.transform(request.getItemsList(), operation::getTimes));
-        ListMultimap<Integer, KeyedRows.Part> parts =
+        ListMultimap<Integer, SeriesCounter.Part> allParts =
+                new SeriesCounter(request.getRows(), codec).countRows(peers);
+        KeyRangeSet keys = codec.coverTimes(Lists.transform(request.getItemsList(), operation::getTimes));
+        ListMultimap<Integer, SeriesCounter.Part> parts =
                 ArrayListMultimap.create(Multimaps.filterValues(allParts, part -> keys.overlaps(part.keys())));
-        long maxGroupRowCount = Math.min(MAX_GROUP_ROW_COUNT, budget.getMaxStepBytes() / KeyedRows.BYTES_PER_ROW / 2);
+        long maxGroupRowCount =
+                Math.min(MAX_GROUP_ROW_COUNT, budget.getMaxStepBytes() / ReadingsReader.BYTES_PER_ROW / 2);
         List<Integer> group = new ArrayList<>();
         long groupRowCount = 0;
         for (int index = 0; index < request.getItemsCount(); index++) {
             int ordinal = getOrdinal(index);
-            long rowCount = KeyedRows.sumRowCounts(parts.get(ordinal));
+            long rowCount = SeriesCounter.sumRowCounts(parts.get(ordinal));
             SeriesResult.Builder result = SeriesResult.newBuilder()
                     .setOrdinal(ordinal)
-                    .setRowCount(KeyedRows.sumRowCounts(allParts.get(ordinal)))
+                    .setRowCount(SeriesCounter.sumRowCounts(allParts.get(ordinal)))
                     .setIsTooLong(rowCount > request.getMaxRowCount()
                             || estimateBytes(rowCount, rowCount) > budget.getMaxShareBytes());
             resultsByIndex.put(index, result);
@@ -82,26 +86,26 @@ final class SeriesBatch {
         return response.build();
     }
 
-    private void computeGroup(List<Integer> itemIndexes, ListMultimap<Integer, KeyedRows.Part> parts) {
+    private void computeGroup(List<Integer> itemIndexes, ListMultimap<Integer, SeriesCounter.Part> parts) {
         Set<Integer> ordinals = Set.copyOf(Lists.transform(itemIndexes, this::getOrdinal));
         LongSummaryStatistics rowCounts = ordinals.stream()
-                .mapToLong(ordinal -> KeyedRows.sumRowCounts(parts.get(ordinal)))
+                .mapToLong(ordinal -> SeriesCounter.sumRowCounts(parts.get(ordinal)))
                 .summaryStatistics();
         try (MemoryBudget.Reservation _ =
-                rows.reader().reserveMemory(rows.source(), estimateBytes(rowCounts.getSum(), rowCounts.getMax()))) {
-            Map<Integer, Readings> readings = rows.readSeries(
-                    ordinals.stream()
+                reader.reserveMemory(request.getRows(), estimateBytes(rowCounts.getSum(), rowCounts.getMax()))) {
+            ReadingsReader.Result rows = reader.readSeries(
+                    request.getRows(),
+                    new KeyRangeSet(ordinals.stream()
                             .flatMap(ordinal -> parts.get(ordinal).stream())
-                            .map(KeyedRows.Part::keys)
-                            .toList(),
-                    Maps.asMap(ordinals, ordinal -> KeyedRows.sumRowCounts(parts.get(ordinal))),
+                            .map(SeriesCounter.Part::keys)
+                            .toList()),
+                    codec,
                     request.getColumns().getValueColumnIndex(),
-                    _ -> {});
+                    Maps.asMap(ordinals, ordinal -> SeriesCounter.sumRowCounts(parts.get(ordinal))));
             List<SeriesResult> results = slicer.call(
-                    rows.source().getQueueKey(),
+                    request.getRows().getQueueKey(),
                     () -> itemIndexes.stream()
-                            .map(index -> computeSeries(
-                                    request.getItems(index), requireNonNull(readings.get(getOrdinal(index)))))
+                            .map(index -> computeSeries(request.getItems(index), rows.getReadings(getOrdinal(index))))
                             .toList());
             Streams.forEachPair(
                     itemIndexes.stream(),
@@ -113,14 +117,14 @@ final class SeriesBatch {
     private SeriesResult computeSeries(SeriesItem item, Readings readings) {
         Blocking.checkInterrupted();
         TimeSlicer.yieldIfExpired();
-        try (TaskResources resources =
-                new TaskResources(budget, budget.openReservation(rows.source().getQueueKey(), "a series' gaps"))) {
+        try (TaskResources resources = new TaskResources(
+                budget, budget.openReservation(request.getRows().getQueueKey(), "a series' gaps"))) {
             return operation.computeResult(item, readings, resources).build();
         }
     }
 
     private long estimateBytes(long rowCount, long maxSeriesRowCount) {
-        return KeyedRows.BYTES_PER_ROW * rowCount + operation.estimateBytes(maxSeriesRowCount);
+        return ReadingsReader.BYTES_PER_ROW * rowCount + operation.estimateBytes(maxSeriesRowCount);
     }
 
     private int getOrdinal(int itemIndex) {

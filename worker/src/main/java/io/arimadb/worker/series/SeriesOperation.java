@@ -2,6 +2,7 @@ package io.arimadb.worker.series;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -118,7 +119,7 @@ final class SeriesOperation {
         int count = planned.readings().count();
         return SeriesExtent.newBuilder()
                 .setReadingCount(count)
-                .setPositionCount(count == 0 ? 0 : planned.getPosition(count - 1) + 1)
+                .setPositionCount(LongMath.saturatedAdd(count, plan.statistics().missingCount()))
                 .setGapCount(plan.statistics().gaps().count())
                 .setInterval(planned.isOnGrid() ? plan.columns().formatInterval(plan.grid()) : "")
                 .setWarning(plan.warning())

@@ -23,9 +23,12 @@ import io.arimadb.rpc.proto.ShortSearchResponse;
 import io.arimadb.rpc.search.FitRecorder;
 import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.StoredFits;
+import io.arimadb.storage.KeyCodec;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.worker.chunk.ReadingsReader;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.Map;
 
 /** The worker's side of {@code series_tasks.proto}. */
 public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase implements AutoCloseable {
@@ -78,8 +81,13 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
         int threadCount = Math.min(coreCount, request.getOrderIndexesCount());
         long byteCount = ShortSearch.estimateBytes(request.getMaxRowCount(), spec, threadCount);
         try (TaskResources resources = new TaskResources(budget, reader.reserveMemory(rows, byteCount))) {
-            Readings readings = reader.readRanges(rows, request.getColumns().getValueColumnIndex(), _ -> {})
-                    .getFirst();
+            Readings readings = reader.readSeries(
+                            rows,
+                            KeyRangeSet.ALL,
+                            KeyCodec.IDENTITY,
+                            request.getColumns().getValueColumnIndex(),
+                            Map.of(0, (long) request.getMaxRowCount()))
+                    .getReadings(0);
             ShortSearch search =
                     new ShortSearch(readings, SeriesMessages.toColumns(request.getColumns()), spec, resources);
             return TaskGroup.mapConcurrently(
