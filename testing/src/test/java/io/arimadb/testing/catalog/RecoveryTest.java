@@ -251,12 +251,14 @@ class RecoveryTest {
         ProcessNode survivor = cluster.getCoordinators().getFirst();
         ProcessNode worker = cluster.getWorkers().getFirst();
         createTable();
+        insertRows(0, 0, 99, 0);
+        waitForReplicaGroups();
         survivor.stop();
         Path historyFile = survivor.getDataDirectory().resolve("catalog/disk-history");
         byte[] staleHistory = Files.readAllBytes(historyFile);
         cluster.startStoppedNodes();
         // The SELECT registers the block. A registration in the background could follow the commit record and prove it.
-        runSql(0, "BEGIN; %s; SELECT count(*) FROM load; COMMIT".formatted(createInsert(0, 499, 0)));
+        runSql(0, "BEGIN; %s; SELECT count(*) FROM load; COMMIT".formatted(createInsert(100, 499, 0)));
         cluster.getCoordinators().forEach(ProcessNode::kill);
         worker.kill();
         Files.write(historyFile, staleHistory);
@@ -290,6 +292,7 @@ class RecoveryTest {
         ProcessNode worker = cluster.getWorkers().getFirst();
         createTable();
         insertRows(0, 0, 499, 0);
+        waitForReplicaGroups();
         runSql(0, "DELETE FROM load WHERE ts = 7");
         coordinator.kill();
         Files.write(coordinator.getDataDirectory().resolve("catalog/disk-history"), new byte[20]);
@@ -332,6 +335,18 @@ class RecoveryTest {
         CatalogPosition position = CatalogPositions.FILE_FORMAT.readMessage(
                 worker.getDataDirectory().resolve("catalog-position"));
         return Instant.EPOCH.plus(position.getTimeMicros(), ChronoUnit.MICROS);
+    }
+
+    /** The leader logs the groups within a second of the first block. That record would prove a commit that precedes it. */
+    private void waitForReplicaGroups() {
+        await().atMost(TIMEOUT).until(() -> {
+            for (ProcessNode coordinator : cluster.getCoordinators()) {
+                if (Files.readString(coordinator.getLogFile()).contains("The replica groups are")) {
+                    return true;
+                }
+            }
+            return false;
+        });
     }
 
     private void waitForBlocks(int coordinatorId, int blockCount) {
