@@ -1,5 +1,7 @@
 package io.arimadb.storage;
 
+import java.util.HexFormat;
+
 import java.util.Comparator;
 
 /** The cluster-wide identity of a block. One id always stands for the same bytes. */
@@ -14,6 +16,6 @@ public record BlockId(long transactionId, int sequence) implements Comparable<Bl
 
     @Override
     public String toString() {
-        return "%016x-%08x".formatted(transactionId, sequence);
+        return HexFormat.of().toHexDigits(transactionId) + '-' + HexFormat.of().toHexDigits(sequence);
     }
 }

@@ -298,8 +298,12 @@ final class BlockTransaction implements Transaction {
         Optional<PendingRows> smallAppend =
                 statements.isEmpty() && transaction.findId().isEmpty() ? buffers.findSmallAppend() : Optional.empty();
         if (smallAppend.isPresent()) {
-            commitInGroup(smallAppend.get());
-            return;
+            // A duplicate key must fail only its own transaction.
+            if (!smallAppend.get().getTable().schema().hasPrimaryKey()) {
+                commitInGroup(smallAppend.get());
+                return;
+            }
+            transaction.useSpares(tables.getSpares());
         }
         prepareCommit();
         if (!statements.isEmpty() || transaction.findId().isPresent()) {

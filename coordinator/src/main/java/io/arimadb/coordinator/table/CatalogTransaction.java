@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.rpc.proto.CatalogCommand;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.arimadb.coordinator.catalog.Catalog;
@@ -17,6 +18,7 @@ final class CatalogTransaction {
     private final Supplier<ReplicaVerifier> verifierFactory;
     private @Nullable Long id;
     private @Nullable ReplicaVerifier verifier;
+    private @Nullable SpareTransactions spares;
     private int blockCount;
     private boolean isClosed;
 
@@ -25,9 +27,19 @@ final class CatalogTransaction {
         this.verifierFactory = verifierFactory;
     }
 
-    /** Continues {@code spareId} from {@link SpareTransactions}. Call it before any other method. */
-    void adoptId(long spareId) {
-        id = spareId;
+    /** Makes a small transaction that has not begun continue one of {@code newSpares}, and leave another for the next. */
+    synchronized void useSpares(SpareTransactions newSpares) {
+        spares = newSpares;
+        id = newSpares.takeSpare().orElse(null);
+    }
+
+    /** Executes a command from {@link CatalogCommands#commitTransaction}. */
+    void executeCommit(CatalogCommand commit) {
+        if (spares == null) {
+            catalog.execute(commit);
+        } else {
+            spares.executeCommit(commit);
+        }
     }
 
     /** Begins the transaction in the catalog if it has not begun. */

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.rpc.proto.KeyRangeMessage;
 import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
@@ -130,6 +131,10 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         return pins;
     }
 
+    SpareTransactions getSpares() {
+        return spares;
+    }
+
     GroupCommitter getGroupCommitter() {
         return groupCommitter;
     }
@@ -166,17 +171,41 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     private void commitRows(UserIdentity user, TableSnapshot table, RowBatch rows, Runnable precondition) {
         CatalogTransaction transaction =
                 new CatalogTransaction(catalog, () -> new ReplicaVerifier(catalog, client, policy));
-        spares.takeSpare().ifPresent(transaction::adoptId);
+        transaction.useSpares(spares);
         try {
             WrittenBlock block = writeBlock(encodeBlock(transaction.createBlockId(), rows, table), rows, table);
-            List<TableStatement> statements = Lists.newArrayList(TableStatements.appendBlocks(table, List.of(block)));
+            List<TableStatement> statements = Lists.newArrayList(TableStatements.appendBlocks(table, List.of(joinAppendedRanges(block, table))));
             transaction.verifyReplicas(statements);
             precondition.run();
-            spares.executeCommit(CatalogCommands.commitTransaction(transaction.getId(), user, statements));
+            transaction.executeCommit(CatalogCommands.commitTransaction(transaction.getId(), user, statements));
             transaction.markClosed();
         } finally {
             transaction.abort();
         }
+    }
+
+    /**
+     * Joins the block's ranges after the table's last key, between which no chunk has rows. A batch of the newest readings then takes one
+     * entry of the change log, not one for each transaction.
+     */
+    private static WrittenBlock joinAppendedRanges(WrittenBlock block, TableSnapshot table) {
+        if (block.getOccupiedRangesCount() < 2) {
+            return block;
+        }
+        long lastKey = table.getBlocks().stream()
+                .mapToLong(entry -> entry.keyRange().lastKey())
+                .max()
+                .orElse(Long.MAX_VALUE);
+        WrittenBlock.Builder joined = block.toBuilder().clearOccupiedRanges();
+        for (KeyRangeMessage range : block.getOccupiedRangesList()) {
+            if (range.getFirstKey() > lastKey) {
+                return joined.addOccupiedRanges(
+                                range.toBuilder().setLastKey(block.getKeyRange().getLastKey()))
+                        .build();
+            }
+            joined.addOccupiedRanges(range);
+        }
+        return block;
     }
 
     private EncodedBlock encodeBlock(BlockId id, RowBatch rows, TableSnapshot table) {

@@ -83,7 +83,7 @@ record TransactionCommitter(
         if (isStaged) {
             StagedCommits.executeCommit(catalog, command.getCommitTransaction());
         } else {
-            catalog.execute(command);
+            transaction.executeCommit(command);
         }
     }
 

@@ -62,7 +62,6 @@ final class WriteBuffers {
                 pendingByTable.values().stream().filter(rows -> !rows.isEmpty()).toList();
         return appends.size() == 1
                         && !appends.getFirst().hasWrites()
-                        && !appends.getFirst().getTable().schema().hasPrimaryKey()
                         && appends.getFirst().getBufferedBytes() <= GroupCommitter.MAX_TRANSACTION_BYTES
                 ? Optional.of(appends.getFirst())
                 : Optional.empty();

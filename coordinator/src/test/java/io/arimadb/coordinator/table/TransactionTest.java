@@ -160,6 +160,18 @@ class TransactionTest {
     }
 
     @Test
+    void smallCommitLogsOneRangeAfterTheLastKey() {
+        String table = createTable(cluster, createRows(LongStream.of(0, 1000), 1));
+        long version = cluster.catalog.read().getTable(table).version();
+
+        runTransaction(
+                cluster, transaction -> transaction.append(table, createRows(LongStream.of(10, 500, 2000, 3000), 2)));
+
+        assertThat(cluster.catalog.read().getTable(table).getRangesChangedSince(version).ranges())
+                .containsExactly(new KeyRange(10, 10), new KeyRange(500, 500), new KeyRange(2000, 3000));
+    }
+
+    @Test
     void interruptCancelsDropAndTruncate() {
         String table = createTable(cluster, createRows(LongStream.of(1), 1));
         try (Transaction transaction = cluster.begin()) {
