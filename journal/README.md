@@ -77,6 +77,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 ## Catalog
 
 - [The catalog on Raft](catalog.md)
+- [The commit path: batches, confirmations and draining](commit-path.md)
 - [A coordinator returns with an empty, old or corrupt disk](rejoin.md)
 - [A catalog that goes back in time](rollback.md)
 - [Telling a torn end from damage to an acknowledged entry](log-damage.md)

@@ -1,8 +1,7 @@
 package io.arimadb.storage;
 
-import java.util.HexFormat;
-
 import java.util.Comparator;
+import java.util.HexFormat;
 
 /** The cluster-wide identity of a block. One id always stands for the same bytes. */
 public record BlockId(long transactionId, int sequence) implements Comparable<BlockId> {

@@ -1,10 +1,10 @@
 package io.arimadb.coordinator.table;
 
-import io.arimadb.rpc.proto.CatalogCommand;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.BlockId;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.table;
 
-import io.arimadb.rpc.proto.KeyRangeMessage;
 import com.google.common.collect.Lists;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.FairExecutor;
@@ -14,6 +13,7 @@ import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
@@ -174,7 +174,8 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         transaction.useSpares(spares);
         try {
             WrittenBlock block = writeBlock(encodeBlock(transaction.createBlockId(), rows, table), rows, table);
-            List<TableStatement> statements = Lists.newArrayList(TableStatements.appendBlocks(table, List.of(joinAppendedRanges(block, table))));
+            List<TableStatement> statements =
+                    Lists.newArrayList(TableStatements.appendBlocks(table, List.of(joinAppendedRanges(block, table))));
             transaction.verifyReplicas(statements);
             precondition.run();
             transaction.executeCommit(CatalogCommands.commitTransaction(transaction.getId(), user, statements));

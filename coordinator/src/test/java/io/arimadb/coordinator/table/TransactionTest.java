@@ -167,7 +167,11 @@ class TransactionTest {
         runTransaction(
                 cluster, transaction -> transaction.append(table, createRows(LongStream.of(10, 500, 2000, 3000), 2)));
 
-        assertThat(cluster.catalog.read().getTable(table).getRangesChangedSince(version).ranges())
+        assertThat(cluster.catalog
+                        .read()
+                        .getTable(table)
+                        .getRangesChangedSince(version)
+                        .ranges())
                 .containsExactly(new KeyRange(10, 10), new KeyRange(500, 500), new KeyRange(2000, 3000));
     }
 
