@@ -231,11 +231,18 @@ class QueryExecutionTest extends SqlTestBase {
         }
     }
 
+    /** The distinct values take 1.3 GB. */
+    @Test
+    void spillsGroupsThatExceedTheMemoryLimit() throws SQLException {
+        assertThat(queryRows("SELECT count(DISTINCT rpad(g::text, 1000, 'x')) FROM generate_series(1, 1300000) g"))
+                .containsExactly("1300000");
+    }
+
     @Test
     void refusesQueriesPastTheLimits() throws SQLException {
         assertSqlError(
                 "53200",
-                () -> execute("SELECT count(DISTINCT repeat('x', 50000) || g) FROM generate_series(1, 10000000) g"));
+                () -> execute("SELECT length(string_agg(repeat('x', 50000) || g, '')) FROM generate_series(1, 10000000) g"));
         assertSqlError("54000", () -> execute("SELECT repeat('ab', 2000000000)"));
         assertSqlError("54000", () -> execute("SELECT generate_series(1, 2000000000)"));
         assertSqlError("54000", () -> execute("SELECT " + "(".repeat(10_000) + "1" + ")".repeat(10_000)));

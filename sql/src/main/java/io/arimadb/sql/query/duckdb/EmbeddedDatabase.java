@@ -7,6 +7,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.GuardedTask;
 import io.arimadb.expression.function.ScalarFunction;
+import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.sql.query.ResultColumn;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -21,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** An in-memory DuckDB instance without access to files, the network, extensions or its own settings. Thread-safe. */
+/** An in-memory DuckDB instance without access to files other than its spilled rows, the network, extensions or its own settings. Thread-safe. */
 public final class EmbeddedDatabase implements Database, AutoCloseable {
 
     private static final long INTERRUPT_POLL_MILLIS = 50;
@@ -35,7 +36,7 @@ public final class EmbeddedDatabase implements Database, AutoCloseable {
             SET threads = 1;
             SET async_threads = 0;
             SET memory_limit = '%dMiB';
-            SET temp_directory = '';
+            SET temp_directory = %%s;
             SET GLOBAL integer_division = true;
             SET GLOBAL ieee_floating_point_ops = false;
             SET GLOBAL default_null_order = 'postgres';
@@ -61,6 +62,12 @@ public final class EmbeddedDatabase implements Database, AutoCloseable {
      */
     public EmbeddedDatabase(
             List<ScalarFunction> functions, String setupScript, Function<String, ScanSource> sourcesByName) {
+        this(functions, setupScript, sourcesByName, "");
+    }
+
+    /** @param spillDirectory is created when sorts, joins or groups first exceed the memory limit. If it is empty, they then fail */
+    public EmbeddedDatabase(
+            List<ScalarFunction> functions, String setupScript, Function<String, ScanSource> sourcesByName, String spillDirectory) {
         this.functions = ImmutableList.<ScalarFunction>builder()
                 .add(ScalarCalls.PACK_INTERVAL)
                 .addAll(functions)
@@ -83,7 +90,7 @@ public final class EmbeddedDatabase implements Database, AutoCloseable {
         }
         try (DatabaseConnection connection = connect(sourcesByName, ZoneOffset.UTC)) {
             connection.registerFunctions();
-            connection.runScript(SETTINGS + setupScript);
+            connection.runScript(SETTINGS.formatted(SqlQuoting.quoteString(spillDirectory)) + setupScript);
         }
         var _ = interruptPoller.scheduleWithFixedDelay(
                 new GuardedTask("query interruption", () -> connections.forEach(DatabaseConnection::forwardInterrupt)),

@@ -30,6 +30,7 @@ final class QueryProcess {
 
     private final Path socketDirectory;
     private final Path libraryDirectory;
+    private final SpillDirectory spillDirectory;
     private final Process process;
     private volatile long residentMib;
     private volatile @Nullable ArimadbException killReason;
@@ -39,8 +40,10 @@ final class QueryProcess {
      *
      * @param socketParent gets a private directory for the process's socket
      * @param libraryParent gets a private directory, from which the process loads DuckDB's native library
+     * @param spillParent gets a private directory for the rows that exceed the process's memory
      */
-    QueryProcess(Class<?> mainClass, Path socketParent, Path libraryParent) throws IOException {
+    QueryProcess(Class<?> mainClass, Path socketParent, Path libraryParent, Path spillParent) throws IOException {
+        spillDirectory = SpillDirectory.chooseIn(spillParent);
         socketDirectory = Files.createTempDirectory(Files.createDirectories(socketParent), "arimadb-query-");
         try {
             libraryDirectory = Files.createTempDirectory(Files.createDirectories(libraryParent), "arimadb-library-");
@@ -61,6 +64,7 @@ final class QueryProcess {
                 "-XX:ErrorFile=" + socketDirectory.resolve("crash.log"),
                 "-Djava.io.tmpdir=" + libraryDirectory,
                 "-D" + QueryServer.SOCKET_DIRECTORY_PROPERTY + "=" + socketDirectory,
+                "-D" + QueryServer.SPILL_DIRECTORY_PROPERTY + "=" + spillDirectory.path(),
                 "-cp",
                 System.getProperty("java.class.path"),
                 mainClass.getName());
@@ -101,6 +105,11 @@ final class QueryProcess {
         }
     }
 
+    /** Kills the process if its spilled rows exceed {@link SpillDirectory#findExcess}. */
+    void enforceDiskLimit() {
+        spillDirectory.findExcess().ifPresent(error -> killProcess("disk", error));
+    }
+
     void sendCancellation(long statementId) {
         try {
             process.getOutputStream().write(Longs.toByteArray(statementId));
@@ -128,6 +137,7 @@ final class QueryProcess {
     private void deleteDirectories() {
         QueryServer.deleteDirectory(socketDirectory);
         QueryServer.deleteDirectory(libraryDirectory);
+        QueryServer.deleteDirectory(spillDirectory.path());
     }
 
     /** Returns the error of a statement whose connection failed with {@code cause}. */

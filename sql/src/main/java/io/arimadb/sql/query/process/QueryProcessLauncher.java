@@ -18,6 +18,7 @@ final class QueryProcessLauncher {
 
     private final Class<?> mainClass;
     private final Path temporaryDirectory;
+    private final Path dataDirectory;
     private final List<Path> libraryDirectories;
     private int libraryIndex;
     private int consecutiveFailureCount;
@@ -27,7 +28,9 @@ final class QueryProcessLauncher {
     QueryProcessLauncher(Class<?> mainClass, Path temporaryDirectory, Path dataDirectory) {
         this.mainClass = mainClass;
         this.temporaryDirectory = temporaryDirectory;
+        this.dataDirectory = dataDirectory;
         libraryDirectories = List.of(temporaryDirectory, dataDirectory);
+        SpillDirectory.deleteLeftovers(dataDirectory);
     }
 
     /** Returns empty after a failure, and until the next attempt is due. A process is not ready when it is returned. */
@@ -36,7 +39,7 @@ final class QueryProcessLauncher {
             Optional<Path> libraryDirectory = chooseLibraryDirectory();
             return libraryDirectory.isEmpty()
                     ? Optional.empty()
-                    : Optional.of(new QueryProcess(mainClass, temporaryDirectory, libraryDirectory.get()));
+                    : Optional.of(new QueryProcess(mainClass, temporaryDirectory, libraryDirectory.get(), dataDirectory));
         } catch (IOException e) {
             recordFailure(e.toString());
             return Optional.empty();

@@ -415,7 +415,10 @@ public final class QueryProcessPool implements AutoCloseable {
     }
 
     private void monitorProcesses() {
-        listProcessesToMeasure().forEach(QueryProcess::enforceMemoryLimit);
+        for (QueryProcess process : listProcessesToMeasure()) {
+            process.enforceMemoryLimit();
+            process.enforceDiskLimit();
+        }
         List<Member> ended = removeEndedMembers();
         ended.forEach(member -> member.process.closeProcess());
         if (ended.stream().anyMatch(member -> !member.isReady && !member.isDedicated)) {

@@ -26,6 +26,8 @@ public final class QueryServer {
     static final String SOCKET_NAME = "socket";
     static final String SOCKET_DIRECTORY_PROPERTY = "arimadb.socketDirectory";
 
+    static final String SPILL_DIRECTORY_PROPERTY = "arimadb.spillDirectory";
+
     private static final String WARM_UP_SQL = "SELECT json_serialize_sql($1::VARCHAR)::VARCHAR, [1.5], 1 FROM range(2)";
 
     private QueryServer() {}
@@ -36,7 +38,8 @@ public final class QueryServer {
             throws IOException {
         Path directory = Path.of(System.getProperty(SOCKET_DIRECTORY_PROPERTY));
         Path libraryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
-        Thread.ofPlatform().daemon().start(() -> readCancellations(List.of(directory, libraryDirectory)));
+        Path spillDirectory = Path.of(System.getProperty(SPILL_DIRECTORY_PROPERTY));
+        Thread.ofPlatform().daemon().start(() -> readCancellations(List.of(directory, libraryDirectory, spillDirectory)));
         List<ScalarFunction> allFunctions = ImmutableList.<ScalarFunction>builder()
                 .addAll(functions)
                 .add(ServedStatement.SIGNAL_SESSION)
@@ -47,7 +50,7 @@ public final class QueryServer {
                 .stackSize(QueryEngine.THREAD_STACK_BYTES)
                 .daemon()
                 .factory());
-        try (EmbeddedDatabase database = new EmbeddedDatabase(allFunctions, setupScript, sourcesByName);
+        try (EmbeddedDatabase database = new EmbeddedDatabase(allFunctions, setupScript, sourcesByName, spillDirectory.toString());
                 ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             // The driver has extracted its native library here.
             deleteDirectory(libraryDirectory);
