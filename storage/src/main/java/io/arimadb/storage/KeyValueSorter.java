@@ -16,7 +16,7 @@ public final class KeyValueSorter {
     private final int[] bucketOffsets = new int[DIGIT_MASK + 2];
     private double[] spareValues = {};
 
-    static boolean isSorted(long[] keys, int count) {
+    public static boolean isSorted(long[] keys, int count) {
         for (int index = 1; index < count; index++) {
             if (keys[index] < keys[index - 1]) {
                 return false;

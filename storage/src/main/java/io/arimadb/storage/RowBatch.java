@@ -97,6 +97,11 @@ public final class RowBatch {
         if (KeyValueSorter.isSorted(keys, rowCount)) {
             return this;
         }
+        return selectRows(sortRowIndexes(keys, rowCount));
+    }
+
+    /** Returns the indexes of the first {@code rowCount} of {@code keys}, in ascending order of those. Equal keys keep their order. */
+    public static int[] sortRowIndexes(long[] keys, int rowCount) {
         KeyValueBuffer permutation = new KeyValueBuffer();
         permutation.reserve(rowCount);
         for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -105,7 +110,7 @@ public final class RowBatch {
         new KeyValueSorter().sort(permutation);
         int[] rowIndexes = new int[rowCount];
         Arrays.setAll(rowIndexes, index -> (int) permutation.getValues()[index]);
-        return selectRows(rowIndexes);
+        return rowIndexes;
     }
 
     /** Returns a batch that shares the columns at {@code columnIndexes}. */

@@ -8,6 +8,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.math.DoubleMath;
 import io.arimadb.benchmarks.BenchmarkCluster;
 import io.arimadb.benchmarks.Measurements;
+import io.arimadb.common.Blocking;
 import io.arimadb.testing.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,11 +17,15 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,6 +34,7 @@ import picocli.CommandLine.Option;
 @Command(name = "prepare", description = "Times the preparation of meter readings in arimadb, DuckDB and PostgreSQL.")
 public final class PreparationBenchmark implements Callable<Integer> {
     private static final double RELATIVE_TOLERANCE = 1e-9;
+    private static final Duration SEARCH_PAUSE = Duration.ofMillis(500);
 
     @Option(names = "--rows", description = "The number of half-hourly readings, such as 3e8.")
     private double rowCount = 3e7;
@@ -44,6 +50,11 @@ public final class PreparationBenchmark implements Callable<Integer> {
 
     @Option(names = "--steps", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
     private List<PreparationStep> steps = List.of(PreparationStep.values());
+
+    @Option(
+            names = "--search-rows",
+            description = "The length of a series that is searched in a loop beside arimadb's statements.")
+    private double searchRowCount;
 
     @Mixin
     private BenchmarkCluster cluster = new BenchmarkCluster();
@@ -65,8 +76,10 @@ public final class PreparationBenchmark implements Callable<Integer> {
                 try (Connection connection = connectTo(engine, directory);
                         var statement = connection.createStatement()) {
                     createTables(engine, statement);
-                    for (PreparationStep step : steps) {
-                        measureStep(engine, step, statement);
+                    if (engine == Engine.ARIMADB && searchRowCount > 0) {
+                        measureBesideSearches(statement);
+                    } else {
+                        measureSteps(engine, statement);
                     }
                     for (String table : List.of("readings", "meters", "weather")) {
                         statement.execute("DROP TABLE bench_" + table);
@@ -118,6 +131,47 @@ public final class PreparationBenchmark implements Callable<Integer> {
 
     private static String formatSeries(long count) {
         return "generate_series(0::bigint, %d) AS numbers (ts)".formatted(count - 1);
+    }
+
+    private void measureBesideSearches(java.sql.Statement statement) throws SQLException {
+        statement.execute("SELECT * FROM arima_generate('bench_series', %d)".formatted((long) searchRowCount));
+        for (int index = 0; index < 10; index++) {
+            measureSearch(statement, index < 5 ? "search, warming up" : "search alone");
+        }
+        AtomicBoolean isFinished = new AtomicBoolean();
+        try (Connection connection = cluster.connect();
+                var searchStatement = connection.createStatement();
+                var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Future<?> searches = executor.submit(() -> {
+                while (!isFinished.get()) {
+                    measureSearch(searchStatement, "search beside statements");
+                    Blocking.sleep(SEARCH_PAUSE);
+                }
+                return true;
+            });
+            try {
+                measureSteps(Engine.ARIMADB, statement);
+            } finally {
+                isFinished.set(true);
+            }
+            Blocking.await(searches);
+        }
+        statement.execute("DROP TABLE bench_series");
+    }
+
+    private void measureSearch(java.sql.Statement statement, String caseName) throws SQLException {
+        long startNanos = System.nanoTime();
+        try (ResultSet result = statement.executeQuery(
+                "SELECT count(log_likelihood) FROM arima_fit('bench_series', 'value', '(0..3,1,0..2)')")) {
+            checkState(result.next() && result.getInt(1) == 12, "a search has fewer than 12 models");
+        }
+        measurements.addTiming(caseName, (System.nanoTime() - startNanos) / 1e9);
+    }
+
+    private void measureSteps(Engine engine, java.sql.Statement statement) throws SQLException {
+        for (PreparationStep step : steps) {
+            measureStep(engine, step, statement);
+        }
     }
 
     private void measureStep(Engine engine, PreparationStep step, java.sql.Statement statement) throws SQLException {

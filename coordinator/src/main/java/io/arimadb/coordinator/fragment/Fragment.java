@@ -1,8 +1,10 @@
 package io.arimadb.coordinator.fragment;
 
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
 import io.arimadb.rpc.fragment.UnreadableSpoolException;
 import io.arimadb.rpc.proto.FragmentTask;
+import java.time.Duration;
 import java.util.function.IntConsumer;
 
 /**
@@ -12,6 +14,9 @@ import java.util.function.IntConsumer;
 final class Fragment {
     /** Each round follows the failure of another worker, or of the same one again. */
     private static final int MAX_RECOVERY_COUNT = 8;
+
+    /** Lets a reader reconnect to a restarted worker. */
+    private static final Duration RECOVERY_DELAY = Duration.ofMillis(250);
 
     private final FragmentStatement statement;
     private final FragmentTask template;
@@ -48,6 +53,7 @@ final class Fragment {
                 if (recoveryCount == MAX_RECOVERY_COUNT) {
                     throw new ArimadbException(e.getCode(), e.getMessage(), e);
                 }
+                Blocking.sleep(RECOVERY_DELAY.multipliedBy(recoveryCount));
                 recovery.accept(e.getWorkerId());
             }
         }

@@ -75,6 +75,7 @@ final class FragmentJob implements Job {
         Collections.shuffle(liveIds, statement.getScheduler().getRandom());
         Set<Integer> suspectIds = liveIds.stream()
                 .filter(id -> state.getAvoidedWorkerIds().contains(id)
+                        || statement.isSuspect(id)
                         || statement.getScheduler().getHealth().isPenalized(id))
                 .collect(Collectors.toSet());
         Predicate<Integer> hasCapacity = id -> tasksByWorker.get(id).size() < capacitiesByWorker.getOrDefault(id, 0);
@@ -146,6 +147,7 @@ final class FragmentJob implements Job {
                 return;
             }
             if (result.hasUnreadableWorkerId()) {
+                statement.recordUnreadableSpool(workerId, result.getUnreadableWorkerId());
                 throw new UnreadableSpoolException(result.getUnreadableWorkerId(), null);
             }
             longestNanos = Math.max(longestNanos, elapsedNanos);

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.fragment;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.arimadb.common.Memo;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.table.BlockClient;
@@ -28,6 +30,8 @@ final class FragmentStatement implements AutoCloseable {
     private final Set<String> dataIds = ConcurrentHashMap.newKeySet();
     private final Set<Integer> usedWorkerIds = ConcurrentHashMap.newKeySet();
 
+    private final SetMultimap<Integer, Integer> unreadableIdsByReader = HashMultimap.create();
+
     /** A worker's tasks wait for one transfer of the broadcasts. */
     private final Map<Integer, Memo<Boolean>> transfersByWorker = new ConcurrentHashMap<>();
 
@@ -43,6 +47,18 @@ final class FragmentStatement implements AutoCloseable {
 
     Scheduler getScheduler() {
         return client.directory().getScheduler();
+    }
+
+    synchronized void recordUnreadableSpool(int readerId, int holderId) {
+        unreadableIdsByReader.put(readerId, holderId);
+    }
+
+    /** Returns whether a spool of the worker could not be read, or it could not read those of two others and so may be cut off. */
+    synchronized boolean isSuspect(int workerId) {
+        return unreadableIdsByReader.get(workerId).size() > 1
+                || unreadableIdsByReader.entries().stream()
+                        .anyMatch(entry -> entry.getValue() == workerId
+                                && unreadableIdsByReader.get(entry.getKey()).size() == 1);
     }
 
     boolean isLive(int workerId) {
@@ -75,7 +91,7 @@ final class FragmentStatement implements AutoCloseable {
                 broadcasts.forEach(stub::storeBroadcast);
                 return true;
             });
-            return stub.runFragmentTask(task);
+            return stub.runFragmentTask(task.toBuilder().setWorkerId(workerId).build());
         } catch (RuntimeException e) {
             // The worker may have restarted, or evicted a broadcast.
             transfersByWorker.remove(workerId, transfer);

@@ -29,6 +29,9 @@ public final class PipelineRun implements AutoCloseable {
     /** A partition is the unit from which tasks are formed, and holds about half a task's rows if none are aggregated. */
     private static final int ROWS_PER_PARTITION = 1 << 19;
 
+    /** A statement that reads more rows takes seconds of processor time, and yields to interactive searches. */
+    private static final long MAX_INTERACTIVE_ROW_COUNT = 20_000_000;
+
     private static final int MIN_PARTITION_COUNT = 16;
     private static final int MAX_PARTITION_COUNT = 2048;
 
@@ -53,6 +56,7 @@ public final class PipelineRun implements AutoCloseable {
         this.reservationFactory = reservationFactory;
         template = FragmentTask.newBuilder()
                 .setTimeZone(timeZone.getId())
+                .setIsBatch(table.getStoredRowCount() > MAX_INTERACTIVE_ROW_COUNT)
                 .addAllBroadcastIds(Lists.transform(broadcasts, BroadcastMessage::getId))
                 .build();
         statement = new FragmentStatement(table.getClient(), broadcasts);

@@ -89,7 +89,7 @@ public final class ResultReader implements AutoCloseable {
                     current.reader()::fetchBatches);
             VectorBatch batch = current.reader().readBatch();
             if (batch != null) {
-                return batch.toRowBatch();
+                return batch.copyRows(0, batch.getRowCount());
             }
             releaseWave();
         }
@@ -119,7 +119,10 @@ public final class ResultReader implements AutoCloseable {
                 spool.getSpoolId(),
                 new PartitionInput(fragment, outputs, statement.getScheduler().getHealth()),
                 outputs,
-                new SpoolReader(statement.getWorkers(), outputs.locatePartitions(0, 1)));
+                new SpoolReader(
+                        statement.getScheduler(),
+                        (workerId, request) -> SpoolReader.readRemoteSpool(statement.getWorkers(), workerId, request),
+                        outputs.locatePartitions(0, 1)));
     }
 
     private void releaseWave() {

@@ -24,6 +24,21 @@ public final class Kernels {
         return count == rows.length ? batch : batch.selectRows(rows, count);
     }
 
+    /** Returns the result of IN, given a negative element of {@code groups} for each of {@code values} that equals no candidate. */
+    public static ValueVector markMembers(
+            int[] groups, ValueVector values, boolean hasNullCandidate, boolean hasNoCandidates) {
+        long[] matches = new long[groups.length];
+        boolean[] nulls =
+                hasNullCandidate ? new boolean[groups.length] : hasNoCandidates ? ValueVector.NO_NULLS : values.nulls();
+        for (int row = 0; row < groups.length; row++) {
+            matches[row] = groups[row] < 0 ? 0 : 1;
+            if (hasNullCandidate) {
+                nulls[row] = groups[row] < 0;
+            }
+        }
+        return ValueVector.ofLongs(ColumnType.BOOLEAN, matches, nulls);
+    }
+
     static boolean isTrue(ValueVector condition, int row) {
         return condition.longs()[row] != 0 && !condition.isNull(row);
     }
@@ -35,7 +50,7 @@ public final class Kernels {
         long[] results = new long[rowCount];
         if (left.isText() && resultsByOrder[0] == resultsByOrder[2]) {
             for (int row = 0; row < rowCount; row++) {
-                results[row] = resultsByOrder[left.texts()[row].equals(right.texts()[row]) ? 1 : 0];
+                results[row] = resultsByOrder[left.getText(row).equals(right.getText(row)) ? 1 : 0];
             }
         } else if (left.isText() || left.type().isFloatingPoint()) {
             for (int row = 0; row < rowCount; row++) {

@@ -4,7 +4,6 @@ import com.google.common.base.Suppliers;
 import io.arimadb.expression.vector.GroupTable;
 import io.arimadb.expression.vector.ValueVector;
 import io.arimadb.expression.vector.VectorBatch;
-import io.arimadb.storage.ColumnType;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -32,14 +31,6 @@ final class MembershipFunction implements VectorEvaluator.VectorFunction {
     public ValueVector evaluateBatch(VectorBatch batch) {
         ValueVector values = operand.evaluateBatch(batch);
         int[] groups = candidates.get().findGroups(new VectorBatch(List.of(values), batch.getRowCount()));
-        long[] matches = new long[groups.length];
-        boolean[] nulls = hasNullCandidate ? new boolean[groups.length] : values.nulls();
-        for (int row = 0; row < groups.length; row++) {
-            matches[row] = groups[row] < 0 ? 0 : 1;
-            if (hasNullCandidate) {
-                nulls[row] = groups[row] < 0;
-            }
-        }
-        return ValueVector.ofLongs(ColumnType.BOOLEAN, matches, nulls);
+        return Kernels.markMembers(groups, values, hasNullCandidate, /* hasNoCandidates= */ false);
     }
 }

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 final class MemoizedFunction implements VectorEvaluator.VectorFunction {
     /** Holds the half hours of six years. */
-    static final int MAX_BYTES = 4 << 20;
+    static final int MAX_BYTES = 5 << 20;
 
     /** The heap of one batch's results is not reserved in advance, and some functions return a million characters. */
     private static final int MAX_BATCH_CHAR_COUNT = 16 << 20;
@@ -37,12 +37,13 @@ final class MemoizedFunction implements VectorEvaluator.VectorFunction {
 
     private boolean isBypassed;
 
-    MemoizedFunction(BoundExpression expression, ColumnType type, ZoneId timeZone) {
+    /** @param keepsResults false to evaluate every row, in no memory */
+    MemoizedFunction(BoundExpression expression, ColumnType type, ZoneId timeZone, boolean keepsResults) {
         this.function = RowEvaluator.compileExpression(expression, timeZone);
         this.type = type;
         columnIndexes =
                 Expressions.findInputColumns(expression).stream().boxed().toList();
-        isBypassed = columnIndexes.size() > GroupTable.MAX_KEY_COUNT;
+        isBypassed = !keepsResults || columnIndexes.size() > GroupTable.MAX_KEY_COUNT;
         arguments = createTable();
         results = new VectorBuilder(type, 0);
     }

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates an expression for one row, on the objects that {@link Values} describes. It defines what a worker can evaluate. */
 public final class RowEvaluator {
+    /** Protocol Buffers parses at most 100 nested messages. */
+    private static final int MAX_DEPTH = 64;
+
     private final ZoneId timeZone;
 
     /** A compiled expression. */
@@ -43,8 +46,8 @@ public final class RowEvaluator {
 
     /** Returns whether {@link VectorEvaluator} accepts {@code expression}, once its parameters are replaced by constants. */
     public static boolean canEvaluate(BoundExpression expression) {
-        if (expression instanceof InputColumn) {
-            return true;
+        if (expression instanceof InputColumn || computeDepth(expression) > MAX_DEPTH) {
+            return expression instanceof InputColumn;
         }
         try {
             var _ = compileExpression(
@@ -58,6 +61,14 @@ public final class RowEvaluator {
         } catch (UnsupportedOperationException _) {
             return false;
         }
+    }
+
+    private static int computeDepth(BoundExpression expression) {
+        return 1
+                + Expressions.getOperands(expression).stream()
+                        .mapToInt(RowEvaluator::computeDepth)
+                        .max()
+                        .orElse(0);
     }
 
     static RowFunction compileExpression(BoundExpression expression, ZoneId timeZone) {

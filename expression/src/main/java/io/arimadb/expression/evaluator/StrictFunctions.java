@@ -33,10 +33,10 @@ public final class StrictFunctions {
     /** Returns {@code value} as it is stored in {@code column}, after an assignment cast. */
     public static BoundExpression createAssignment(BoundExpression value, Column column) {
         SqlType text = SqlType.of(PgType.TEXT);
-        // A computed time may lie outside the years that can be stored.
+        // A computed time may lie outside the years that can be stored, and a computed numeric may be a negative zero.
         if (value.type().pgType() == ColumnTypes.getDeclaredType(column)
                 && !value.type().isDecimal()
-                && (!column.type().isTemporal() || value instanceof InputColumn)) {
+                && (value instanceof InputColumn || !(column.type().isTemporal() || column.declaredNumeric()))) {
             return value;
         }
         return new BoundExpression.FunctionCall(

@@ -52,7 +52,7 @@ public final class Values {
         if (vector.isNull(row)) {
             return null;
         }
-        return vector.isText() ? vector.texts()[row] : ColumnTypes.decodeValue(vector.type(), vector.longs()[row]);
+        return vector.isText() ? vector.getText(row) : ColumnTypes.decodeValue(vector.type(), vector.longs()[row]);
     }
 
     /** Appends a value of the vector's {@code type}. An exact numeric is held as text. */

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * unless it cannot fail. The functions are not thread-safe.
  */
 public final class VectorEvaluator {
+    private static final int MAX_MEMOIZED_COUNT = 6;
+
     private final ZoneId timeZone;
     private int memoizedCount;
 
@@ -58,15 +60,17 @@ public final class VectorEvaluator {
         }
         ColumnType type = Values.findVectorType(expression.type()).orElseThrow();
         if (Expressions.findInputColumns(expression).isEmpty()) {
-            return new ConstantFunction(new MemoizedFunction(expression, type, timeZone));
+            return new ConstantFunction(new MemoizedFunction(expression, type, timeZone, /* keepsResults= */ false));
         }
         VectorFunction kernel = findKernel(expression);
         if (kernel != null) {
             return kernel;
         }
-        memoizedCount++;
+        boolean keepsResults = memoizedCount < MAX_MEMOIZED_COUNT;
+        memoizedCount += keepsResults ? 1 : 0;
         List<VectorFunction> arguments = new ArrayList<>();
-        VectorFunction function = new MemoizedFunction(extractArguments(expression, arguments, false), type, timeZone);
+        VectorFunction function =
+                new MemoizedFunction(extractArguments(expression, arguments, false), type, timeZone, keepsResults);
         return batch -> function.evaluateBatch(new VectorBatch(
                 arguments.size(),
                 batch.getRowCount(),
@@ -150,7 +154,7 @@ public final class VectorEvaluator {
         if (keepsBits) {
             return compileUnary(
                     cast.operand(),
-                    (values, _) -> new ValueVector(type, values.longs(), values.texts(), values.nulls()));
+                    (values, _) -> new ValueVector(type, values.longs(), values.dictionary(), values.nulls()));
         }
         if (source.isInteger() && type == ColumnType.DOUBLE_PRECISION) {
             return compileUnary(cast.operand(), Kernels::convertToDoubles);

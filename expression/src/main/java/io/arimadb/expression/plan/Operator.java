@@ -15,9 +15,8 @@ public sealed interface Operator {
      * Joins with the broadcast at {@code broadcastIndex} on equal keys.
      *
      * @param firstColumnIndex the number of input columns, which the broadcast's {@code columnCount} follow
-     * @param isOuter whether an input row without a match is kept
      */
-    record Join(int broadcastIndex, List<BoundExpression> keys, int firstColumnIndex, int columnCount, boolean isOuter)
+    record Join(JoinKind kind, int broadcastIndex, List<BoundExpression> keys, int firstColumnIndex, int columnCount)
             implements Operator {}
 
     /**

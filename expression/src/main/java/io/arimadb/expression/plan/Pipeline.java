@@ -1,6 +1,10 @@
 package io.arimadb.expression.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.bound.BoundExpression.In;
+import io.arimadb.expression.bound.BoundExpression.InputColumn;
 import io.arimadb.expression.bound.Expressions;
 import io.arimadb.expression.plan.Operator.Aggregation;
 import io.arimadb.expression.plan.Operator.Exchange;
@@ -25,6 +29,12 @@ import java.util.function.UnaryOperator;
  * @param broadcastColumns for each broadcast, the columns that are read
  */
 public record Pipeline(List<Operator> operators, BitSet scannedColumns, Map<Integer, BitSet> broadcastColumns) {
+    /** Bounds {@link #countVectors}, and so the heap of a batch. */
+    public static final int MAX_VECTOR_COUNT = 1024;
+
+    /** A window function can hold several vectors of all rows of its task. */
+    private static final int MAX_WINDOW_CALL_COUNT = 16;
+
     /** Returns the pipeline that computes {@code results} from the output of {@code operators}, and nothing else. */
     public static Pipeline create(List<Operator> operators, List<BoundExpression> results) {
         List<Operator> pruned = new ArrayList<>();
@@ -45,7 +55,11 @@ public record Pipeline(List<Operator> operators, BitSet scannedColumns, Map<Inte
                 }
                 case Join join -> {
                     int endIndex = join.firstColumnIndex() + join.columnCount();
-                    broadcastColumns.put(join.broadcastIndex(), used.get(join.firstColumnIndex(), endIndex));
+                    broadcastColumns.put(
+                            join.broadcastIndex(),
+                            join.kind() == JoinKind.MEMBERSHIP
+                                    ? new BitSet()
+                                    : used.get(join.firstColumnIndex(), endIndex));
                     used = used.get(0, join.firstColumnIndex());
                     used.or(findInputColumns(join.keys()));
                 }
@@ -81,16 +95,48 @@ public record Pipeline(List<Operator> operators, BitSet scannedColumns, Map<Inte
                                         .toList());
                             case Join join ->
                                 new Join(
+                                        join.kind(),
                                         join.broadcastIndex(),
                                         join.keys().stream().map(mapper).toList(),
                                         join.firstColumnIndex(),
-                                        join.columnCount(),
-                                        join.isOuter());
+                                        join.columnCount());
                             default -> operator;
                         })
                         .toList(),
                 scannedColumns,
                 broadcastColumns);
+    }
+
+    /** Returns the number of vectors that the operators compute for a batch, apart from copies of their input columns. */
+    public int countVectors() {
+        return operators.stream()
+                .mapToInt(operator -> switch (operator) {
+                    case Filter filter -> countVectors(List.of(filter.condition()));
+                    case Projection projection -> countVectors(projection.expressions());
+                    case Join join ->
+                        countVectors(join.keys())
+                                + requireNonNull(broadcastColumns.get(join.broadcastIndex()))
+                                        .cardinality();
+                    case Aggregation aggregation -> 2 * aggregation.calls().size();
+                    case Window window ->
+                        MAX_VECTOR_COUNT
+                                / MAX_WINDOW_CALL_COUNT
+                                * window.calls().size();
+                    default -> 0;
+                })
+                .sum();
+    }
+
+    /** The candidates of IN are held in one table. */
+    private static int countVectors(List<BoundExpression> expressions) {
+        return expressions.stream()
+                .filter(expression -> !(expression instanceof InputColumn) && !expression.equals(Expressions.UNUSED))
+                .mapToInt(expression -> 1
+                        + countVectors(
+                                expression instanceof In in
+                                        ? List.of(in.operand())
+                                        : Expressions.getOperands(expression)))
+                .sum();
     }
 
     /** Returns the operators of each fragment. All but the last end with their exchange. */

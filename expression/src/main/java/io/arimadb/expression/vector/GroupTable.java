@@ -7,6 +7,7 @@ import com.google.common.math.IntMath;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -26,6 +27,9 @@ public final class GroupTable {
 
     /** The slots of a smaller table stay in a core's cache. */
     private static final int MIN_PREFETCHED_SLOT_COUNT = 1 << 15;
+
+    private static final int RUN_SAMPLE_SIZE = 64;
+    private static final int MIN_RUN_LENGTH = 8;
 
     private final int keyCount;
     private final boolean distinguishesBits;
@@ -59,7 +63,8 @@ public final class GroupTable {
             ValueVector column = keys.getColumn(index);
             boolean isText = column.isText();
             for (int row = 0; row < hashes.length; row++) {
-                long word = column.isNull(row) ? -1 : isText ? column.texts()[row].hashCode() : column.getRank(row);
+                long word =
+                        column.isNull(row) ? -1 : isText ? column.getText(row).hashCode() : column.getRank(row);
                 long mixed = (hashes[row] + word + 1) * 0xBF58_476D_1CE4_E5B9L;
                 mixed = (mixed ^ (mixed >>> 31)) * 0x94D0_49BB_1331_11EBL;
                 hashes[row] = mixed ^ (mixed >>> 29);
@@ -88,8 +93,61 @@ public final class GroupTable {
             }
             return groups;
         }
+        return matchRuns(encodeKeys(keys, /* inserts= */ true), rowCount, this::addKeys);
+    }
+
+    /** Returns the group of each row, or -1 if there is none or its key has a NULL. */
+    public int[] findGroups(VectorBatch keys) {
+        return matchRuns(encodeKeys(keys, /* inserts= */ false), keys.getRowCount(), this::findKeys);
+    }
+
+    /** Applies {@code matcher} to only the first row of each run of equal keys, if the leading rows have long runs. */
+    private static int[] matchRuns(long[][] rowWords, int rowCount, BiFunction<long[][], Integer, int[]> matcher) {
+        if (rowCount < RUN_SAMPLE_SIZE
+                || findRunStarts(rowWords, RUN_SAMPLE_SIZE).length > RUN_SAMPLE_SIZE / MIN_RUN_LENGTH) {
+            return matcher.apply(rowWords, rowCount);
+        }
+        int[] starts = findRunStarts(rowWords, rowCount);
+        long[][] runWords = new long[rowWords.length][starts.length];
+        for (int index = 0; index < rowWords.length; index++) {
+            for (int run = 0; run < starts.length; run++) {
+                runWords[index][run] = rowWords[index][starts[run]];
+            }
+        }
+        int[] runGroups = matcher.apply(runWords, starts.length);
+        int[] groups = new int[rowCount];
+        for (int run = 0; run < starts.length; run++) {
+            Arrays.fill(groups, starts[run], run + 1 < starts.length ? starts[run + 1] : rowCount, runGroups[run]);
+        }
+        return groups;
+    }
+
+    private static int[] findRunStarts(long[][] rowWords, int rowCount) {
+        int[] starts = new int[rowCount];
+        int[] ends = new int[rowWords.length];
+        int count = 0;
+        for (int start = 0; start < rowCount; ) {
+            starts[count++] = start;
+            int end = rowCount;
+            for (int index = 0; index < rowWords.length; index++) {
+                if (ends[index] == start) {
+                    ends[index] = start + 1 + countRepetitions(rowWords[index], start, rowCount);
+                }
+                end = Math.min(end, ends[index]);
+            }
+            start = end;
+        }
+        return Arrays.copyOf(starts, count);
+    }
+
+    /** Returns how many of the words after {@code start} equal that one, by a vectorized comparison with their predecessors. */
+    private static int countRepetitions(long[] column, int start, int end) {
+        int mismatch = Arrays.mismatch(column, start, end - 1, column, start + 1, end);
+        return mismatch < 0 ? end - start - 1 : mismatch;
+    }
+
+    private int[] addKeys(long[][] rowWords, int rowCount) {
         reserveGroups(rowCount);
-        long[][] rowWords = encodeKeys(keys, /* inserts= */ true);
         if (rowWords.length > words.length) {
             words = ObjectArrays.concat(words, new long[hashesByGroup.length]);
         }
@@ -112,10 +170,8 @@ public final class GroupTable {
         return groups;
     }
 
-    /** Returns the group of each row, or -1 if there is none or its key has a NULL. */
-    public int[] findGroups(VectorBatch keys) {
-        long[][] rowWords = encodeKeys(keys, /* inserts= */ false);
-        long[] hashes = hashWords(rowWords, keys.getRowCount());
+    private int[] findKeys(long[][] rowWords, int rowCount) {
+        long[] hashes = hashWords(rowWords, rowCount);
         int[] groups = matchHashes(hashes, /* inserts= */ false);
         if (hasCollision(groups, rowWords)) {
             Arrays.setAll(groups, row -> matchKey(rowWords, row, hashes[row], /* inserts= */ false));
@@ -163,18 +219,19 @@ public final class GroupTable {
     }
 
     /** Returns the column's own array only if it has no NULL. */
-    @SuppressWarnings({"ReferenceEquality", "StringEquality"}) // The equal texts of a page share a string.
     private long[] encodeColumn(ValueVector column, int rowCount, boolean inserts) {
         if (!column.isText() && (distinguishesBits || !column.type().isFloatingPoint())) {
             return column.hasNulls() ? Arrays.copyOf(column.longs(), rowCount) : column.longs();
         }
         long[] codes = new long[rowCount];
-        String[] texts = column.texts();
+        long[] values = column.longs();
         boolean isText = column.isText();
         for (int row = 0; row < rowCount; row++) {
             codes[row] = !isText
                     ? column.getRank(row)
-                    : row > 0 && texts[row] == texts[row - 1] ? codes[row - 1] : getCode(texts[row], inserts);
+                    : row > 0 && values[row] == values[row - 1]
+                            ? codes[row - 1]
+                            : getCode(column.getText(row), inserts);
         }
         return codes;
     }

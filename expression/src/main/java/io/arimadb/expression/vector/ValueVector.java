@@ -3,18 +3,20 @@ package io.arimadb.expression.vector;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.codec.PageCodec;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable column of a {@link VectorBatch}, in the representation of {@link ColumnVector}. Its arrays may be longer than
- * the batch, and the long of a NULL row is arbitrary.
+ * An immutable column of a {@link VectorBatch}. A fixed-width value is a long, as in {@link ColumnVector}, and a text is the index
+ * of its string in a dictionary: large arrays of references would burden the garbage collector. The arrays may be longer than the
+ * batch, and the value of a NULL row is arbitrary.
  *
- * @param longs empty for a type that is stored as text
- * @param texts empty for any other type; no element is null
+ * @param dictionary empty unless the type is stored as text. It may repeat a string, and its unused elements may be null
  * @param nulls may be empty if no row is NULL
  */
-public record ValueVector(ColumnType type, long[] longs, String[] texts, boolean[] nulls) {
+public record ValueVector(ColumnType type, long[] longs, String[] dictionary, boolean[] nulls) {
     public static final boolean[] NO_NULLS = {};
     static final long[] NO_LONGS = {};
     static final String[] NO_TEXTS = {};
@@ -25,12 +27,10 @@ public record ValueVector(ColumnType type, long[] longs, String[] texts, boolean
     /** The headers of a string and of its array. */
     private static final int STRING_OVERHEAD_BYTES = 48;
 
+    private static final int SMALL_DICTIONARY_SIZE = 16;
+
     public static ValueVector ofLongs(ColumnType type, long[] longs, boolean[] nulls) {
         return new ValueVector(type, longs, NO_TEXTS, nulls);
-    }
-
-    public static ValueVector ofTexts(ColumnType type, String[] texts, boolean[] nulls) {
-        return new ValueVector(type, NO_LONGS, texts, nulls);
     }
 
     /** Shares the longs of {@code column}, which must not change afterwards. */
@@ -43,11 +43,11 @@ public record ValueVector(ColumnType type, long[] longs, String[] texts, boolean
         if (!column.getType().isStoredAsText()) {
             return ofLongs(column.getType(), column.getLongs(), nulls);
         }
-        String[] texts = new String[column.size()];
-        for (int row = 0; row < texts.length; row++) {
-            texts[row] = column.getText(row);
+        VectorBuilder texts = new VectorBuilder(column.getType(), column.size());
+        for (int row = 0; row < column.size(); row++) {
+            texts.appendText(column.getText(row));
         }
-        return ofTexts(column.getType(), texts, nulls);
+        return new ValueVector(column.getType(), texts.toVector().longs, texts.toVector().dictionary, nulls);
     }
 
     @SuppressWarnings("ReferenceEquality") // An empty vector is no absent one.
@@ -67,6 +67,10 @@ public record ValueVector(ColumnType type, long[] longs, String[] texts, boolean
         return nulls.length > 0 && nulls[row];
     }
 
+    public String getText(int row) {
+        return dictionary[(int) longs[row]];
+    }
+
     public double getDouble(int row) {
         return Double.longBitsToDouble(longs[row]);
     }
@@ -79,7 +83,7 @@ public record ValueVector(ColumnType type, long[] longs, String[] texts, boolean
     /** Compares two non-null values of one type. */
     public int compareValues(int row, ValueVector other, int otherRow) {
         return isText()
-                ? compareTexts(texts[row], other.texts[otherRow])
+                ? compareTexts(getText(row), other.getText(otherRow))
                 : Long.compare(getRank(row), other.getRank(otherRow));
     }
 
@@ -102,18 +106,11 @@ public record ValueVector(ColumnType type, long[] longs, String[] texts, boolean
         for (int index = 0; index < selectedNulls.length; index++) {
             selectedNulls[index] = nulls[rows[index]];
         }
-        if (isText()) {
-            String[] selected = new String[count];
-            for (int index = 0; index < count; index++) {
-                selected[index] = texts[rows[index]];
-            }
-            return ofTexts(type, selected, selectedNulls);
-        }
         long[] selected = new long[count];
         for (int index = 0; index < count; index++) {
             selected[index] = longs[rows[index]];
         }
-        return ofLongs(type, selected, selectedNulls);
+        return new ValueVector(type, selected, dictionary, selectedNulls);
     }
 
     /** As {@link #selectRows}, where a negative row gives NULL. */
@@ -134,35 +131,44 @@ public record ValueVector(ColumnType type, long[] longs, String[] texts, boolean
 
     /** Appends the rows from {@code startRow} to before {@code endRow} to {@code column}. */
     public void appendTo(ColumnVector column, int startRow, int endRow) {
+        if (!hasNulls() && !isText()) {
+            column.appendLongs(longs, startRow, endRow - startRow);
+            return;
+        }
         if (!hasNulls()) {
-            if (isText()) {
-                column.appendTexts(texts, startRow, endRow - startRow);
-            } else {
-                column.appendLongs(longs, startRow, endRow - startRow);
-            }
+            String[] texts = new String[endRow - startRow];
+            Arrays.setAll(texts, index -> getText(startRow + index));
+            column.appendTexts(texts, 0, texts.length);
             return;
         }
         for (int row = startRow; row < endRow; row++) {
             if (isNull(row)) {
                 column.appendNull();
             } else if (isText()) {
-                column.appendText(texts[row]);
+                column.appendText(getText(row));
             } else {
                 column.appendLong(longs[row]);
             }
         }
     }
 
-    /** Returns the heap of the first {@code rowCount} rows. A text that equals its predecessor is assumed to share its string. */
+    /**
+     * Returns about the larger of the heap and the encoded size of the first {@code rowCount} rows. Each page has a copy of the
+     * strings that it uses.
+     */
     public long estimateBytes(int rowCount) {
-        if (!isText()) {
-            return isAbsent() ? 0 : (long) Long.BYTES * rowCount;
-        }
-        long byteCount = 0;
-        for (int row = 0; row < rowCount; row++) {
-            byteCount += row > 0 && texts[row].equals(texts[row - 1])
-                    ? Integer.BYTES + texts[row].length()
-                    : estimateValueBytes(texts[row]);
+        long byteCount = isAbsent() ? 0 : (long) Long.BYTES * rowCount;
+        int pageCount = Math.ceilDiv(rowCount, PageCodec.PAGE_ROW_COUNT);
+        if (isText() && dictionary.length <= SMALL_DICTIONARY_SIZE && rowCount >= PageCodec.PAGE_ROW_COUNT) {
+            for (String text : dictionary) {
+                byteCount += text == null ? 0 : pageCount * estimateValueBytes(text);
+            }
+        } else if (isText()) {
+            for (int row = 0; row < rowCount; row++) {
+                byteCount += row > 0 && longs[row] == longs[row - 1]
+                        ? getText(row).length()
+                        : estimateValueBytes(getText(row));
+            }
         }
         return byteCount;
     }

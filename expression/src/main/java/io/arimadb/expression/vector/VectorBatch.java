@@ -3,9 +3,9 @@ package io.arimadb.expression.vector;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.RowBatch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rows in columnar form, whose columns can be computed at their first use. Thread-safe only if it was created from a list. */
@@ -60,9 +60,14 @@ public final class VectorBatch {
 
     /** Returns up to {@link #TARGET_ROW_COUNT} rows from {@code startRow}. */
     public VectorBatch sliceRows(int startRow) {
-        int[] rows = new int[Math.min(TARGET_ROW_COUNT, rowCount - startRow)];
-        Arrays.setAll(rows, index -> startRow + index);
-        return selectRows(rows, rows.length);
+        return sliceRows(startRow, Math.min(rowCount, startRow + TARGET_ROW_COUNT));
+    }
+
+    /** Returns the rows from {@code startRow} to before {@code endRow}. */
+    public VectorBatch sliceRows(int startRow, int endRow) {
+        return endRow - startRow == rowCount
+                ? this
+                : selectRows(IntStream.range(startRow, endRow).toArray(), endRow - startRow);
     }
 
     /** Returns the columns of this batch and then those of {@code other}, which has as many rows. */
@@ -81,13 +86,13 @@ public final class VectorBatch {
         return byteCount;
     }
 
-    /** Copies the rows. No column may be absent. */
-    public RowBatch toRowBatch() {
+    /** Copies the rows from {@code startRow} to before {@code endRow}. No column may be absent. */
+    public RowBatch copyRows(int startRow, int endRow) {
         List<ColumnVector> copies = new ArrayList<>();
         for (int index = 0; index < columns.length; index++) {
             copies.add(new ColumnVector(getColumn(index).type()));
-            getColumn(index).appendTo(copies.getLast(), 0, rowCount);
+            getColumn(index).appendTo(copies.getLast(), startRow, endRow);
         }
-        return new RowBatch(copies, rowCount);
+        return new RowBatch(copies, endRow - startRow);
     }
 }

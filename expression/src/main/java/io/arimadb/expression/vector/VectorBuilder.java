@@ -2,29 +2,31 @@ package io.arimadb.expression.vector;
 
 import io.arimadb.storage.ColumnType;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Appends values of one type. Not thread-safe. */
 public final class VectorBuilder {
+    /** Equal strings share an element while the dictionary is smaller. Beyond that, a lookup would rarely succeed. */
+    private static final int MAX_DEDUPLICATED_COUNT = 256;
+
     private final ColumnType type;
-    private long[] longs = ValueVector.NO_LONGS;
-    private String[] texts = ValueVector.NO_TEXTS;
+    private final Map<String, Integer> codesByText = new HashMap<>();
+    private long[] longs;
+    private String[] dictionary = ValueVector.NO_TEXTS;
     private boolean[] nulls = ValueVector.NO_NULLS;
-    private int capacity;
+    private int dictionarySize;
     private int size;
 
     public VectorBuilder(ColumnType type, int initialCapacity) {
         this.type = type;
-        reserveRows(initialCapacity);
+        longs = new long[initialCapacity];
     }
 
     public void appendNull() {
-        reserveRows(1);
+        appendLong(type.isStoredAsText() ? getCode("") : 0);
         allocateNulls();
-        nulls[size] = true;
-        if (type.isStoredAsText()) {
-            texts[size] = "";
-        }
-        size++;
+        nulls[size - 1] = true;
     }
 
     public void appendLong(long value) {
@@ -37,15 +39,14 @@ public final class VectorBuilder {
     }
 
     public void appendText(String value) {
-        reserveRows(1);
-        texts[size++] = value;
+        appendLong(size > 0 && value.equals(dictionary[(int) longs[size - 1]]) ? longs[size - 1] : getCode(value));
     }
 
     public void appendValue(ValueVector source, int row) {
         if (source.isNull(row)) {
             appendNull();
         } else if (type.isStoredAsText()) {
-            appendText(source.texts()[row]);
+            appendText(source.getText(row));
         } else {
             appendLong(source.longs()[row]);
         }
@@ -54,38 +55,58 @@ public final class VectorBuilder {
     /** Appends the first {@code rowCount} rows of {@code source}. */
     public void appendRows(ValueVector source, int rowCount) {
         reserveRows(rowCount);
-        if (type.isStoredAsText()) {
-            System.arraycopy(source.texts(), 0, texts, size, rowCount);
-        } else {
-            System.arraycopy(source.longs(), 0, longs, size, rowCount);
-        }
         if (source.hasNulls()) {
             allocateNulls();
             System.arraycopy(source.nulls(), 0, nulls, size, rowCount);
         }
-        size += rowCount;
+        if (!type.isStoredAsText()) {
+            System.arraycopy(source.longs(), 0, longs, size, rowCount);
+            size += rowCount;
+        } else if (source.dictionary().length > rowCount) {
+            for (int row = 0; row < rowCount; row++) {
+                appendText(source.getText(row));
+            }
+        } else {
+            int[] codes = new int[source.dictionary().length];
+            Arrays.fill(codes, -1);
+            for (int row = 0; row < rowCount; row++) {
+                int sourceCode = (int) source.longs()[row];
+                if (codes[sourceCode] < 0) {
+                    codes[sourceCode] = getCode(source.getText(row));
+                }
+                longs[size++] = codes[sourceCode];
+            }
+        }
     }
 
     /** Returns the rows so far without copying them. Later appends do not change those. */
     public ValueVector toVector() {
-        return new ValueVector(type, longs, texts, nulls);
+        return new ValueVector(type, longs, dictionary, nulls);
+    }
+
+    private int getCode(String text) {
+        Integer code = dictionarySize < MAX_DEDUPLICATED_COUNT ? codesByText.putIfAbsent(text, dictionarySize) : null;
+        if (code != null) {
+            return code;
+        }
+        if (dictionarySize == dictionary.length) {
+            dictionary = Arrays.copyOf(dictionary, Math.max(1, 2 * dictionarySize));
+        }
+        dictionary[dictionarySize] = text;
+        return dictionarySize++;
     }
 
     private void allocateNulls() {
         if (nulls.length == 0) {
-            nulls = new boolean[capacity];
+            nulls = new boolean[longs.length];
         }
     }
 
-    private void reserveRows(int count) {
-        if (size + count > capacity) {
-            capacity = Math.max(size + count, 2 * capacity);
-            if (type.isStoredAsText()) {
-                texts = Arrays.copyOf(texts, capacity);
-            } else {
-                longs = Arrays.copyOf(longs, capacity);
-            }
-            nulls = nulls.length == 0 ? nulls : Arrays.copyOf(nulls, capacity);
+    /** Makes room for {@code count} more rows. */
+    void reserveRows(int count) {
+        if (size + count > longs.length) {
+            longs = Arrays.copyOf(longs, Math.max(size + count, 2 * longs.length));
+            nulls = nulls.length == 0 ? nulls : Arrays.copyOf(nulls, longs.length);
         }
     }
 }

@@ -27,8 +27,12 @@ class GroupTableTest {
             int[] expected = new int[1 + random.nextInt(9000)];
             for (int row = 0; row < expected.length; row++) {
                 // The first NULL arrives when the table already has groups.
-                Long number = batchIndex % 3 == 2 && random.nextInt(9) == 0 ? null : (Long) random.nextLong(9000);
-                String text = batchIndex > 6 && random.nextInt(9) == 0 ? null : "x".repeat(random.nextInt(4));
+                Long number = batchIndex % 3 == 2 && random.nextInt(9) == 0
+                        ? null
+                        : (Long) (batchIndex % 2 == 0 ? random.nextLong(9000) : row / 40);
+                String text = batchIndex > 6 && random.nextInt(9) == 0
+                        ? null
+                        : "x".repeat(batchIndex % 2 == 0 ? random.nextInt(4) : row / 70 % 4);
                 Values.appendValue(numbers, ColumnType.BIGINT, number);
                 Values.appendValue(texts, ColumnType.TEXT, text);
                 expected[row] = expectedGroups.computeIfAbsent(Arrays.asList(number, text), _ -> expectedGroups.size());

@@ -11,6 +11,7 @@ import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.rpc.scheduler.Attempt;
 import io.arimadb.rpc.scheduler.QuorumJob;
 import io.arimadb.rpc.scheduler.RetryPolicy;
 import io.arimadb.rpc.scheduler.Scheduler;
@@ -52,15 +53,22 @@ public final class BlockWriter {
      * @throws ArimadbException if the spares run out; its code is {@code DISK_FULL} if any worker reported that
      */
     public WrittenBlock write(EncodedBlock block, BlockTarget target) {
+        return write(block, target, Attempt.NO_WORKER, () -> {});
+    }
+
+    /** As {@link #write(EncodedBlock, BlockTarget)}, but a replica on {@code localWorkerId} is written by {@code localWrite}. */
+    public WrittenBlock write(EncodedBlock block, BlockTarget target, int localWorkerId, Runnable localWrite) {
         BlockData data = BlockData.newBuilder()
                 .setData(UnsafeByteOperations.unsafeWrap(block.bytes()))
                 .setKeepsDiskReserve(target.getKeepsDiskReserve())
                 .build();
-        List<Integer> replicaIds = writeReplicas(
-                target,
-                List.of(),
-                (workerId, stub) ->
-                        workers.getBlockSender(workerId).writeBlock(stub.getChannel(), data, WRITE_TIMEOUT));
+        List<Integer> replicaIds = writeReplicas(target, List.of(), (workerId, stub) -> {
+            if (workerId == localWorkerId) {
+                localWrite.run();
+            } else {
+                workers.getBlockSender(workerId).writeBlock(stub.getChannel(), data, WRITE_TIMEOUT);
+            }
+        });
         return BlockMessages.toWrittenBlock(block, replicaIds);
     }
 

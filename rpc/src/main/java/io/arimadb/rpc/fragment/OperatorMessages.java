@@ -3,6 +3,7 @@ package io.arimadb.rpc.fragment;
 import com.google.common.collect.Lists;
 import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.plan.AggregateCall;
+import io.arimadb.expression.plan.JoinKind;
 import io.arimadb.expression.plan.Operator;
 import io.arimadb.expression.plan.Operator.Aggregation;
 import io.arimadb.expression.plan.Operator.Exchange;
@@ -40,7 +41,7 @@ public final class OperatorMessages {
                                 .addAllExpressions(Lists.transform(join.keys(), ExpressionMessages::toMessage))
                                 .setFirstColumnIndex(join.firstColumnIndex())
                                 .setColumnCount(join.columnCount())
-                                .setIsOuter(join.isOuter());
+                                .setJoinKind(join.kind().name());
                     case Aggregation aggregation ->
                         message.setKind(Kind.AGGREGATION)
                                 .addAllKeyIndexes(aggregation.keyIndexes())
@@ -78,11 +79,11 @@ public final class OperatorMessages {
             case PROJECTION -> new Projection(expressions);
             case JOIN ->
                 new Join(
+                        JoinKind.valueOf(message.getJoinKind()),
                         message.getBroadcastIndex(),
                         expressions,
                         message.getFirstColumnIndex(),
-                        message.getColumnCount(),
-                        message.getIsOuter());
+                        message.getColumnCount());
             case AGGREGATION ->
                 new Aggregation(
                         keyIndexes,

@@ -12,11 +12,13 @@ import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.FragmentServiceGrpc;
 import io.arimadb.rpc.proto.ReadSpoolRequest;
 import io.arimadb.rpc.proto.SpoolPartitions;
+import io.arimadb.rpc.scheduler.Scheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,8 @@ public final class SpoolReader {
 
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
-    private final WorkerDirectory workers;
+    private final Scheduler scheduler;
+    private final BiFunction<Integer, ReadSpoolRequest, ByteBuffer> transport;
     private final BatchCodec codec = new BatchCodec();
     private SpoolPartitions partitions;
     private ByteBuffer buffer = ByteBuffer.allocate(0);
@@ -41,9 +44,22 @@ public final class SpoolReader {
 
     private record Range(int outputIndex, long offset, int byteCount) {}
 
-    public SpoolReader(WorkerDirectory workers, SpoolPartitions partitions) {
-        this.workers = workers;
+    /** @param transport returns the data for a request to a worker, as {@link #readRemoteSpool} does */
+    public SpoolReader(
+            Scheduler scheduler,
+            BiFunction<Integer, ReadSpoolRequest, ByteBuffer> transport,
+            SpoolPartitions partitions) {
+        this.scheduler = scheduler;
+        this.transport = transport;
         this.partitions = partitions;
+    }
+
+    public static ByteBuffer readRemoteSpool(WorkerDirectory workers, int workerId, ReadSpoolRequest request) {
+        return FragmentServiceGrpc.newBlockingStub(workers.getChannel(workerId))
+                .withDeadlineAfter(READ_TIMEOUT)
+                .readSpool(request)
+                .getData()
+                .asReadOnlyByteBuffer();
     }
 
     /** Continues at the same position in {@code relocated}, which lists other copies of the same outputs. */
@@ -85,10 +101,9 @@ public final class SpoolReader {
         Map<Integer, List<Range>> rangesByWorker = ranges.stream()
                 .filter(range -> range.byteCount() > 0)
                 .collect(Collectors.groupingBy(range -> partitions.getWorkerIds(range.outputIndex())));
-        Map<Integer, ByteBuffer> dataByWorker = ImmutableMap.copyOf(workers.getScheduler()
-                .mapConcurrently(
-                        rangesByWorker.entrySet(),
-                        entry -> Map.entry(entry.getKey(), readRanges(entry.getKey(), entry.getValue()))));
+        Map<Integer, ByteBuffer> dataByWorker = ImmutableMap.copyOf(scheduler.mapConcurrently(
+                rangesByWorker.entrySet(),
+                entry -> Map.entry(entry.getKey(), readRanges(entry.getKey(), entry.getValue()))));
         ByteBuffer extended = ByteBuffer.allocate(buffer.remaining()
                         + ranges.stream().mapToInt(Range::byteCount).sum())
                 .put(buffer);
@@ -115,11 +130,7 @@ public final class SpoolReader {
                 .addOffsets(range.offset())
                 .addByteCounts(range.byteCount()));
         try {
-            return RpcCalls.call(() -> FragmentServiceGrpc.newBlockingStub(workers.getChannel(workerId))
-                            .withDeadlineAfter(READ_TIMEOUT)
-                            .readSpool(request.build()))
-                    .getData()
-                    .asReadOnlyByteBuffer();
+            return RpcCalls.call(() -> transport.apply(workerId, request.build()));
         } catch (ArimadbException e) {
             throw e.isRetryable() ? new UnreadableSpoolException(workerId, e) : e;
         }

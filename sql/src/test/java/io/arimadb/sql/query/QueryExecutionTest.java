@@ -242,7 +242,8 @@ class QueryExecutionTest extends SqlTestBase {
     void refusesQueriesPastTheLimits() throws SQLException {
         assertSqlError(
                 "53200",
-                () -> execute("SELECT length(string_agg(repeat('x', 50000) || g, '')) FROM generate_series(1, 10000000) g"));
+                () -> execute(
+                        "SELECT length(string_agg(repeat('x', 50000) || g, '')) FROM generate_series(1, 10000000) g"));
         assertSqlError("54000", () -> execute("SELECT repeat('ab', 2000000000)"));
         assertSqlError("54000", () -> execute("SELECT generate_series(1, 2000000000)"));
         assertSqlError("54000", () -> execute("SELECT " + "(".repeat(10_000) + "1" + ")".repeat(10_000)));

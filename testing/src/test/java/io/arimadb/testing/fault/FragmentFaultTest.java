@@ -85,6 +85,8 @@ class FragmentFaultTest {
                 var statement = connection.createStatement()) {
             connection.setAutoCommit(false);
             statement.setFetchSize(10_000);
+            // A worker that has missed the release of an earlier test's spool keeps that for minutes.
+            double earlierBytes = getMetric(cluster.getWorkers().getFirst(), "arimadb_spool_bytes");
             BitSet keys = new BitSet();
             long rowCount = 0;
             try (ResultSet result =
@@ -105,7 +107,7 @@ class FragmentFaultTest {
             connection.commit();
             await().atMost(TIMEOUT)
                     .until(() -> cluster.getWorkers().stream()
-                            .allMatch(worker -> getMetric(worker, "arimadb_spool_bytes") == 0));
+                            .allMatch(worker -> getMetric(worker, "arimadb_spool_bytes") <= earlierBytes));
         }
     }
 

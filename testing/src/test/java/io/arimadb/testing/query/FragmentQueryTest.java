@@ -1,5 +1,6 @@
 package io.arimadb.testing.query;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -90,6 +92,42 @@ class FragmentQueryTest {
                 servers.compareQuery("SELECT %s FROM fragment_readings".formatted(aggregate));
         assertThat(List.of(comparison.actual().sqlState(), comparison.expected().sqlState()))
                 .containsOnly(sqlState);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "meter + 1 = (SELECT meter FROM fragment_meters)",
+                "quality = 'missing' AND meter + 1 = (SELECT meter FROM fragment_meters)",
+                "quality = 'missing' AND meter + 1 IN (SELECT 1 / station FROM fragment_meters) OR meter < 0",
+                "meter = ANY ('{1,2}') AND NOT kwh = ANY (NULL::float8[])"
+            })
+    void evaluatesASubqueryOnlyWherePostgresDoes(String condition) {
+        ServerPair.Comparison comparison =
+                servers.compareQuery("SELECT count(*) FROM fragment_readings WHERE " + condition);
+        assertThat(comparison.isIdentical()).as(comparison.toString()).isTrue();
+    }
+
+    /** The first is too deep for a message, the second has too many vectors, and the third's batches are split. */
+    @Test
+    void boundsTheMemoryOfLargeExpressions() {
+        assertSameRows("SELECT max(%s) FROM fragment_readings".formatted("meter" + " + 1".repeat(70)));
+        assertSameRows(IntStream.range(0, 600)
+                .mapToObj(index -> "WHEN %d THEN %d".formatted(index, 7 * index))
+                .collect(joining(" ", "SELECT sum(CASE meter ", " END) FROM fragment_readings")));
+        assertSameRows("""
+                SELECT count(*), sum(length(padding))
+                FROM (SELECT DISTINCT ON (ts, meter) padding FROM fragment_readings
+                    JOIN (SELECT 3 AS meter, repeat('x', 100000) AS padding) AS wide USING (meter)) AS s""");
+    }
+
+    /** The other side has 36 MB of text. */
+    @Test
+    void joinsOnTheCoordinatorIfTheBroadcastIsTooLarge() throws SQLException {
+        servers.executeOnBoth("""
+                CREATE TABLE fragment_result AS SELECT ts, length(padding) FROM fragment_readings
+                JOIN (SELECT i AS meter, repeat('x', 90000 + i) AS padding FROM generate_series(59, 260) AS i) AS wide USING (meter)""");
+        assertSameRows("SELECT count(*), sum(length) FROM fragment_result");
     }
 
     @Test

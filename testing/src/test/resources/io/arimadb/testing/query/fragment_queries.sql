@@ -35,3 +35,8 @@ SELECT meter, ts, rank() OVER w, dense_rank() OVER w, sum(kwh) OVER w, count(*) 
 SELECT meter, ts, avg(kwh) OVER (w ROWS 47 PRECEDING), count(kwh) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND 2 PRECEDING), max(quality) OVER (w ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING), last_value(kwh) OVER (w ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM fragment_readings WHERE meter IN (1, 2) WINDOW w AS (PARTITION BY meter ORDER BY ts) ORDER BY 1, 2;
 WITH numbered AS (SELECT *, row_number() OVER (PARTITION BY meter, ts ORDER BY quality) AS copy FROM fragment_readings), kept AS (SELECT * FROM numbered WHERE copy = 1) SELECT meter, sum(kwh) FROM kept GROUP BY 1 ORDER BY 1;
 SELECT meter, sum(kwh), rank() OVER (PARTITION BY meter % 2 ORDER BY sum(kwh)) FROM fragment_readings GROUP BY meter ORDER BY 1;
+SELECT meter, count(*) FROM fragment_readings WHERE meter IN (SELECT meter FROM fragment_meters WHERE station = 1) GROUP BY 1 ORDER BY 1;
+SELECT count(*), count(quality) FROM fragment_readings WHERE quality NOT IN (SELECT 'A' FROM fragment_meters) OR kwh IN (SELECT station FROM fragment_meters);
+SELECT count(*) FROM fragment_readings WHERE (quality IN (SELECT feeder FROM fragment_meters)) IS NULL AND quality NOT IN (SELECT feeder FROM fragment_meters WHERE meter < 0);
+SELECT meter, count(*) FROM fragment_readings WHERE kwh * 2 > (SELECT avg(kwh) FROM fragment_readings WHERE quality = 'A') OR meter = (SELECT meter FROM fragment_meters WHERE meter < 0) GROUP BY 1 ORDER BY 1;
+SELECT quality, sum(kwh) FROM fragment_readings WHERE meter = ANY (ARRAY[3, 3, 4, NULL]) AND quality = ANY ('{A,F}'::text[]) GROUP BY 1 ORDER BY 1;

@@ -7,6 +7,7 @@ import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.common.Priority;
 import io.arimadb.expression.vector.BatchCodec;
 import io.arimadb.expression.vector.VectorBatch;
 import io.arimadb.rpc.RpcCalls;
@@ -14,8 +15,10 @@ import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.fragment.OperatorMessages;
+import io.arimadb.rpc.fragment.SpoolReader;
 import io.arimadb.rpc.fragment.UnreadableSpoolException;
 import io.arimadb.rpc.proto.Acknowledgement;
+import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.BroadcastMessage;
 import io.arimadb.rpc.proto.FragmentServiceGrpc;
 import io.arimadb.rpc.proto.FragmentTask;
@@ -24,6 +27,8 @@ import io.arimadb.rpc.proto.OperatorMessage;
 import io.arimadb.rpc.proto.ReadSpoolRequest;
 import io.arimadb.rpc.proto.ReleaseFragmentDataRequest;
 import io.arimadb.rpc.proto.SpoolData;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.block.EncodedBlock;
 import io.arimadb.worker.block.BlockService;
 import io.arimadb.worker.block.BlockStore;
 import io.arimadb.worker.fragment.operator.BatchSource;
@@ -42,8 +47,10 @@ import java.util.stream.IntStream;
 
 /** The gRPC handlers of fragments.proto. */
 public final class FragmentService extends FragmentServiceGrpc.FragmentServiceImplBase implements AutoCloseable {
-    /** All statements share one queue and one user, so together they get the processor time and the memory of one search. */
+    /** All statements of a priority share one queue and one user, so together they get the processor time and the memory of one search. */
     private static final String WORK_KEY = "(fragments)";
+
+    private static final String BATCH_WORK_KEY = Priority.BATCH.toQueueKey(WORK_KEY);
 
     /** A task returns its compute thread this often. */
     private static final long STEP_NANOS = Duration.ofMillis(10).toNanos();
@@ -119,12 +126,11 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
                 .mapToLong(Integer::longValue)
                 .sum();
         try (var _ = budget.chargeBytes("(transfers)", "sending a spool", byteCount)) {
-            RpcCalls.respond(observer, () -> {
-                SpoolData.Builder response = SpoolData.newBuilder();
-                BlockService.runOnDiskThread(() -> response.setData(UnsafeByteOperations.unsafeWrap(
-                        spools.getSpool(request.getSpoolId()).readRanges(request))));
-                return response.build();
-            });
+            RpcCalls.respond(
+                    observer,
+                    () -> SpoolData.newBuilder()
+                            .setData(UnsafeByteOperations.unsafeWrap(readLocalSpool(request)))
+                            .build());
         }
     }
 
@@ -132,7 +138,7 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
     public void releaseFragmentData(ReleaseFragmentDataRequest request, StreamObserver<Acknowledgement> observer) {
         RpcCalls.respond(observer, () -> {
             broadcasts.removeValues(request.getIdsList()::contains);
-            BlockService.runOnDiskThread(() -> request.getIdsList().forEach(spools::removeSpool));
+            BlockService.runOnDiskThread(() -> request.getIdsList().forEach(spools::releaseSpool));
             return Acknowledgement.getDefaultInstance();
         });
     }
@@ -149,10 +155,11 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
                         blocks.open(
                                 BlockMessages.getBlockId(task.getBlockInput().getBlock())),
                         task.getBlockInput())
-                : new SpoolInput(workers, task.getExchangeInput());
+                : new SpoolInput(openReader(task), task.getExchangeInput());
         TaskOutput output = task.hasSpoolOutput()
                 ? new PartitionedOutput(spools, task.getSpoolOutput())
-                : new TableOutput(new BlockWriter(workers), task.getBlockOutput());
+                : new TableOutput(
+                        (block, target) -> writeBlock(block, target, task.getWorkerId()), task.getBlockOutput());
         OperatorFactory factory = new OperatorFactory(
                 ZoneId.of(task.getTimeZone()),
                 Lists.transform(task.getBroadcastIdsList(), this::getBroadcast),
@@ -164,20 +171,47 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
         long byteCount = input.estimateBytes() + factory.estimateBytes() + output.estimateBytes();
         // On a small heap, a task of more than this runs alone.
         long reservedBytes = Math.min(byteCount, budget.getMaxShareBytes() / 8 * 5);
-        try (var _ = budget.reserveBytes(WORK_KEY, "a part of a statement", reservedBytes, MEMORY_TIMEOUT)) {
-            runSteps(input, rows, output);
+        Object workKey = task.getIsBatch() ? BATCH_WORK_KEY : WORK_KEY;
+        try (var _ = budget.reserveBytes(workKey, "a part of a statement", reservedBytes, MEMORY_TIMEOUT)) {
+            runSteps(workKey, input, new BatchSplitter(rows), output);
             Metrics.counter("arimadb.fragment.tasks").increment();
             return output.createResult();
         }
     }
 
+    private SpoolReader openReader(FragmentTask task) {
+        return new SpoolReader(
+                workers.getScheduler(),
+                (workerId, request) -> workerId == task.getWorkerId()
+                        ? readLocalSpool(request)
+                        : SpoolReader.readRemoteSpool(workers, workerId, request),
+                task.getExchangeInput().getPartitions());
+    }
+
+    private ByteBuffer readLocalSpool(ReadSpoolRequest request) {
+        ByteBuffer data = ByteBuffer.allocate(
+                request.getByteCountsList().stream().mapToInt(Integer::intValue).sum());
+        BlockService.runOnDiskThread(() -> spools.getSpool(request.getSpoolId()).readRanges(request, data));
+        return data.flip();
+    }
+
+    private WrittenBlock writeBlock(EncodedBlock block, BlockTarget target, int workerId) {
+        return new BlockWriter(workers)
+                .write(
+                        block,
+                        target,
+                        workerId,
+                        () -> BlockService.runOnDiskThread(
+                                () -> blocks.write(block.bytes(), target.getKeepsDiskReserve())));
+    }
+
     /** Alternates between computing on a compute thread, and I/O on the calling one. */
-    private void runSteps(TaskInput input, BatchSource rows, TaskOutput output) {
+    private void runSteps(Object workKey, TaskInput input, BatchSource rows, TaskOutput output) {
         AtomicBoolean isFinished = new AtomicBoolean();
         while (!isFinished.get()) {
             input.fetchBatches();
             var _ = executor.call(
-                    WORK_KEY,
+                    workKey,
                     Executors.callable(
                             () -> FairExecutor.runCancelably(() -> isFinished.set(runStep(input, rows, output)))));
             if (output.needsWrite() && !output.writeEncodedRows()) {

@@ -25,7 +25,7 @@ final class PartitionedOutput implements TaskOutput {
     private final SpoolStore spools;
     private final SpoolOutput message;
     private final int bufferBytes;
-    private final BatchBuilder rows = new BatchBuilder();
+    private final BatchBuilder rows;
     private final BatchCodec codec = new BatchCodec();
     private final List<Map.Entry<Integer, byte[]>> frames = new ArrayList<>();
     private final List<Spool.Extent> extents = new ArrayList<>();
@@ -37,6 +37,7 @@ final class PartitionedOutput implements TaskOutput {
         this.spools = spools;
         this.message = message;
         bufferBytes = (int) Math.min(BUFFER_BYTES, 4L * FRAME_HEAP_BYTES * message.getPartitionCount());
+        rows = new BatchBuilder(bufferBytes);
         partitionBytes = new long[message.getPartitionCount()];
         partitionHeapBytes = new long[message.getPartitionCount()];
     }

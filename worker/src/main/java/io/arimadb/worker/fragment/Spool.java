@@ -111,10 +111,9 @@ final class Spool implements AutoCloseable {
         return id;
     }
 
-    byte[] readRanges(ReadSpoolRequest request) {
+    /** Appends the requested bytes to {@code data}. */
+    void readRanges(ReadSpoolRequest request, ByteBuffer data) {
         lastUseNanos = System.nanoTime();
-        ByteBuffer data = ByteBuffer.allocate(
-                request.getByteCountsList().stream().mapToInt(Integer::intValue).sum());
         for (int rangeIndex = 0; rangeIndex < request.getOutputIdsCount(); rangeIndex++) {
             Output output = outputsById.get(request.getOutputIds(rangeIndex));
             if (output == null) {
@@ -135,7 +134,6 @@ final class Spool implements AutoCloseable {
                 offset += count;
             }
         }
-        return data.array();
     }
 
     @Override

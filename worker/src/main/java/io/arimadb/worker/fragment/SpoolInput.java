@@ -2,7 +2,6 @@ package io.arimadb.worker.fragment;
 
 import io.arimadb.expression.vector.GroupTable;
 import io.arimadb.expression.vector.VectorBatch;
-import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.fragment.SpoolReader;
 import io.arimadb.rpc.proto.ExchangeInput;
 import java.util.stream.IntStream;
@@ -13,9 +12,9 @@ final class SpoolInput implements TaskInput {
     private final ExchangeInput message;
     private final SpoolReader reader;
 
-    SpoolInput(WorkerDirectory workers, ExchangeInput message) {
+    SpoolInput(SpoolReader reader, ExchangeInput message) {
         this.message = message;
-        reader = new SpoolReader(workers, message.getPartitions());
+        this.reader = reader;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.arimadb.worker.fragment;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.ErrorCode;
@@ -20,10 +22,17 @@ final class SpoolStore implements AutoCloseable {
 
     private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(30);
 
+    private static final int MAX_RELEASED_ID_COUNT = 1000;
+
     private final List<Path> directories;
     private final LongSupplier freeDiskBytes;
     private final MemoryBudget budget;
     private final Map<String, Spool> spoolsById = new ConcurrentHashMap<>();
+
+    /** A canceled task can outlive the release of its spool, and must not create it again. */
+    private final Cache<String, Boolean> releasedIds =
+            CacheBuilder.newBuilder().maximumSize(MAX_RELEASED_ID_COUNT).build();
+
     private final BackgroundLoop expiry;
 
     /** @param freeDiskBytes returns the disk budget that blocks do not use */
@@ -36,7 +45,10 @@ final class SpoolStore implements AutoCloseable {
     }
 
     /** Returns the spool {@code id}, and creates it if it is missing. */
-    Spool openSpool(String id) {
+    synchronized Spool openSpool(String id) {
+        if (releasedIds.getIfPresent(id) != null) {
+            throw new ArimadbException(ErrorCode.QUERY_CANCELED, "the statement of spool %s has ended".formatted(id));
+        }
         return spoolsById.computeIfAbsent(
                 id,
                 _ -> new Spool(
@@ -63,7 +75,12 @@ final class SpoolStore implements AutoCloseable {
         }
     }
 
-    void removeSpool(String id) {
+    synchronized void releaseSpool(String id) {
+        releasedIds.put(id, true);
+        removeSpool(id);
+    }
+
+    private void removeSpool(String id) {
         Optional.ofNullable(spoolsById.remove(id)).ifPresent(Spool::close);
     }
 

@@ -8,7 +8,7 @@ interface TaskOutput {
     /** Returns the heap that its buffers need. */
     long estimateBytes();
 
-    /** Takes a batch that has rows. */
+    /** Takes a batch of a {@link BatchSplitter} that has rows. */
     void acceptBatch(VectorBatch batch);
 
     /** Encodes the rows that are still buffered. */

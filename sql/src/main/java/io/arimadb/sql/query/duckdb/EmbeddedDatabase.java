@@ -67,7 +67,10 @@ public final class EmbeddedDatabase implements Database, AutoCloseable {
 
     /** @param spillDirectory is created when sorts, joins or groups first exceed the memory limit. If it is empty, they then fail */
     public EmbeddedDatabase(
-            List<ScalarFunction> functions, String setupScript, Function<String, ScanSource> sourcesByName, String spillDirectory) {
+            List<ScalarFunction> functions,
+            String setupScript,
+            Function<String, ScanSource> sourcesByName,
+            String spillDirectory) {
         this.functions = ImmutableList.<ScalarFunction>builder()
                 .add(ScalarCalls.PACK_INTERVAL)
                 .addAll(functions)

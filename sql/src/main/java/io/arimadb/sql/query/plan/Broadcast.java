@@ -3,12 +3,15 @@ package io.arimadb.sql.query.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.bound.BoundExpression.Opaque;
 import io.arimadb.expression.bound.Expressions;
 import io.arimadb.expression.evaluator.Values;
 import io.arimadb.expression.evaluator.VectorEvaluator;
+import io.arimadb.expression.plan.JoinKind;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.expression.vector.BatchCodec;
 import io.arimadb.expression.vector.ValueVector;
@@ -34,8 +37,8 @@ import java.util.UUID;
  * @param keys expressions of its columns, whose indexes start at {@code firstColumnIndex}
  */
 record Broadcast(
+        JoinKind kind,
         Node query,
-        String alias,
         List<String> names,
         List<SqlType> types,
         int firstColumnIndex,
@@ -43,10 +46,30 @@ record Broadcast(
     /** Every worker holds about three times this much for each running join. */
     static final long MAX_BYTES = 32 << 20;
 
+    /** Returns the value of a broadcast's column, which workers cannot evaluate unless its {@code type} can be sent. */
+    static BoundExpression readColumn(int index, SqlType type) {
+        boolean isSendable = type.isDecimal() || (Values.findVectorType(type).isPresent() && !type.isArray());
+        return isSendable ? WorkerRelation.readColumn(index, type) : new Opaque("NULL", type);
+    }
+
     /** A broadcast whose query can run. */
     record Compiled(Broadcast broadcast, CompiledSelect select) {
-        /** Returns empty if the columns in {@code usedColumns} and the keys exceed {@link #MAX_BYTES}. */
+        /**
+         * Returns empty if the columns in {@code usedColumns} and the keys exceed {@link #MAX_BYTES}, or after a data error. Only the
+         * plan without fragments can tell whether a condition guards the row that has caused that.
+         */
         Optional<BroadcastMessage> createMessage(BitSet usedColumns, Execution execution) {
+            try {
+                return encodeRows(usedColumns, execution);
+            } catch (ArimadbException e) {
+                if (e.getCode().getSqlState().matches("2[12]...")) {
+                    return Optional.empty();
+                }
+                throw e;
+            }
+        }
+
+        private Optional<BroadcastMessage> encodeRows(BitSet usedColumns, Execution execution) {
             List<BoundExpression> keys =
                     broadcast.keys().stream().map(execution::bindParameters).toList();
             BitSet readColumns = (BitSet) usedColumns.clone();
@@ -88,7 +111,7 @@ record Broadcast(
                         byteCount += ValueVector.estimateValueBytes(value instanceof String text ? text : null);
                     }
                     byteCount += (long) Long.BYTES * broadcast.keys().size();
-                    if (byteCount > MAX_BYTES) {
+                    if (byteCount > MAX_BYTES || (broadcast.kind() == JoinKind.SCALAR && rowCount > 0)) {
                         reservation.close();
                         return Optional.empty();
                     }

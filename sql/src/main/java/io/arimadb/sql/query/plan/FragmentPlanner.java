@@ -1,7 +1,5 @@
 package io.arimadb.sql.query.plan;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
@@ -49,6 +47,7 @@ final class FragmentPlanner {
         CompiledSelect select = plainVariants
                 .filter(_ -> !planner.sources.isEmpty())
                 .flatMap(variants -> Compiler.tryCompile(() -> planner.compileRemainder(query, plain, variants)))
+                .filter(rewritten -> rewritten.columns().equals(plain.columns()))
                 .orElse(plain);
         return new CompiledSelect(
                 select.query(), select.columns(), select.executor(), Optional.ofNullable(planner.wholeQuery));
@@ -56,15 +55,9 @@ final class FragmentPlanner {
 
     private CompiledSelect compileRemainder(Node query, CompiledSelect plain, QueryVariants plainVariants) {
         QueryTranslator.Translation translation = QueryVariants.translateWithTextTimes(query, compiler);
-        checkState(
-                translation.columns().equals(plain.columns()),
-                "fragments change %s to %s",
-                plain.columns(),
-                translation.columns());
         // A condition can guard a subquery, but not the fragments inside it. So a data error repeats the query without
         // them.
-        QueryVariants variants = plain.query()
-                        .containsMatch(node -> node.hasClass("SUBQUERY") || node.isCallOf("lateral"))
+        QueryVariants variants = query.containsMatch(node -> node.hasClass("SUBQUERY") || node.isCallOf("lateral"))
                 ? new QueryVariants(
                         translation.sql(), plainVariants.guardedSql().or(() -> Optional.of(plainVariants.sql())))
                 : QueryVariants.translateVariants(query, translation, compiler);
@@ -72,7 +65,7 @@ final class FragmentPlanner {
                 sources.stream().filter(FragmentSource::dependsOnSizes).toList();
         return new CompiledSelect(
                 query,
-                plain.columns(),
+                translation.columns(),
                 execution -> sizeDependent.stream()
                                 .allMatch(source ->
                                         execution.startPipeline(source).isPresent())
@@ -96,10 +89,12 @@ final class FragmentPlanner {
                                 .allMatch(result -> WorkerRelation.toVectorForm(result.expression())
                                         .isPresent()))
                         .map(results -> select.orElseThrow().getRelation().createSource(results, compiler))
+                        .filter(FragmentSource::fitsInTask)
                         .orElse(null);
             }
             // A source that depends on sizes starts before the query, where no condition can guard it.
             Optional<FragmentSource> source = select.flatMap(WorkerSelect::replaceInput)
+                    .filter(FragmentSource::fitsInTask)
                     .filter(found -> subqueryDepth == 0 || !found.dependsOnSizes());
             if (source.isPresent()) {
                 sources.add(source.get());
@@ -121,11 +116,13 @@ final class FragmentPlanner {
                     node.hasType("BASE_TABLE") && node.getText("table_name").equals(name));
             boolean isPlain = !value.getText("materialized").endsWith("ALWAYS")
                     && !value.hasValue("aliases")
-                    && !query.containsMatch(node -> node.hasType("RECURSIVE_CTE_NODE")
-                            || node.hasClass("SUBQUERY")
-                            || BuiltInFunctions.isVolatile(node))
+                    && !query.containsMatch(
+                            node -> node.hasType("RECURSIVE_CTE_NODE") || BuiltInFunctions.isVolatile(node))
                     && query.findAll(node -> node.getNodes("map").size() > 0).size() == 1;
-            if (readers.size() == 1 && isPlain) {
+            // A subquery in an expression or a lateral one may run for each row.
+            boolean isRepeated = query.containsMatch(node ->
+                    (node.hasClass("SUBQUERY") || node.isCallOf("lateral")) && node.containsMatch(readers::contains));
+            if (readers.size() == 1 && isPlain && !isRepeated) {
                 Node reader = readers.getFirst();
                 reader.replaceWith(Nodes.createSubquery(value.getNode("query_node"))
                         .setField("column_name_alias", reader.getTexts("column_name_alias")));

@@ -79,6 +79,10 @@ record FragmentSource(
         return !broadcasts.isEmpty() || operators.stream().anyMatch(Window.class::isInstance);
     }
 
+    boolean fitsInTask() {
+        return createFullPipeline().countVectors() <= Pipeline.MAX_VECTOR_COUNT;
+    }
+
     Pipeline createFullPipeline() {
         return createPipeline(IntStream.range(0, results.size()).boxed().toList());
     }

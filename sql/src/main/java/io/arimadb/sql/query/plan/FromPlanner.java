@@ -9,7 +9,7 @@ import io.arimadb.expression.bound.BoundExpression.InputColumn;
 import io.arimadb.expression.bound.BoundExpression.Opaque;
 import io.arimadb.expression.bound.Expressions;
 import io.arimadb.expression.evaluator.RowEvaluator;
-import io.arimadb.expression.evaluator.Values;
+import io.arimadb.expression.plan.JoinKind;
 import io.arimadb.expression.plan.Operator.Filter;
 import io.arimadb.expression.type.ComparisonOperator;
 import io.arimadb.expression.type.PgType;
@@ -108,14 +108,8 @@ final class FromPlanner {
         int firstIndex = larger.relation().getColumnCount();
         List<ColumnBindings.NamedExpression> columns = new ArrayList<>();
         for (Map.Entry<String, SqlType> column : description) {
-            SqlType type = column.getValue();
-            boolean isSendable =
-                    type.isDecimal() || (Values.findVectorType(type).isPresent() && !type.isArray());
             columns.add(new ColumnBindings.NamedExpression(
-                    column.getKey(),
-                    isSendable
-                            ? WorkerRelation.readColumn(firstIndex + columns.size(), type)
-                            : new Opaque("NULL", type)));
+                    column.getKey(), Broadcast.readColumn(firstIndex + columns.size(), column.getValue())));
         }
         ColumnBindings smallerNames = ColumnBindings.forItem(compiler, smaller, columns);
         ColumnBindings.MergedJoin merged =
@@ -144,14 +138,13 @@ final class FromPlanner {
         larger.relation()
                 .addJoin(
                         new Broadcast(
+                                isOuter ? JoinKind.OUTER : JoinKind.INNER,
                                 query,
-                                smaller.getText("alias"),
                                 Lists.transform(description, Map.Entry::getKey),
                                 Lists.transform(description, Map.Entry::getValue),
                                 firstIndex,
                                 keys.smallerKeys),
-                        keys.largerKeys,
-                        isOuter);
+                        keys.largerKeys);
         filters.forEach(filter -> larger.relation().addOperator(new Filter(filter)));
         return Optional.of(new Input(larger.relation(), merged.names()));
     }

@@ -29,6 +29,7 @@ import io.arimadb.expression.plan.Operator.Join;
 import io.arimadb.expression.plan.Operator.Projection;
 import io.arimadb.expression.plan.Operator.TopRows;
 import io.arimadb.expression.plan.Operator.Window;
+import io.arimadb.expression.plan.WindowCall;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.syntax.Node;
@@ -148,13 +149,21 @@ final class PlanPrinter {
             }
             case Join join -> {
                 Broadcast.Compiled compiled = source.broadcasts().get(join.broadcastIndex());
-                outputNames.addAll(compiled.broadcast().names());
-                printer.accept("%s on %s, with the broadcast of:"
-                        .formatted(
-                                join.isOuter() ? "Outer join" : "Join",
-                                join.keys().stream()
-                                        .map(key -> formatExpression(key, names))
-                                        .collect(joining(", "))));
+                String keys = join.keys().stream()
+                        .map(key -> formatExpression(key, names))
+                        .collect(joining(", "));
+                outputNames.addAll(
+                        switch (join.kind()) {
+                            case INNER, OUTER -> compiled.broadcast().names();
+                            case SCALAR -> List.of("subquery");
+                            case MEMBERSHIP -> List.of("(" + keys + " IN subquery)");
+                        });
+                printer.accept(
+                        switch (join.kind()) {
+                            case INNER -> "Join on " + keys + ", with the broadcast of:";
+                            case OUTER -> "Outer join on " + keys + ", with the broadcast of:";
+                            case SCALAR, MEMBERSHIP -> "Receive the subquery:";
+                        });
                 describeSelect(compiled.select(), indent + INDENT + INDENT);
             }
             case Aggregation aggregation when aggregation.isFinal() -> printer.accept("Merge groups");
@@ -172,7 +181,10 @@ final class PlanPrinter {
                 printer.accept("Keep the first row for each " + keyFormatter.apply(firstRows.keyIndexes()));
             case TopRows topRows -> printer.accept("Keep the first %d rows of each task".formatted(topRows.rowCount()));
             case Window window -> {
-                window.calls().stream().map(call -> formatCall(call.kind(), "")).forEach(outputNames::add);
+                window.calls().stream()
+                        .map(call ->
+                                formatWindowCall(call, names.get(call.argument().columnIndex())))
+                        .forEach(outputNames::add);
                 printer.accept("Window functions for each " + keyFormatter.apply(window.keyIndexes()));
             }
             case Exchange exchange ->
@@ -182,6 +194,16 @@ final class PlanPrinter {
                                 : "exchange by " + keyFormatter.apply(exchange.keyIndexes())));
         }
         return outputNames;
+    }
+
+    private static String formatWindowCall(WindowCall call, String argument) {
+        if (call.kind() == WindowCall.Kind.FIRST_VALUE && call.startOffset() == call.endOffset()) {
+            return "%s(%s, %d)"
+                    .formatted(call.startOffset() < 0 ? "lag" : "lead", argument, Math.abs(call.startOffset()));
+        }
+        return call.kind() == WindowCall.Kind.AGGREGATE
+                ? formatCall(call.argument().kind(), argument)
+                : formatCall(call.kind(), call.kind().readsOneValue() ? argument : "");
     }
 
     private static String formatCall(Enum<?> function, String argument) {

@@ -85,9 +85,13 @@ final class WorkerRelation {
         };
     }
 
-    void addJoin(Broadcast broadcast, List<BoundExpression> keys, boolean isOuter) {
-        addOperator(
-                new Join(broadcasts.size(), keys, columnCount, broadcast.types().size(), isOuter));
+    void addJoin(Broadcast broadcast, List<BoundExpression> keys) {
+        addOperator(new Join(
+                broadcast.kind(),
+                broadcasts.size(),
+                keys,
+                columnCount,
+                broadcast.types().size()));
         broadcasts.add(broadcast);
     }
 

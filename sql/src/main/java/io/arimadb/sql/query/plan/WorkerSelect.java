@@ -59,16 +59,20 @@ final class WorkerSelect {
         this.compiler = compiler;
     }
 
-    /** Returns empty if the workers cannot read the FROM clause of {@code original}, or if another clause has a subquery. */
+    /** Returns empty if the workers cannot read the FROM clause of {@code original}, or if a subquery in another clause cannot move. */
     static Optional<WorkerSelect> planSelect(Node original, Compiler compiler) {
         if (!original.hasType("SELECT_NODE")
-                || original.getChildren("from_table").stream()
+                || original.getChildren("from_table", "where_clause").stream()
                         .anyMatch(clause -> clause.containsMatch(Node::isQuery))) {
             return Optional.empty();
         }
         Node select = original.copyTree();
         return new FromPlanner(select, compiler)
                 .planItem(select.getNode("from_table"))
+                .map(input -> SubqueryPlanner.moveSubqueries(select, input, compiler))
+                .filter(_ -> select.findNode("where_clause")
+                        .filter(where -> where.containsMatch(Node::isQuery))
+                        .isEmpty())
                 .map(input -> {
                     WorkerSelect planned = new WorkerSelect(select, input, compiler);
                     planned.moveClauses();
@@ -79,20 +83,24 @@ final class WorkerSelect {
     /** Moves only terms of WHERE, in place, if {@code select} reads one table. Its columns keep their names, for subqueries. */
     static Optional<FragmentSource> filterTable(Node select, Compiler compiler) {
         Node table = select.getNode("from_table");
-        return compiler.findTableSource(table)
-                .filter(scan -> scan.order() == ScanRequest.RowOrder.UNORDERED)
-                .flatMap(scan -> new FromPlanner(select, compiler)
-                        .planItem(table)
-                        .flatMap(input -> {
-                            var _ = new WorkerSelect(select, input, compiler).moveFilters();
-                            if (input.relation().getOperatorCount() == 0) {
-                                return Optional.empty();
-                            }
-                            FragmentSource source =
-                                    input.relation().createSource(FromPlanner.listColumns(scan), compiler);
-                            compiler.replaceTable(table, source);
-                            return Optional.of(source);
-                        }));
+        Optional<TableSource> scan =
+                compiler.findTableSource(table).filter(found -> found.order() == ScanRequest.RowOrder.UNORDERED);
+        if (scan.isEmpty()) {
+            return Optional.empty();
+        }
+        Node copy = select.copyTree();
+        Optional<FragmentSource> source = new FromPlanner(copy, compiler)
+                .planItem(table)
+                .map(input -> {
+                    var _ = new WorkerSelect(copy, input, compiler).moveFilters();
+                    return input.relation().createSource(FromPlanner.listColumns(scan.get()), compiler);
+                })
+                .filter(found -> !found.operators().isEmpty() && found.fitsInTask());
+        source.ifPresent(found -> {
+            select.setField("where_clause", copy.findNode("where_clause").orElse(null));
+            compiler.replaceTable(table, found);
+        });
+        return source;
     }
 
     Node getSelect() {

@@ -39,7 +39,8 @@ final class QueryProcessLauncher {
             Optional<Path> libraryDirectory = chooseLibraryDirectory();
             return libraryDirectory.isEmpty()
                     ? Optional.empty()
-                    : Optional.of(new QueryProcess(mainClass, temporaryDirectory, libraryDirectory.get(), dataDirectory));
+                    : Optional.of(
+                            new QueryProcess(mainClass, temporaryDirectory, libraryDirectory.get(), dataDirectory));
         } catch (IOException e) {
             recordFailure(e.toString());
             return Optional.empty();

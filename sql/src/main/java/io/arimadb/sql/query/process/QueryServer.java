@@ -39,7 +39,9 @@ public final class QueryServer {
         Path directory = Path.of(System.getProperty(SOCKET_DIRECTORY_PROPERTY));
         Path libraryDirectory = Path.of(System.getProperty("java.io.tmpdir"));
         Path spillDirectory = Path.of(System.getProperty(SPILL_DIRECTORY_PROPERTY));
-        Thread.ofPlatform().daemon().start(() -> readCancellations(List.of(directory, libraryDirectory, spillDirectory)));
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> readCancellations(List.of(directory, libraryDirectory, spillDirectory)));
         List<ScalarFunction> allFunctions = ImmutableList.<ScalarFunction>builder()
                 .addAll(functions)
                 .add(ServedStatement.SIGNAL_SESSION)
@@ -50,7 +52,8 @@ public final class QueryServer {
                 .stackSize(QueryEngine.THREAD_STACK_BYTES)
                 .daemon()
                 .factory());
-        try (EmbeddedDatabase database = new EmbeddedDatabase(allFunctions, setupScript, sourcesByName, spillDirectory.toString());
+        try (EmbeddedDatabase database =
+                        new EmbeddedDatabase(allFunctions, setupScript, sourcesByName, spillDirectory.toString());
                 ServerSocketChannel listener = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             // The driver has extracted its native library here.
             deleteDirectory(libraryDirectory);

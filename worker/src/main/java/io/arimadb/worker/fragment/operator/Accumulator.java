@@ -53,7 +53,7 @@ class Accumulator {
     }
 
     /** Adds each non-null value to the group at its index in {@code groups}. */
-    final void addValues(int[] groups, ValueVector values) {
+    void addValues(int[] groups, ValueVector values) {
         for (int row = 0; row < groups.length; row++) {
             if (!values.isNull(row)) {
                 addValue(groups[row], values, row);

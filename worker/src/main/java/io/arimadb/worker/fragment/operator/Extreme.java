@@ -31,14 +31,14 @@ final class Extreme extends Accumulator {
     @Override
     void reserveGroups(int groupCount) {
         super.reserveGroups(groupCount);
-        int textCount = extremes.texts().length;
-        if (!type.isStoredAsText()) {
-            extremes = ValueVector.ofLongs(type, states[1], ValueVector.NO_NULLS);
-        } else if (textCount < states[0].length) {
-            String[] texts = Arrays.copyOf(extremes.texts(), states[0].length);
-            Arrays.fill(texts, textCount, texts.length, "");
-            extremes = ValueVector.ofTexts(type, texts, ValueVector.NO_NULLS);
+        String[] texts = extremes.dictionary();
+        if (type.isStoredAsText() && texts.length < states[0].length) {
+            // Each group has an element of the dictionary.
+            texts = Arrays.copyOf(texts, states[0].length);
+            Arrays.fill(texts, extremes.dictionary().length, texts.length, "");
+            Arrays.setAll(states[1], group -> group);
         }
+        extremes = new ValueVector(type, states[1], texts, ValueVector.NO_NULLS);
     }
 
     @Override
@@ -46,8 +46,10 @@ final class Extreme extends Accumulator {
         if (states[0][group] == 0 || sign * values.compareValues(row, extremes, group) >= 0) {
             states[0][group] = 1;
             if (values.isText()) {
-                textBytes += 2L * (values.texts()[row].length() - extremes.texts()[group].length());
-                extremes.texts()[group] = values.texts()[row];
+                textBytes += 2L
+                        * (values.getText(row).length()
+                                - extremes.getText(group).length());
+                extremes.dictionary()[group] = values.getText(row);
             } else {
                 extremes.longs()[group] = values.longs()[row];
             }

@@ -16,7 +16,7 @@ final class FirstRowsOperator extends BufferingOperator {
     private final FirstRows plan;
     private final long inputBytes;
     private final RowComparator comparator;
-    private final BatchBuilder keptRows = new BatchBuilder();
+    private final BatchBuilder keptRows;
     private GroupTable groups;
     private int[] firstRowsByGroup = {};
     private int inputRowCount;
@@ -26,6 +26,7 @@ final class FirstRowsOperator extends BufferingOperator {
     FirstRowsOperator(BatchSource input, FirstRows plan, long inputBytes) {
         super(input);
         this.inputBytes = inputBytes;
+        keptRows = new BatchBuilder(inputBytes);
         this.plan = plan;
         comparator = new RowComparator(plan.order());
         groups = createTable(0);

@@ -36,6 +36,29 @@ final class FloatSum extends Accumulator {
         }
     }
 
+    /** Gives the bits of {@link #addValue}, but keeps the state of a run of one group in registers. */
+    @Override
+    void addValues(int[] groups, ValueVector values) {
+        if (isNumeric || values.hasNulls()) {
+            super.addValues(groups, values);
+            return;
+        }
+        for (int row = 0; row < groups.length; ) {
+            int startRow = row;
+            int group = groups[row];
+            double sum = getDouble(SUM, group);
+            double error = getDouble(ERROR, group);
+            do {
+                double value = values.getDouble(row++);
+                error += computeRoundingError(sum, value);
+                sum = FloatFunctions.addDoubles(sum, value);
+            } while (row < groups.length && groups[row] == group);
+            states[0][group] += row - startRow;
+            setDouble(SUM, group, sum);
+            setDouble(ERROR, group, error);
+        }
+    }
+
     @Override
     void mergeState(int group, List<ValueVector> source, int row) {
         addSum(
@@ -66,17 +89,18 @@ final class FloatSum extends Accumulator {
                 : collectResults(ColumnType.DOUBLE_PRECISION, groupCount, this::computeSum);
     }
 
-    /** Knuth's two-sum gives the exact error of the addition. */
     private void addSum(int group, long count, double value, double error) {
-        double previous = getDouble(SUM, group);
-        double sum = FloatFunctions.addDoubles(previous, value);
-        double addedPart = sum - previous;
+        double sum = getDouble(SUM, group);
         states[0][group] += count;
-        setDouble(SUM, group, sum);
-        setDouble(
-                ERROR,
-                group,
-                getDouble(ERROR, group) + (error + ((previous - (sum - addedPart)) + (value - addedPart))));
+        setDouble(SUM, group, FloatFunctions.addDoubles(sum, value));
+        setDouble(ERROR, group, getDouble(ERROR, group) + (error + computeRoundingError(sum, value)));
+    }
+
+    /** Returns the exact error of {@code left + right}, by Knuth's two-sum. */
+    private static double computeRoundingError(double left, double right) {
+        double sum = left + right;
+        double rightPart = sum - left;
+        return (left - (sum - rightPart)) + (right - rightPart);
     }
 
     private double computeSum(int group) {

@@ -1,11 +1,15 @@
 package io.arimadb.worker.fragment.operator;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import io.arimadb.expression.evaluator.Kernels;
+import io.arimadb.expression.plan.JoinKind;
 import io.arimadb.expression.plan.Operator.Join;
 import io.arimadb.expression.vector.ValueVector;
 import io.arimadb.expression.vector.VectorBatch;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +28,20 @@ final class JoinOperator extends BufferingOperator {
 
     @Override
     Iterator<VectorBatch> acceptBatch(VectorBatch batch) {
-        int[] groups = broadcast.findGroups(keyFunction.apply(batch));
+        VectorBatch keys = keyFunction.apply(batch);
+        int[] groups = broadcast.findGroups(keys);
+        if (plan.kind() == JoinKind.MEMBERSHIP) {
+            ValueVector marks = Kernels.markMembers(
+                    groups,
+                    keys.getColumn(0),
+                    broadcast.hasNullKey(),
+                    broadcast.getRows().getRowCount() == 0);
+            return Iterators.singletonIterator(batch.appendColumns(new VectorBatch(List.of(marks), groups.length)));
+        }
+        boolean isOuter = plan.kind() != JoinKind.INNER;
+        if (broadcast.hasUniqueKeys() && (isOuter || hasOnlyMatches(groups))) {
+            return Iterators.singletonIterator(batch.appendColumns(selectMatches(groups, groups.length)));
+        }
         int[] starts = broadcast.getRowsByGroup().starts();
         int[] groupedRows = broadcast.getRowsByGroup().rows();
         return new AbstractIterator<>() {
@@ -40,7 +57,7 @@ final class JoinOperator extends BufferingOperator {
                 int count = 0;
                 while (row < groups.length && count < inputRows.length) {
                     int group = groups[row];
-                    if (group >= 0 || plan.isOuter()) {
+                    if (group >= 0 || isOuter) {
                         inputRows[count] = row;
                         matches[count++] = group < 0 ? -1 : groupedRows[starts[group] + returnedCount++];
                     }
@@ -61,10 +78,19 @@ final class JoinOperator extends BufferingOperator {
         return Collections.emptyIterator();
     }
 
+    private static boolean hasOnlyMatches(int[] indexes) {
+        int union = 0;
+        for (int index : indexes) {
+            union |= index;
+        }
+        return union >= 0;
+    }
+
     private VectorBatch selectMatches(int[] matches, int count) {
+        boolean hasNulls = !hasOnlyMatches(matches);
         return new VectorBatch(plan.columnCount(), count, index -> {
             ValueVector column = broadcast.getRows().getColumn(index);
-            return plan.isOuter() ? column.selectRowsOrNull(matches, count) : column.selectRows(matches, count);
+            return hasNulls ? column.selectRowsOrNull(matches, count) : column.selectRows(matches, count);
         });
     }
 }

@@ -63,7 +63,7 @@ public final class OperatorFactory {
             case FirstRows firstRows ->
                 new FirstRowsOperator(input, firstRows, firstRows.isFinal() ? exchangeHeapBytes : 0);
             case TopRows topRows -> new TopRowsOperator(input, topRows);
-            case Window window -> new WindowOperator(input, window);
+            case Window window -> new WindowOperator(input, window, exchangeHeapBytes);
             case Exchange _ -> throw new IllegalArgumentException("an exchange is the output of a task");
         };
     }

@@ -10,10 +10,12 @@ import java.util.List;
 /** See {@link Window}. It holds all rows of its task, and returns them by partition and in the window's order. */
 final class WindowOperator extends BufferingOperator {
     private final Window plan;
-    private final BatchBuilder rows = new BatchBuilder();
+    private final BatchBuilder rows;
 
-    WindowOperator(BatchSource input, Window plan) {
+    /** @param inputBytes the estimated heap of all input rows */
+    WindowOperator(BatchSource input, Window plan, long inputBytes) {
         super(input);
+        rows = new BatchBuilder(inputBytes);
         this.plan = plan;
     }
 
