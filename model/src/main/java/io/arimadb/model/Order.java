@@ -138,9 +138,11 @@ public record Order(List<Factor> factors) {
 
     /** Returns the period of each single difference. */
     public List<Integer> listDifferencePeriods() {
-        return factors.stream()
-                .flatMap(factor -> Collections.nCopies(factor.d(), factor.period()).stream())
-                .toList();
+List<Integer> periods = new ArrayList<>();
+for (Factor factor : factors) {
+for (int count = 0; count < factor.d(); count++) { periods.add(factor.period()); }
+}
+return periods;
     }
 
     /** Returns the number of leading rows that serve only as lags, which is R's {@code n.cond}. */

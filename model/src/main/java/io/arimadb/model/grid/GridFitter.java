@@ -1,5 +1,8 @@
 package io.arimadb.model.grid;
 
+import java.util.HashSet;
+import java.util.Set;
+
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.readings.TimeGrid.Kind;
 import java.time.DayOfWeek;
@@ -65,11 +68,10 @@ record GridFitter(
 
     /** Returns the number of weeks that have {@code keys}; 0 if one is on a weekend, or if they are on few days of the week. */
     static long countWeekdayWeeks(TimeGrid clock, LongStream keys) {
-        List<LocalDate> dates = keys.mapToObj(key -> clock.getDate(clock.toLocalKey(key)))
-                .distinct()
-                .toList();
-        if (dates.stream().anyMatch(TimeGrid::isWeekend)
-                || dates.stream().map(LocalDate::getDayOfWeek).distinct().count() < MIN_WEEKDAY_COUNT) {
+Set<LocalDate> dates = new HashSet<>();
+// Most series have a weekend among their first keys.
+if (keys.mapToObj(key -> clock.getDate(clock.toLocalKey(key))).anyMatch(date -> dates.add(date) && TimeGrid.isWeekend(date))
+|| dates.stream().map(LocalDate::getDayOfWeek).distinct().count() < MIN_WEEKDAY_COUNT) {
             return 0;
         }
         return dates.stream()
