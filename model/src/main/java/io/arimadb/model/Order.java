@@ -4,7 +4,6 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
@@ -138,11 +137,13 @@ public record Order(List<Factor> factors) {
 
     /** Returns the period of each single difference. */
     public List<Integer> listDifferencePeriods() {
-List<Integer> periods = new ArrayList<>();
-for (Factor factor : factors) {
-for (int count = 0; count < factor.d(); count++) { periods.add(factor.period()); }
-}
-return periods;
+        List<Integer> periods = new ArrayList<>();
+        for (Factor factor : factors) {
+            for (int count = 0; count < factor.d(); count++) {
+                periods.add(factor.period());
+            }
+        }
+        return periods;
     }
 
     /** Returns the number of leading rows that serve only as lags, which is R's {@code n.cond}. */

@@ -50,9 +50,9 @@ public final class FitCommand implements Callable<Integer> {
                     + SqlQuoting.quoteString(TimeGrid.formatZone(SearchCommandOptions.getSessionZone())));
             search.table = client.resolveTableName(search.table);
             TableSchema schema = client.getSchema(search.table);
-            if (sequential && (outputTable != null || schema.hasSeriesColumn())) {
+            if (sequential && outputTable != null) {
                 throw new InvalidInputException(
-                        "--sequential fits a table of one series, and takes no --output-table; copy a series with CREATE TABLE ... AS SELECT");
+                        "--sequential stores nothing, so it takes no --output-table; select one series with --series-ids");
             }
             if (outputTable != null) {
                 ResultTable summary = EachCommands.fitEachSeries(client, search.toSqlArguments(schema), outputTable);

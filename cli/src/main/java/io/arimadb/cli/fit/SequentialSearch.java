@@ -1,6 +1,8 @@
 package io.arimadb.cli.fit;
 
+import com.google.common.collect.Lists;
 import io.arimadb.cli.client.Client;
+import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.client.ResultTable;
 import io.arimadb.cli.fit.SeriesReader.SortedColumn;
 import io.arimadb.common.ArimadbException;
@@ -9,15 +11,21 @@ import io.arimadb.coordinator.fit.FitStatus;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.SeriesSchemas;
+import io.arimadb.coordinator.layout.SeriesSelection;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.estimator.SequentialSeries;
+import io.arimadb.model.plan.MergedRows;
+import io.arimadb.model.plan.MergedSeries;
+import io.arimadb.model.plan.PlannedReadings;
 import io.arimadb.model.plan.PreparedSeries;
+import io.arimadb.model.plan.SeriesSpan;
 import io.arimadb.model.rank.CommonRows;
 import io.arimadb.model.rank.RankScores;
 import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.readings.SeriesMode;
 import io.arimadb.model.regression.RegressionInputs;
 import io.arimadb.model.search.FitResult;
 import io.arimadb.model.search.FittedRows;
@@ -34,6 +42,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,15 +81,60 @@ final class SequentialSearch {
         List<Order> orders = OrderList.parse(request.orders());
         SequentialSearch search =
                 new SequentialSearch(request, schema, orders, SeriesReader.readRegressors(client, schema, request));
-        SortedColumn column = SeriesReader.readSortedColumn(client, request.tableName(), schema, request.valueColumn());
-        List<Outcome> outcomes =
-                orders.stream().map(order -> search.fitOrder(column, order)).toList();
+        Function<SeriesDescriptor, SequentialSeries> seriesFactory = search.readSeries(client, schema);
+        List<Outcome> outcomes = orders.stream()
+                .map(order -> search.fitOrder(seriesFactory, order))
+                .toList();
         List<@Nullable FitResult> results = new ArrayList<>();
         outcomes.forEach(outcome -> results.add(outcome.result));
         int[] ranks = FitResult.computeRanks(results);
         return new ResultTable(IntStream.range(0, ranks.length)
                 .mapToObj(index -> toColumns(search.createRow(outcomes.get(index), ranks[index])))
                 .toList());
+    }
+
+    /** Reads the rows, and returns how to prepare them for an order. */
+    private Function<SeriesDescriptor, SequentialSeries> readSeries(Client client, TableSchema schema)
+            throws SQLException, IOException {
+        SeriesSelection selection = request.series().selection();
+        if (!schema.hasSeriesColumn()) {
+            selection.checkNone(request.tableName());
+            SortedColumn column =
+                    SeriesReader.readSortedColumn(client, request.tableName(), schema, request.valueColumn());
+            return key -> createSeries(column, key);
+        }
+        SequencedMap<Object, SortedColumn> series = SeriesReader.readSeries(client, schema, request);
+        if (series.isEmpty()) {
+            throw new InvalidInputException("table \"%s\" has no rows of the selected series", request.tableName());
+        }
+        return key -> selection.mode() instanceof SeriesMode mode
+                ? mergeSeries(series, key, mode)
+                : createSeries(series.firstEntry().getValue(), key);
+    }
+
+    private SequentialSeries mergeSeries(
+            SequencedMap<Object, SortedColumn> series, SeriesDescriptor key, SeriesMode mode) {
+        List<PlannedReadings> parts = new ArrayList<>();
+        series.forEach((id, column) -> {
+            try {
+                parts.add(PlannedReadings.create(column.readings(), key.toReadingOptions(), columns));
+            } catch (ArimadbException e) {
+                throw new ArimadbException(
+                        e.getCode(), MergedSeries.formatMessage(id, String.valueOf(e.getMessage())), e);
+            }
+        });
+        MergedSeries merged =
+                new MergedSeries(Lists.transform(parts, SeriesSpan::of), List.copyOf(series.keySet())::get, mode);
+        MergedRows rows = merged.describeRows();
+        PreparedSeries prepared = PreparedSeries.create(
+                merged.mergeReadings(parts),
+                MergedRows.toPositionOptions(key.toRowOptions(), mode),
+                MergedRows.COLUMNS);
+        return new SequentialSeries(
+                new PreparedSeries(prepared.keys(), prepared.rows(), rows.describePlan(prepared.plan())),
+                merged.findDefaultChunks(),
+                request.fitOptions(),
+                regressors);
     }
 
     private SequentialSeries createSeries(SortedColumn column, SeriesDescriptor key) {
@@ -90,10 +145,10 @@ final class SequentialSearch {
                 regressors);
     }
 
-    private Outcome fitOrder(SortedColumn column, Order order) {
+    private Outcome fitOrder(Function<SeriesDescriptor, SequentialSeries> seriesFactory, Order order) {
         try {
             SequentialSeries series =
-                    seriesByKey.computeIfAbsent(request.series().resolveFor(order), key -> createSeries(column, key));
+                    seriesByKey.computeIfAbsent(request.series().resolveFor(order), seriesFactory);
             FittedModel model = series.fitOrder(order);
             RankScores scores = RankScores.compute(
                     model,

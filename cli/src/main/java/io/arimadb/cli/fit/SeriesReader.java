@@ -7,6 +7,8 @@ import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.layout.RegressorTables;
+import io.arimadb.coordinator.layout.SeriesSelection;
+import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.type.DateTimes;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.regression.RegressionColumns;
@@ -18,6 +20,7 @@ import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.KeyValueSorter;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -25,7 +28,10 @@ import java.io.OutputStream;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -54,6 +60,11 @@ final class SeriesReader {
         }
         String tableName = requireNonNullElse(spec.tableName(), request.tableName());
         TableSchema tableSchema = client.getSchema(tableName);
+        if (tableSchema.hasSeriesColumn() && !spec.columnNames().isEmpty()) {
+            throw new InvalidInputException(
+                    "table \"%s\" has many series, so its columns cannot be regressors; put them in a --regressor-table",
+                    tableName);
+        }
         ColumnType timeType = schema.getTimeColumn().type();
         RegressorTables.checkSchema(tableName, tableSchema, spec.columnNames(), timeType);
         List<Readings> columns = new ArrayList<>();
@@ -87,14 +98,64 @@ final class SeriesReader {
 
     static SortedColumn readSortedColumn(Client client, String tableName, TableSchema schema, String columnName)
             throws SQLException, IOException {
+        return readSortedColumn(client, tableName, schema, columnName, "");
+    }
+
+    /** Returns the selected series of a table that has many, by id and in the order of the ids. */
+    static SequencedMap<Object, SortedColumn> readSeries(Client client, TableSchema schema, SearchRequest request)
+            throws SQLException, IOException {
+        SeriesSelection selection = request.series().selection();
+        String table = request.tableName();
+        String idColumn = quoteIdentifier(schema.getSeriesColumn().name());
+        // All series are read from one snapshot.
+        client.executeUpdate("BEGIN ISOLATION LEVEL REPEATABLE READ");
+        String filter = selection.ids() == null
+                ? ""
+                : " WHERE %s IN (%s)"
+                        .formatted(
+                                idColumn,
+                                Stream.concat(selection.ids().stream().map(SqlQuoting::quoteString), Stream.of("NULL"))
+                                        .collect(Collectors.joining(", ")));
+        var _ = countRows(client, table, filter);
+        List<Object> ids = client
+                .executeQuery("SELECT %1$s AS id FROM %2$s%3$s GROUP BY %1$s"
+                        .formatted(idColumn, quoteIdentifier(table), filter))
+                .getColumn("id", Object.class)
+                .stream()
+                .map(id -> id instanceof Number number ? number.longValue() : id)
+                .sorted(Comparator.comparing(SeriesDictionary::encodeId, Arrays::compareUnsigned))
+                .toList();
+        selection.checkSeriesCount(table, ids.size());
+        SequencedMap<Object, SortedColumn> series = new LinkedHashMap<>();
+        for (Object id : ids) {
+            series.put(
+                    id,
+                    readSortedColumn(
+                            client,
+                            table,
+                            schema,
+                            request.valueColumn(),
+                            " WHERE %s = %s".formatted(idColumn, SqlQuoting.quoteString(id.toString()))));
+        }
+        client.executeUpdate("COMMIT");
+        return series;
+    }
+
+    /** @param filter a WHERE clause, or empty */
+    private static SortedColumn readSortedColumn(
+            Client client, String tableName, TableSchema schema, String columnName, String filter)
+            throws SQLException, IOException {
         KeyValueBuffer pairs = new KeyValueBuffer();
-        pairs.reserve(countRows(client, tableName));
+        pairs.reserve(countRows(client, tableName, filter));
         LongStream.Builder tableKeys = LongStream.builder();
         Column time = schema.getTimeColumn();
         Column value = schema.columns().get(schema.getColumnIndex(columnName));
-        String sql = "COPY %s (%s) TO STDOUT (FORMAT binary)"
+        String sql = (filter.isEmpty()
+                        ? "COPY %1$s (%3$s) TO STDOUT (FORMAT binary)"
+                        : "COPY (SELECT %3$s FROM %1$s%2$s) TO STDOUT (FORMAT binary)")
                 .formatted(
                         quoteIdentifier(tableName),
+                        filter,
                         Stream.of(time, value)
                                 .distinct()
                                 .map(column -> quoteIdentifier(column.name()))
@@ -124,8 +185,8 @@ final class SeriesReader {
                 ChunkBoundaries.ofDefaultSize(keys, keys.length));
     }
 
-    private static int countRows(Client client, String table) throws SQLException {
-        long rowCount = client.executeQuery("SELECT count(*) AS row_count FROM " + quoteIdentifier(table))
+    private static int countRows(Client client, String table, String filter) throws SQLException {
+        long rowCount = client.executeQuery("SELECT count(*) AS row_count FROM " + quoteIdentifier(table) + filter)
                 .getColumn("row_count", Long.class)
                 .getFirst();
         if (rowCount > MAX_ARRAY_LENGTH) {

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.layout;
 
 import io.arimadb.coordinator.chunk.CountedInterval;
 import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.model.plan.MergedRows;
 import io.arimadb.model.series.ChunkBoundaries;
 import java.util.List;
 import java.util.function.Function;

@@ -84,13 +84,13 @@ final class DerivedLayouts {
                 .setColumns(SeriesSchemas.toMessage(table.schema(), request.valueColumnIndex()))
                 .setRowOptions(options)
                 .build();
-        return new MergedPlanner(
-                        table,
-                        template,
-                        requireNonNull(selection.mode()),
-                        ordinals,
-                        extents.describeSeries(context, request.valueColumnIndex(), options, ordinals))
-                .createLayout(chunkRows);
+        return MergedPlanner.createLayout(
+                table,
+                template,
+                requireNonNull(selection.mode()),
+                ordinals,
+                extents.describeSeries(context, request.valueColumnIndex(), options, ordinals),
+                chunkRows);
     }
 
     /** Gives the chunks of a table that has only the rows of {@code ordinals}, of which there is at most one. */

@@ -16,6 +16,7 @@ import io.arimadb.model.gaps.GridSelection;
 import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.grid.KeySample;
+import io.arimadb.model.plan.MergedRows;
 import io.arimadb.model.plan.SeriesPlan;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.OnDuplicate;

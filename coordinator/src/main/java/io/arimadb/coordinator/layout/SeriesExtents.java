@@ -11,6 +11,7 @@ import io.arimadb.coordinator.batch.SeriesBatches;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.model.Order;
+import io.arimadb.model.plan.SeriesSpan;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SeriesExtents {
     /** A description, with an error or a warning in some. */
-    static final long BYTES_PER_SERIES = 160;
+    static final long BYTES_PER_SERIES = 192;
 
     /** A task reads a series as a whole, and its rows must fit in one message. */
     private static final int MAX_ROW_COUNT = 1 << 22;
@@ -41,14 +42,8 @@ final class SeriesExtents {
     private final SeriesBatches batches;
     private final BudgetedCache cache;
 
-    /** A {@link SeriesExtent}, with its interval interned. {@code error} is null unless the row options refuse the series. */
-    record Extent(
-            long readingCount,
-            long positionCount,
-            long gapCount,
-            String interval,
-            String warning,
-            @Nullable AnalysisResponse error) {}
+    /** {@code error} is null unless the row options refuse the series. */
+    record Extent(SeriesSpan span, @Nullable AnalysisResponse error) {}
 
     private record Key(long tableId, int columnIndex, RowOptionsMessage options) {}
 
@@ -101,7 +96,8 @@ final class SeriesExtents {
                     key,
                     extents.stream()
                                     .filter(Objects::nonNull)
-                                    .mapToLong(extent -> BYTES_PER_SERIES + extent.warning.length())
+                                    .mapToLong(extent -> BYTES_PER_SERIES
+                                            + extent.span.warning().length())
                                     .sum()
                             + (long) Long.BYTES * extents.size(),
                     new Entry(table.version(), extents));
@@ -123,11 +119,12 @@ final class SeriesExtents {
         }
         SeriesExtent extent = result.getExtent();
         return new Extent(
-                extent.getReadingCount(),
-                extent.getPositionCount(),
-                extent.getGapCount(),
-                intervals.intern(extent.getInterval()),
-                extent.getWarning(),
+                new SeriesSpan(
+                        extent.getReadingCount(),
+                        extent.getPositionCount(),
+                        extent.getGapCount(),
+                        intervals.intern(extent.getInterval()),
+                        extent.getWarning()),
                 result.hasAnalysis() ? result.getAnalysis() : null);
     }
 }

@@ -6,6 +6,7 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.ChunkColumns;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.plan.MergedRows;
 import io.arimadb.model.readings.SeriesMode;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.regression.RegressionSpec;

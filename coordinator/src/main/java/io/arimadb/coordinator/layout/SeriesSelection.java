@@ -26,22 +26,31 @@ public record SeriesSelection(
     /** Throws unless the selection gives one series of values on {@code table}. */
     public void checkSingleSequence(TableSnapshot table) {
         if (!table.schema().hasSeriesColumn()) {
-            if (!equals(NONE)) {
-                throw new ArimadbException(
-                        ErrorCode.INVALID_PARAMETER_VALUE,
-                        "table \"%s\" holds one series, so it takes no %s; a table of many series has a PRIMARY KEY of the series' id and the time"
-                                .formatted(table.name(), ids == null ? "series_mode" : "series_ids"));
-            }
+            checkNone(table.name());
             return;
         }
-        int seriesCount = ids == null ? table.series().size() : listOrdinals(table).length;
+        checkSeriesCount(table.name(), ids == null ? table.series().size() : listOrdinals(table).length);
+    }
+
+    /** Throws unless this suits a table of one series. */
+    public void checkNone(String tableName) {
+        if (!equals(NONE)) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "table \"%s\" holds one series, so it takes no %s; a table of many series has a PRIMARY KEY of the series' id and the time"
+                            .formatted(tableName, ids == null ? "series_mode" : "series_ids"));
+        }
+    }
+
+    /** Throws if {@code seriesCount} selected series need a mode. */
+    public void checkSeriesCount(String tableName, int seriesCount) {
         if (mode == null && seriesCount > 1) {
             throw new ArimadbException(
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     ("%s %d series; select one with series_ids => ARRAY[...], join them end to end with series_mode => 'concatenate', fit one model to them"
                                     + " as independent series with series_mode => 'pool', or fit a model to each with arima_fit_each")
                             .formatted(
-                                    ids == null ? "table \"%s\" has".formatted(table.name()) : "series_ids selects",
+                                    ids == null ? "table \"%s\" has".formatted(tableName) : "series_ids selects",
                                     seriesCount));
         }
     }

@@ -1,8 +1,5 @@
 package io.arimadb.model.grid;
 
-import java.util.HashSet;
-import java.util.Set;
-
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.readings.TimeGrid.Kind;
 import java.time.DayOfWeek;
@@ -11,8 +8,10 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,10 +67,11 @@ record GridFitter(
 
     /** Returns the number of weeks that have {@code keys}; 0 if one is on a weekend, or if they are on few days of the week. */
     static long countWeekdayWeeks(TimeGrid clock, LongStream keys) {
-Set<LocalDate> dates = new HashSet<>();
-// Most series have a weekend among their first keys.
-if (keys.mapToObj(key -> clock.getDate(clock.toLocalKey(key))).anyMatch(date -> dates.add(date) && TimeGrid.isWeekend(date))
-|| dates.stream().map(LocalDate::getDayOfWeek).distinct().count() < MIN_WEEKDAY_COUNT) {
+        Set<LocalDate> dates = new HashSet<>();
+        // Most series have a weekend among their first keys.
+        if (keys.mapToObj(key -> clock.getDate(clock.toLocalKey(key)))
+                        .anyMatch(date -> dates.add(date) && TimeGrid.isWeekend(date))
+                || dates.stream().map(LocalDate::getDayOfWeek).distinct().count() < MIN_WEEKDAY_COUNT) {
             return 0;
         }
         return dates.stream()

@@ -31,7 +31,9 @@ record GridPhase(long period, long median, long radius) {
                 .sorted()
                 .toArray();
         int count = sorted.length;
-if (sorted[0] == sorted[count - 1]) { return new GridPhase(period, sorted[0], 0); }
+        if (sorted[0] == sorted[count - 1]) {
+            return new GridPhase(period, sorted[0], 0);
+        }
         int half = (count - 1) / 2;
         // Remainders are circular, so their median is taken within half a period of the densest half of them.
         int start = IntStream.range(0, count)

@@ -6,7 +6,6 @@ import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.grid.KeySample;
 import io.arimadb.model.readings.KeyRuns;
-import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.TimeGrid;
@@ -15,11 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The readings of a whole series that its {@code plan} keeps: one for each grid time that has one. */
 public record PlannedReadings(Readings readings, SeriesPlan plan) {
-    /** Returns whether the readings have times on a grid. Otherwise they count as consecutive. */
-    public boolean isOnGrid() {
-        return plan.onGap() != OnGap.CONSECUTIVE && plan.grid().kind() != TimeGrid.Kind.NONE;
-    }
-
     /** Returns, for each reading, how many grid times it is after the first. The runs have the step 1. */
     public KeyRuns listPositions() {
         KeyRuns.Builder runs = new KeyRuns.Builder(1);

@@ -124,8 +124,33 @@ class FitCommandTest {
                         .skip(1)
                         .map(line -> line.substring(0, 2)))
                 .containsExactly("1,", "3,");
-        assertThat(runCommand(fit + "--series-ids 1 --sequential").stderr())
-                .contains("--sequential fits a table of one series");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--series-ids M10", "--series-mode concatenate", "--series-mode pool --series-ids M9,M10"})
+    void sequentialFitOfSelectedSeriesMatchesDistributedFit(String selection) throws IOException, SQLException {
+        try (Connection connection = ProcessCluster.getShared().connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute(
+                    "CREATE TABLE IF NOT EXISTS sequential_meters (id text, ts date, kwh real, PRIMARY KEY (id, ts))");
+            statement.execute("""
+        INSERT INTO sequential_meters SELECT 'M' || s, date '2020-01-01' + i, s + sin(i / 5.0) + sin(s * i * i)
+        FROM generate_series(9, 11) s, generate_series(0, 400) i WHERE i <> 10 * s ON CONFLICT DO NOTHING""");
+        }
+        String command = "fit --table sequential_meters --value-column kwh --orders (1,1,1) --json " + selection;
+
+        JsonObject expected = Arimadb.parseRows(runCommand(command)).getFirst();
+        JsonObject actual =
+                Arimadb.parseRows(runCommand(command + " --sequential")).getFirst();
+
+        for (String column : List.of("status", "row_count", "gap_count", "time_interval", "warning")) {
+            assertThat(actual.get(column)).as(column).isEqualTo(expected.get(column));
+        }
+        for (String column : List.of("ar_params", "ma_params", "log_likelihood")) {
+            assertThat(actual.get(column).getAsDouble())
+                    .as(column)
+                    .isCloseTo(expected.get(column).getAsDouble(), withinPercentage(1e-4));
+        }
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.arimadb.worker.series;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.math.LongMath;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -17,6 +16,7 @@ import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.plan.PlannedReadings;
 import io.arimadb.model.plan.ScheduleCache;
 import io.arimadb.model.plan.SeriesPlan;
+import io.arimadb.model.plan.SeriesSpan;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
@@ -115,14 +115,13 @@ final class SeriesOperation {
     private SeriesExtent describeExtent(Readings readings) {
         PlannedReadings planned = PlannedReadings.create(
                 readings, SeriesMessages.toRowOptions(request.getModel().getRowOptions(), Order.of(0, 0, 0)), columns);
-        SeriesPlan plan = planned.plan();
-        int count = planned.readings().count();
+        SeriesSpan span = SeriesSpan.of(planned);
         return SeriesExtent.newBuilder()
-                .setReadingCount(count)
-                .setPositionCount(LongMath.saturatedAdd(count, plan.statistics().missingCount()))
-                .setGapCount(plan.statistics().gaps().count())
-                .setInterval(planned.isOnGrid() ? plan.columns().formatInterval(plan.grid()) : "")
-                .setWarning(plan.warning())
+                .setReadingCount(span.readingCount())
+                .setPositionCount(span.positionCount())
+                .setGapCount(span.gapCount())
+                .setInterval(span.interval())
+                .setWarning(span.warning())
                 .build();
     }
 

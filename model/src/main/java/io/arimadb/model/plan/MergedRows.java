@@ -1,11 +1,10 @@
-package io.arimadb.coordinator.layout;
+package io.arimadb.model.plan;
 
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.grid.GridOptions;
 import io.arimadb.model.grid.TimeInterval;
-import io.arimadb.model.plan.SeriesPlan;
 import io.arimadb.model.readings.Occurrences;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
@@ -21,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param interval that of all series; null if they have none, or their rows count as consecutive
  * @param gapCount the gaps inside the series
  */
-record MergedRows(@Nullable String interval, long gapCount, String warning) {
-    static final SeriesColumns COLUMNS =
+public record MergedRows(@Nullable String interval, long gapCount, String warning) {
+    public static final SeriesColumns COLUMNS =
             new SeriesColumns(SeriesColumns.KeyType.INTEGER, position -> position + " of the merged series", List.of());
 
     /** Returns the options for the positions. {@code options} have been applied to each series, except for the filling of gaps. */
-    static RowOptions toPositionOptions(RowOptions options, SeriesMode mode) {
+    public static RowOptions toPositionOptions(RowOptions options, SeriesMode mode) {
         OnGap pooledPolicy = options.fill().kind() == GapFill.Kind.MASK ? OnGap.LIKELIHOOD : OnGap.IGNORE;
         return new RowOptions(
                 Long.MIN_VALUE,
@@ -38,7 +37,7 @@ record MergedRows(@Nullable String interval, long gapCount, String warning) {
     }
 
     /** Returns {@code plan}, which was made for the positions, in the terms of the series. */
-    SeriesPlan describePlan(SeriesPlan plan) {
+    public SeriesPlan describePlan(SeriesPlan plan) {
         GridStatistics rows = plan.statistics();
         return new SeriesPlan(
                 plan.grid(),

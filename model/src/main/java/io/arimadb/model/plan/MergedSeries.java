@@ -1,0 +1,147 @@
+package io.arimadb.model.plan;
+
+import com.google.common.math.LongMath;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.SeriesMode;
+import io.arimadb.model.series.ChunkBoundaries;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lays series end to end. Each grid time of a series has a <em>position</em>, which is its key in the merged series. The chunks of series
+ * without gaps are those of a table whose rows are numbered from 1.
+ */
+public final class MergedSeries {
+    /** The positions between pooled series, which are a long gap for every order. */
+    private static final long POOL_GAP_LENGTH = 1 << 24;
+
+    /** What that gap counts towards the size of a chunk, since the estimator fills it with about as many rows. */
+    private static final long POOL_GAP_ROW_COUNT = 512;
+
+    private final IntFunction<Object> idGetter;
+    private final List<Piece> pieces = new ArrayList<>();
+    private long rowCount;
+
+    /**
+     * A series that has readings.
+     *
+     * @param index among all series
+     * @param firstRow the estimated rows before it, which determine the chunks
+     */
+    public record Piece(int index, SeriesSpan span, long firstPosition, long firstRow) {
+        public long getLastPosition() {
+            return firstPosition + span.positionCount() - 1;
+        }
+    }
+
+    /** @param spans in the order of their series' ids, which {@code idGetter} returns by index */
+    public MergedSeries(List<SeriesSpan> spans, IntFunction<Object> idGetter, SeriesMode mode) {
+        this.idGetter = idGetter;
+        boolean isPooled = mode == SeriesMode.POOL;
+        long position = 1;
+        for (int index = 0; index < spans.size(); index++) {
+            SeriesSpan span = spans.get(index);
+            if (span.readingCount() > 0) {
+                pieces.add(new Piece(index, span, position, rowCount));
+                position += span.positionCount() + (isPooled ? POOL_GAP_LENGTH : 0);
+                rowCount = LongMath.saturatedAdd(rowCount, span.positionCount() + (isPooled ? POOL_GAP_ROW_COUNT : 0));
+            }
+        }
+    }
+
+    public static String formatMessage(Object seriesId, String message) {
+        return "series %s: %s".formatted(seriesId, message);
+    }
+
+    public List<Piece> getPieces() {
+        return pieces;
+    }
+
+    /** Returns the estimated rows that the chunks divide, with or without a reading. */
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the last position of each chunk, for a cluster with {@code chunkRows}. */
+    public long[] listLastPositions(int chunkRows) {
+        int[] rowCounts =
+                ChunkBoundaries.of(row -> row + 1, rowCount, chunkRows).countRows(row -> row + 1, rowCount);
+        long[] lastPositions = new long[rowCounts.length];
+        long lastRow = -1;
+        for (int chunk = 0, index = 0; chunk < rowCounts.length; chunk++) {
+            lastRow += rowCounts[chunk];
+            while (index + 1 < pieces.size() && pieces.get(index + 1).firstRow <= lastRow) {
+                index++;
+            }
+            lastPositions[chunk] = pieces.get(index).firstPosition + lastRow - pieces.get(index).firstRow;
+        }
+        return lastPositions;
+    }
+
+    public ChunkBoundaries findDefaultChunks() {
+        return new ChunkBoundaries(listLastPositions(ChunkBoundaries.DEFAULT_CHUNK_ROWS));
+    }
+
+    /** Returns the merged readings, by position. {@code series} has those of each span. */
+    public Readings mergeReadings(List<PlannedReadings> series) {
+        int count = Math.toIntExact(
+                pieces.stream().mapToLong(piece -> piece.span.readingCount()).sum());
+        Readings merged = new Readings(new long[count], new double[count], count);
+        int offset = 0;
+        for (Piece piece : pieces) {
+            Readings readings = series.get(piece.index).readings();
+            System.arraycopy(readings.values(), 0, merged.values(), offset, readings.count());
+            for (long position : series.get(piece.index).listPositions().readKeys(0, readings.count())) {
+                merged.keys()[offset++] = piece.firstPosition + position;
+            }
+        }
+        return merged;
+    }
+
+    /** Throws {@code INVALID_SERIES} unless a lag of one position is the same time in every series. */
+    public MergedRows describeRows() {
+        return new MergedRows(
+                findInterval(),
+                pieces.stream().mapToLong(piece -> piece.span.gapCount()).sum(),
+                describeWarnings());
+    }
+
+    private @Nullable String findInterval() {
+        List<Piece> regular = pieces.stream()
+                .filter(piece -> !piece.span.interval().isEmpty())
+                .toList();
+        for (Piece piece : regular) {
+            Piece first = regular.getFirst();
+            if (!piece.span.interval().equals(first.span.interval())) {
+                throw new ArimadbException(
+                        ErrorCode.INVALID_SERIES,
+                        "series %s has the interval %s, but series %s has %s; select series of one interval with series_ids, or set time_interval"
+                                .formatted(
+                                        idGetter.apply(first.index),
+                                        first.span.interval(),
+                                        idGetter.apply(piece.index),
+                                        piece.span.interval()));
+            }
+        }
+        return regular.isEmpty() ? null : regular.getFirst().span.interval();
+    }
+
+    private String describeWarnings() {
+        List<Piece> warned =
+                pieces.stream().filter(piece -> !piece.span.warning().isEmpty()).toList();
+        return warned.isEmpty()
+                ? ""
+                : "%d of %d series %s a warning, such as %s"
+                        .formatted(
+                                warned.size(),
+                                pieces.size(),
+                                warned.size() == 1 ? "has" : "have",
+                                formatMessage(
+                                        idGetter.apply(warned.getFirst().index),
+                                        warned.getFirst().span.warning()));
+    }
+}
