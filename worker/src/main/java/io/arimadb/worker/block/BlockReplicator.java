@@ -1,5 +1,10 @@
 package io.arimadb.worker.block;
 
+import io.arimadb.common.Blocking;
+import io.arimadb.common.TaskGroup;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import java.util.Optional;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
@@ -16,6 +21,10 @@ import java.util.function.Supplier;
 /** Adds and removes this worker's replicas, fencing deletions by the copy token that blocks.proto describes. */
 final class BlockReplicator {
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
+
+    /** The call is then repeated through gRPC, whose keepalive tells a paused process from a slow one. */
+    private static final Duration BULK_TIMEOUT = Duration.ofSeconds(10);
+
     private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
 
     /** A block's size is unknown until it arrives. This covers a full numeric block, as a message and as an array. */
@@ -25,9 +34,11 @@ final class BlockReplicator {
     private final MemoryBudget budget;
     private final Supplier<String> diskId;
     private final WorkerDirectory workers;
+    private final BiFunction<Integer, BlockId, Optional<byte[]>> bulkReader;
     private long copyToken = new SecureRandom().nextLong();
 
-    BlockReplicator(BlockStore store, Supplier<String> diskId, WorkerDirectory workers, MemoryBudget budget) {
+    BlockReplicator(BlockStore store, Supplier<String> diskId, WorkerDirectory workers, MemoryBudget budget, BiFunction<Integer, BlockId, Optional<byte[]>> bulkReader) {
+        this.bulkReader = bulkReader;
         this.budget = budget;
         this.diskId = diskId;
         this.store = store;
@@ -49,14 +60,23 @@ final class BlockReplicator {
     /** Returns the bytes of the first intact copy that a source delivers. */
     byte[] fetchBlock(BlockId id, List<Integer> sourceWorkerIds) {
         return workers.getScheduler().callAnyWorker(sourceWorkerIds, HEDGE_DELAY, workerId -> {
-            byte[] bytes = BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
+            byte[] bytes = readOverBulkTransport(workerId, id).orElseGet(() -> BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
                     .withDeadlineAfter(FETCH_TIMEOUT)
                     .readBlock(BlockMessages.toMessage(id))
                     .getData()
-                    .toByteArray();
+                    .toByteArray());
             Block.wrap(bytes).verifyPages();
             return bytes;
         });
+    }
+
+    /** The bulk transport has no deadline, and the socket of a paused process stays open. */
+    private Optional<byte[]> readOverBulkTransport(int workerId, BlockId id) {
+        try (TaskGroup<Optional<byte[]>> group = new TaskGroup<>()) {
+            group.start(() -> bulkReader.apply(workerId, id));
+            Future<Optional<byte[]>> read = group.pollFinished(BULK_TIMEOUT);
+            return read == null ? Optional.empty() : Blocking.await(read);
+        }
     }
 
     synchronized BlockIdList listBlocks() {

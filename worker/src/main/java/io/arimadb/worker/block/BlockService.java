@@ -1,5 +1,6 @@
 package io.arimadb.worker.block;
 
+import java.util.function.BiFunction;
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.ArimadbException;
@@ -83,6 +84,17 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
             WorkerDirectory workers,
             FairExecutor executor,
             MemoryBudget budget) {
+        this(store, diskId, workers, executor, budget, (_, _) -> Optional.empty());
+    }
+
+    /** {@code bulkReader} returns the file of a worker's block, or empty if it has to come through gRPC. */
+    public BlockService(
+            BlockStore store,
+            Supplier<String> diskId,
+            WorkerDirectory workers,
+            FairExecutor executor,
+            MemoryBudget budget,
+            BiFunction<Integer, BlockId, Optional<byte[]>> bulkReader) {
         this.budget = budget;
         this.store = store;
         this.executor = executor;
@@ -91,7 +103,7 @@ public final class BlockService extends BlockServiceGrpc.BlockServiceImplBase {
                 budget,
                 LEASE_TIMEOUT,
                 (bytes, keepsDiskReserve) -> runDiskCall(bytes.length, () -> store.write(bytes, keepsDiskReserve)));
-        replicator = new BlockReplicator(store, diskId, workers, budget);
+        replicator = new BlockReplicator(store, diskId, workers, budget, bulkReader);
         compactor = new BlockCompactor(store, replicator, writer, executor, budget);
         generator = new BlockGenerator(writer, executor, budget);
         tombstoneCache = new BudgetedCache(budget, "the tombstones of scans", budget.getMaxShareBytes() / 8);

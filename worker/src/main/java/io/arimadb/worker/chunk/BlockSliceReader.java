@@ -105,6 +105,16 @@ final class BlockSliceReader {
         });
     }
 
+    /** Returns the verified file of a block, after waiting for its memory in {@code slot}. */
+    byte[] readBlock(BlockId id, String queueKey, SendQueue.Slot slot) {
+        Block block = executor.call(queueKey, () -> blockOpener.apply(id));
+        slot.reserveBytes(block.getByteCount());
+        return executor.call(queueKey, () -> {
+            block.verifyPages();
+            return block.toByteArray();
+        });
+    }
+
     /** Returns the blocks that have a row in the ranges. Of a load that is shuffled in runs, most have none. */
     private Selection selectBlocks(FetchRowsRequest request) {
         KeyRangeSet keys = new KeyRangeSet(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
@@ -166,7 +176,11 @@ final class BlockSliceReader {
                     memory.addBytes(HEAP_BYTES_PER_SLICE_BYTE * byteCount);
                 }
             };
+            KeyRange blockKeys = block.getKeyRange();
             for (int i = 0; i < ranges.size(); i++) {
+                if (!ranges.get(i).overlaps(blockKeys)) {
+                    continue;
+                }
                 int offset = output.size();
                 scratch.reader().writeSlices(block, columnIndexes, ranges.get(i), deletedKeys, output, sliceListener);
                 if (output.size() > offset) {

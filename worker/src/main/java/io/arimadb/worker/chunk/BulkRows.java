@@ -1,5 +1,8 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.storage.BlockId;
+import io.arimadb.rpc.block.BlockMessages;
+import com.google.protobuf.UnsafeByteOperations;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -19,8 +22,10 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 
-/** Both ends of {@code FetchRows} on the bulk transport. A response is the length and the slices of each range. Thread-safe. */
+/** Both ends of {@code FetchRows} on the bulk transport. A response is the length and the slices of each range, or of one whole block. Thread-safe. */
 public final class BulkRows implements AutoCloseable {
+    private static final String COPY_QUEUE_KEY = "(copies)";
+
     private final BlockSliceReader sliceReader;
     private final BufferPool buffers;
     private final MemoryBudget budget;
@@ -85,10 +90,29 @@ public final class BulkRows implements AutoCloseable {
         });
     }
 
+    /** Returns the file of a block, or empty if the worker has to be called through gRPC. */
+    Optional<byte[]> tryReadBlock(int workerId, BlockId id) {
+        FetchRowsRequest request = FetchRowsRequest.newBuilder()
+                .setQueueKey(COPY_QUEUE_KEY)
+                .setWholeBlock(BlockMessages.toMessage(id))
+                .build();
+        return client.tryCall(workerId, request.toByteArray(), socket -> {
+            byte[] bytes = new byte[socket.readLength()];
+            socket.readBytes(bytes, 0, bytes.length);
+            callListener.run();
+            return bytes;
+        });
+    }
+
     @Override
     public void close() {
         client.close();
         server.close();
+    }
+
+    private FetchRowsResponse readBlock(FetchRowsRequest request, SendQueue.Slot slot) {
+        byte[] bytes = sliceReader.readBlock(BlockMessages.fromMessage(request.getWholeBlock()), request.getQueueKey(), slot);
+        return FetchRowsResponse.newBuilder().addEncodedRows(UnsafeByteOperations.unsafeWrap(bytes)).build();
     }
 
     private BulkServer.Response computeResponse(byte[] requestBytes) throws IOException {
@@ -98,7 +122,7 @@ public final class BulkRows implements AutoCloseable {
         SendQueue.Slot slot = sliceReader.openSlot(request, new Object());
         FetchRowsResponse response;
         try {
-            response = sliceReader.fetchRows(request, lease, slot);
+            response = request.hasWholeBlock() ? readBlock(request, slot) : sliceReader.fetchRows(request, lease, slot);
         } catch (RuntimeException | Error e) {
             slot.close();
             throw e;

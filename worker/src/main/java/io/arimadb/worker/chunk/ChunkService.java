@@ -130,6 +130,11 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         }
     }
 
+    /** Returns the file of a peer's block, or empty if there is no bulk connection to it. */
+    public Optional<byte[]> tryReadBlock(int workerId, BlockId id) {
+        return bulk == null ? Optional.empty() : bulk.tryReadBlock(workerId, id);
+    }
+
     public void closeBulkTransport() {
         if (bulk != null) {
             bulk.close();
