@@ -9,3 +9,6 @@ how the rest divides between the network, the disks, the first touch of pages, t
 
 They took 6.9 and 20 s, so half of the reference cluster's time comes with its size. The second question is what grows from 24 workers to 100: the
 calls of each batch, the slowest machine, or the leader's work. Only 100 workers can answer that.
+
+The third question is whether relays still pay at their threshold of 256 workers, now that a sort makes fewer calls. On 100 workers they lost, but the
+calls of a direct sort grow with the cluster and a relay's bytes do not. 250 workers with 1e10 rows are the smallest cluster at that threshold.

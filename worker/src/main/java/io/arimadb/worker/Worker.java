@@ -107,7 +107,8 @@ public final class Worker implements AutoCloseable {
                 membership.getWitness(),
                 fragmentService,
                 seriesService,
-                new BlockService(blocks, membership::getDiskId, peers, executor, memoryBudget, chunkService::tryReadBlock),
+                new BlockService(
+                        blocks, membership::getDiskId, peers, executor, memoryBudget, chunkService::tryReadBlock),
                 () -> ServerInterceptors.intercept(chunkService, activity));
         server = RpcServer.start(
                 config.bindAddress().host(),

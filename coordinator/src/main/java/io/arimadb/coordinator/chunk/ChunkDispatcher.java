@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.Blocking;
+import io.arimadb.model.summary.Differencing;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
@@ -45,9 +46,13 @@ public final class ChunkDispatcher {
         return cluster.getScheduler();
     }
 
-    /** Has the table clustered, and waits until its ranges are sorted, if building {@code chunks} would move most of it. */
-    public void prepareChunks(SeriesContext context, List<Chunk> chunks) {
-        placement.prepareChunks(context, chunks);
+    /**
+     * Has the table clustered, and waits until its ranges are sorted, if building {@code chunks} would move most of it.
+     *
+     * @param differencings those whose first level the workers compute meanwhile
+     */
+    public void prepareChunks(SeriesContext context, List<Chunk> chunks, List<Differencing> differencings) {
+        placement.prepareChunks(context, chunks, differencings);
     }
 
     /** Returns, once the job is done on every chunk, the number of times that a chunk was retried or hedged. */

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.model.summary.Differencing;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.LoadedChunk;
 import io.micrometer.core.instrument.Metrics;
@@ -61,7 +62,7 @@ final class ChunkPlacement {
         this.sortedRanges = sortedRanges;
     }
 
-    void prepareChunks(SeriesContext context, List<Chunk> chunks) {
+    void prepareChunks(SeriesContext context, List<Chunk> chunks, List<Differencing> differencings) {
         List<Chunk> absent = listChunksWithoutHolder(chunks, cluster.getWorkers(), _ -> true);
         if (absent.size() > 1) {
             Set<Chunk> clustered = sortedRanges
@@ -73,10 +74,22 @@ final class ChunkPlacement {
                     .mapToLong(chunk -> chunk.storedRowCount)
                     .sum();
             if (2 * unsortedRowCount >= context.getSnapshot().sumStoredRows()) {
-                sortedRanges.sortRanges(
-                        context,
-                        cluster.getScheduler(),
-                        new EarlyBuilds(cluster, registry, this, context, absent)::startBuilds);
+                EarlySummaries summaries = new EarlySummaries(
+                        chunks,
+                        differencings,
+                        (workerId, request) -> cluster.client()
+                                .startCall(
+                                        workerId,
+                                        stub -> stub.processChunks(request.setQueueKey(context.getQueueKey())
+                                                .build())));
+                try {
+                    sortedRanges.sortRanges(
+                            context,
+                            cluster.getScheduler(),
+                            new EarlyBuilds(cluster, registry, this, context, absent, summaries)::startBuilds);
+                } finally {
+                    summaries.close();
+                }
             }
         }
     }

@@ -32,6 +32,7 @@ final class EarlyBuilds {
     private final ChunkRegistry registry;
     private final ChunkPlacement placement;
     private final SeriesContext context;
+    private final EarlySummaries summaries;
     private final Map<KeyRange, Chunk> remainingByInterval = new HashMap<>();
 
     EarlyBuilds(
@@ -39,7 +40,9 @@ final class EarlyBuilds {
             ChunkRegistry registry,
             ChunkPlacement placement,
             SeriesContext context,
-            List<Chunk> chunks) {
+            List<Chunk> chunks,
+            EarlySummaries summaries) {
+        this.summaries = summaries;
         this.cluster = cluster;
         this.registry = registry;
         this.placement = placement;
@@ -99,6 +102,7 @@ final class EarlyBuilds {
                                 new ChunkPlacement.Assignment(
                                         workers.getStatus(workerId), List.of(), batch.keySet(), Set.of(), null),
                                 call.resultNow().getLoadedChunksList());
+                        summaries.addBuiltChunks(workerId, List.copyOf(batch.keySet()));
                     }
                 },
                 cluster.getScheduler().getExecutor());

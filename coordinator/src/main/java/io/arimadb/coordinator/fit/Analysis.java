@@ -259,7 +259,15 @@ final class Analysis {
         SeriesDescriptor key = selection.series().withLastTime(lastTime).withOnGap(getOnGap());
         TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
         return seriesSource.open(new SeriesRequest(
-                table, key, modelGrid, !request.hasMaxDefectCount(), getOwner(), waitTimeout, _ -> {}, regressorTable));
+                table,
+                key,
+                modelGrid,
+                !request.hasMaxDefectCount(),
+                getOwner(),
+                waitTimeout,
+                _ -> {},
+                regressorTable,
+                List.of()));
     }
 
     /** A fit's gap policy is for its estimation. In release 0.1.0, 'ignore' meant what 'consecutive' means now. */

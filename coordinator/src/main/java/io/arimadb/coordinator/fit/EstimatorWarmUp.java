@@ -6,16 +6,20 @@ import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.OrderList;
-import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
-import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.plan.LocalTimedSeries;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.search.OrderFitter;
+import io.arimadb.model.series.ChunkedSeries;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 
-/** Has the JIT compile the optimizer before a search needs it. Followers do so too, which shortens a failover. */
+/** Has the JIT compile the optimizer, and the code that completes a fit, before a search needs it. Followers do so too, which shortens a failover. */
 public final class EstimatorWarmUp {
     /** A cluster with fewer blocks holds no long series, and its searches are quick without a warm-up. */
     private static final int MIN_BLOCK_COUNT = 64;
@@ -63,10 +67,13 @@ public final class EstimatorWarmUp {
         double[] values = new double[rowCount];
         new SeriesGenerator(new SeriesSpec(rowCount, List.of(), 0, List.of(), 0, 1, 0, false, SeriesSpec.Shape.FEEDERS))
                 .generateValues(values, rowCount);
-        LocalSeries series = LocalSeries.of(values, 2);
+        long[] keys = LongStream.range(0, rowCount).toArray();
+        LocalTimedSeries series =
+                LocalTimedSeries.of(new Readings(keys, values, rowCount), SeriesColumns.INTEGER_KEYS, 2);
+        ChunkedSeries rows = series.getValues();
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         for (int i = 0; i < searchCount; i++) {
-            Estimator estimator = new Estimator(FitOptions.DEFAULT);
+            OrderFitter fitter = new OrderFitter(OrderList.parse(orders), FitOptions.DEFAULT);
             for (var order : OrderList.parse(orders)) {
                 while (!catalog.getLocalState().getPinnedSnapshots().isEmpty()) {
                     Blocking.sleep(SEARCH_POLL_INTERVAL);
@@ -74,7 +81,7 @@ public final class EstimatorWarmUp {
                 if (system.getCpuLoad() > SATURATED_CPU_LOAD) {
                     Blocking.sleep(SATURATED_DELAY);
                 }
-                estimator.fitOrder(series, order, FitListener.NONE);
+                var _ = fitter.fitOrder(rows, series, order, FitListener.NONE);
             }
         }
     }

@@ -20,6 +20,7 @@ import io.arimadb.model.OrderList;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.regression.RegressionSpec;
+import io.arimadb.model.summary.FirstLevelSums;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.storage.ColumnType;
 import java.time.Duration;
@@ -88,7 +89,11 @@ final class SearchDefinitions {
             SeriesDescriptor key,
             Duration waitTimeout,
             Consumer<SeriesPhase> phaseListener) {
-        return new SeriesRequest(table, key, null, true, request.owner(), waitTimeout, phaseListener);
+        return new SeriesRequest(table, key, null, true, request.owner(), waitTimeout, phaseListener)
+                .withDifferencings(
+                        key.regression() == null
+                                ? FirstLevelSums.listDifferencings(OrderList.parse(request.orders()))
+                                : List.of());
     }
 
     private static void checkValueColumn(TableSnapshot table, String columnName) {

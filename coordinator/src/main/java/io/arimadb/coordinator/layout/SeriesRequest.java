@@ -10,10 +10,12 @@ import io.arimadb.model.plan.MergedRows;
 import io.arimadb.model.readings.SeriesMode;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.regression.RegressionSpec;
+import io.arimadb.model.summary.Differencing;
 import io.arimadb.rpc.proto.RegressorColumns;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRangeSet;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitTimeout how long an operation may wait for workers without progress
  * @param phaseListener told what the series is doing or waiting for, from any thread
  * @param regressorTable the one that the regression of {@code key} names, pinned like {@code snapshot}
+ * @param differencings those whose first level the caller expects to need; only a hint
  */
 public record SeriesRequest(
         TableSnapshot snapshot,
@@ -36,7 +39,8 @@ public record SeriesRequest(
         UserIdentity owner,
         Duration waitTimeout,
         Consumer<SeriesPhase> phaseListener,
-        @Nullable TableSnapshot regressorTable) {
+        @Nullable TableSnapshot regressorTable,
+        List<Differencing> differencings) {
     public SeriesRequest(
             TableSnapshot snapshot,
             SeriesDescriptor key,
@@ -45,11 +49,17 @@ public record SeriesRequest(
             UserIdentity owner,
             Duration waitTimeout,
             Consumer<SeriesPhase> phaseListener) {
-        this(snapshot, key, modelGrid, checksRows, owner, waitTimeout, phaseListener, null);
+        this(snapshot, key, modelGrid, checksRows, owner, waitTimeout, phaseListener, null, List.of());
     }
 
     public SeriesRequest withRegressorTable(@Nullable TableSnapshot table) {
-        return new SeriesRequest(snapshot, key, modelGrid, checksRows, owner, waitTimeout, phaseListener, table);
+        return new SeriesRequest(
+                snapshot, key, modelGrid, checksRows, owner, waitTimeout, phaseListener, table, differencings);
+    }
+
+    public SeriesRequest withDifferencings(List<Differencing> value) {
+        return new SeriesRequest(
+                snapshot, key, modelGrid, checksRows, owner, waitTimeout, phaseListener, regressorTable, value);
     }
 
     public ChunkColumns getChunkColumns() {

@@ -18,7 +18,7 @@ final class BatchSizer {
     private static final long MAX_BATCH_BYTES = 64 << 20;
 
     /** While a worker's speed is unknown, a batch for each of its cores takes this part of its share. */
-    private static final int FIRST_SHARE_DIVISOR = 5;
+    private static final int FIRST_SHARE_DIVISOR = 8;
 
     /** Later, a batch for each core takes this part of the share that no running batch covers. */
     private static final int LATER_SHARE_DIVISOR = 2;
@@ -26,7 +26,10 @@ final class BatchSizer {
     private final long totalBytes;
     private final int workerCount;
 
-    /** The weight of the assumption that a worker is average. */
+    /**
+     * The weight of the assumption that a worker is average. All workers send equally much, so their speeds differ less than
+     * what they have sorted, and every later pass takes as long as the largest share.
+     */
     private final double priorBytes;
 
     private final Map<Integer, Progress> progressByWorker = new HashMap<>();
@@ -41,7 +44,7 @@ final class BatchSizer {
     BatchSizer(long totalBytes, int workerCount) {
         this.totalBytes = totalBytes;
         this.workerCount = workerCount;
-        priorBytes = 1 + (double) totalBytes / Math.max(1, workerCount) / 2;
+        priorBytes = 1 + (double) totalBytes / Math.max(1, workerCount);
     }
 
     /** Returns the size below which the calls to {@code sourceCount} sources would be much of a batch's time. */

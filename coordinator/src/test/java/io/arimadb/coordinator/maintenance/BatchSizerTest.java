@@ -26,7 +26,7 @@ class BatchSizerTest {
 
     @Test
     void dividesTheFirstBatchesBetweenTheCores() {
-        BatchSizer smallSizer = new BatchSizer(400 * MIB, 2);
+        BatchSizer smallSizer = new BatchSizer(640 * MIB, 2);
 
         assertThat(smallSizer.getBatchBytes(FAST_ID, 1, 1)).isEqualTo(40 * MIB);
         assertThat(smallSizer.getBatchBytes(FAST_ID, 4, 1)).isEqualTo(10 * MIB);
@@ -34,7 +34,7 @@ class BatchSizerTest {
 
     @Test
     void givesASlowWorkerNoSecondBatchNearTheEnd() {
-        sortBytes(FAST_ID, 1872 * MIB);
+        sortBytes(FAST_ID, 1880 * MIB);
         sortBytes(SLOW_ID, 128 * MIB);
         assertThat(sizer.hasRoom(SLOW_ID, 1)).isTrue();
         sizer.startBatch(FAST_ID, 16 * MIB);
@@ -50,8 +50,8 @@ class BatchSizerTest {
         sortBytes(FAST_ID, 1024 * MIB);
         sizer.startBatch(SLOW_ID, 16 * MIB);
 
-        // With the assumption of average speed, the helper counts as three times as fast.
-        assertThat(sizer.getHelpBytes(FAST_ID, SLOW_ID, 64 * MIB, SOURCE_COUNT)).isCloseTo(60 * MIB, within(1024L));
+        // With the assumption of average speed, the helper counts as twice as fast.
+        assertThat(sizer.getHelpBytes(FAST_ID, SLOW_ID, 74 * MIB, SOURCE_COUNT)).isCloseTo(60 * MIB, within(1024L));
         sizer.startBatch(FAST_ID, 200 * MIB);
         assertThat(sizer.getHelpBytes(FAST_ID, SLOW_ID, 64 * MIB, SOURCE_COUNT)).isZero();
     }

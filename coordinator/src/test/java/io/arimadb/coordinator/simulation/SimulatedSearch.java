@@ -148,7 +148,8 @@ final class SimulatedSearch {
                 leader,
                 cluster.directory
                         .getScheduler()
-                        .startBlockingCall(Executors.callable(() -> leader.dispatcher.prepareChunks(context, chunks))),
+                        .startBlockingCall(
+                                Executors.callable(() -> leader.dispatcher.prepareChunks(context, chunks, List.of()))),
                 _ -> startPass(leader, new PassRunner(leader.dispatcher, context, sequence, leader.epoch), 1));
     }
 

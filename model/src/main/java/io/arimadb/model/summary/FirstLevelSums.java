@@ -1,6 +1,7 @@
 package io.arimadb.model.summary;
 
 import com.google.common.primitives.Doubles;
+import io.arimadb.model.Order;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.FilterEnergies;
 import io.arimadb.model.series.StatisticKey;
@@ -14,6 +15,9 @@ public final class FirstLevelSums {
     /** Products that are derived from those with one difference less have a rounding error in proportion to the energy of those. */
     private static final double MAX_ENERGY_RATIO = 4;
 
+    /** Bounds the work that is wasted if the search fails on its rows. */
+    private static final int MAX_LISTED_COUNT = 4;
+
     private record CacheKey(Differencing differencing, double center) implements StatisticKey {
         @Override
         public long estimateBytes() {
@@ -22,6 +26,27 @@ public final class FirstLevelSums {
     }
 
     private FirstLevelSums() {}
+
+    /** Returns the differencings whose first level a search of {@code orders} usually needs. Two differences derive from one. */
+    public static List<Differencing> listDifferencings(List<Order> orders) {
+        return orders.stream()
+                .map(Differencing::of)
+                .map(differencing -> differencing.equals(TWICE) ? ONCE : differencing)
+                .distinct()
+                .limit(MAX_LISTED_COUNT)
+                .toList();
+    }
+
+    /** Returns how many of a series' first rows determine the center of its summary. */
+    public static int countCenterRows(Differencing differencing) {
+        return SeriesSummary.CENTER_SAMPLE_SIZE + differencing.getLag();
+    }
+
+    /** Returns the task of the first level of a series that begins with {@code firstRows}, at least {@link #countCenterRows}. */
+    public static SummaryTask createTask(Differencing differencing, double[] firstRows) {
+        double center = SeriesSummary.chooseCenter(differencing.apply(firstRows.clone()));
+        return new SummaryTask(differencing, FirstLevel.LAG_COUNT, center, null);
+    }
 
     /** Returns the energies of the differenced series minus its summary's center. */
     public static FilterEnergies getEnergies(ChunkedSeries series, Differencing differencing) {

@@ -23,7 +23,7 @@ public final class SeriesSummary {
     /** Below this many rows per lag, evaluating the rows themselves is no slower than evaluating their summary. */
     public static final int MIN_ROWS_PER_LAG = 4;
 
-    private static final int CENTER_SAMPLE_SIZE = 512;
+    static final int CENTER_SAMPLE_SIZE = 512;
 
     private final long rowCount;
     private final double center;
@@ -219,7 +219,7 @@ public final class SeriesSummary {
      * The center depends on the first rows alone, so that appends and higher levels keep it. It is 0 where that is close
      * enough, because a slow filter would turn any other center of an over-differenced series into a ramp.
      */
-    private static double chooseCenter(double[] head) {
+    static double chooseCenter(double[] head) {
         int count = Math.min(head.length, CENTER_SAMPLE_SIZE);
         double mean = LagSequences.sum(head, 0, count) / count;
         return 2 * count * mean * mean > LagSequences.dot(head, 0, head, 0, count) ? mean : 0;

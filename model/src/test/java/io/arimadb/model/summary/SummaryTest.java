@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.reflect.Reflection;
+import io.arimadb.model.Order;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.FilterEnergies;
@@ -26,6 +27,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SummaryTest {
+    /** Otherwise the sums that workers compute during a sort would be cached under a key that no search asks for. */
+    @ParameterizedTest
+    @ValueSource(strings = {"(1,0,0)", "(0,1,1)", "(0,2,1)", "(1,0,0)(0,1,1)[48]"})
+    void taskFromTheFirstRowsHasTheCenterOfTheSummary(String order) {
+        double[] values = simulateArma22(20_000, 1);
+        Arrays.setAll(values, index -> values[index] + 50.0 * index);
+        Differencing differencing =
+                FirstLevelSums.listDifferencings(List.of(Order.parse(order))).getFirst();
+
+        SummaryTask task = FirstLevelSums.createTask(
+                differencing, Arrays.copyOf(values, FirstLevelSums.countCenterRows(differencing)));
+
+        double center = SeriesSummary.of(LocalSeries.of(values, 2), differencing, FirstLevel.LAG_COUNT)
+                .getCenter();
+        assertThat(center).isNotZero();
+        assertThat(task).isEqualTo(new SummaryTask(differencing, FirstLevel.LAG_COUNT, center, null));
+    }
+
     @Property(seed = "1", tries = 100)
     void fftMatchesTheDirectSum(
             @ForAll @IntRange(min = 1, max = 20_000) int rowCount,

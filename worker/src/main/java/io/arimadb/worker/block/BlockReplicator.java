@@ -1,11 +1,8 @@
 package io.arimadb.worker.block;
 
 import io.arimadb.common.Blocking;
-import io.arimadb.common.TaskGroup;
-import java.util.concurrent.Future;
-import java.util.function.BiFunction;
-import java.util.Optional;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.common.TaskGroup;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockIdList;
@@ -16,6 +13,9 @@ import io.arimadb.storage.block.Block;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Adds and removes this worker's replicas, fencing deletions by the copy token that blocks.proto describes. */
@@ -37,7 +37,12 @@ final class BlockReplicator {
     private final BiFunction<Integer, BlockId, Optional<byte[]>> bulkReader;
     private long copyToken = new SecureRandom().nextLong();
 
-    BlockReplicator(BlockStore store, Supplier<String> diskId, WorkerDirectory workers, MemoryBudget budget, BiFunction<Integer, BlockId, Optional<byte[]>> bulkReader) {
+    BlockReplicator(
+            BlockStore store,
+            Supplier<String> diskId,
+            WorkerDirectory workers,
+            MemoryBudget budget,
+            BiFunction<Integer, BlockId, Optional<byte[]>> bulkReader) {
         this.bulkReader = bulkReader;
         this.budget = budget;
         this.diskId = diskId;
@@ -60,11 +65,12 @@ final class BlockReplicator {
     /** Returns the bytes of the first intact copy that a source delivers. */
     byte[] fetchBlock(BlockId id, List<Integer> sourceWorkerIds) {
         return workers.getScheduler().callAnyWorker(sourceWorkerIds, HEDGE_DELAY, workerId -> {
-            byte[] bytes = readOverBulkTransport(workerId, id).orElseGet(() -> BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
-                    .withDeadlineAfter(FETCH_TIMEOUT)
-                    .readBlock(BlockMessages.toMessage(id))
-                    .getData()
-                    .toByteArray());
+            byte[] bytes = readOverBulkTransport(workerId, id)
+                    .orElseGet(() -> BlockServiceGrpc.newBlockingStub(workers.getChannel(workerId))
+                            .withDeadlineAfter(FETCH_TIMEOUT)
+                            .readBlock(BlockMessages.toMessage(id))
+                            .getData()
+                            .toByteArray());
             Block.wrap(bytes).verifyPages();
             return bytes;
         });

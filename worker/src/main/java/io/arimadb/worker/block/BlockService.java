@@ -1,6 +1,5 @@
 package io.arimadb.worker.block;
 
-import java.util.function.BiFunction;
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.ArimadbException;
@@ -51,6 +50,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** The gRPC handlers of blocks.proto. */

@@ -1,20 +1,20 @@
 package io.arimadb.worker.chunk;
 
-import io.arimadb.storage.BlockId;
-import io.arimadb.rpc.block.BlockMessages;
-import com.google.protobuf.UnsafeByteOperations;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.TlsFiles;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.bulk.BulkClient;
 import io.arimadb.rpc.bulk.BulkServer;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.FetchRowsResponse;
+import io.arimadb.storage.BlockId;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -111,8 +111,11 @@ public final class BulkRows implements AutoCloseable {
     }
 
     private FetchRowsResponse readBlock(FetchRowsRequest request, SendQueue.Slot slot) {
-        byte[] bytes = sliceReader.readBlock(BlockMessages.fromMessage(request.getWholeBlock()), request.getQueueKey(), slot);
-        return FetchRowsResponse.newBuilder().addEncodedRows(UnsafeByteOperations.unsafeWrap(bytes)).build();
+        byte[] bytes =
+                sliceReader.readBlock(BlockMessages.fromMessage(request.getWholeBlock()), request.getQueueKey(), slot);
+        return FetchRowsResponse.newBuilder()
+                .addEncodedRows(UnsafeByteOperations.unsafeWrap(bytes))
+                .build();
     }
 
     private BulkServer.Response computeResponse(byte[] requestBytes) throws IOException {
