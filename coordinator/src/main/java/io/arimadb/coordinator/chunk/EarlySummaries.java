@@ -1,7 +1,7 @@
 package io.arimadb.coordinator.chunk;
 
-import static java.util.Objects.requireNonNull;
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -71,7 +71,9 @@ final class EarlySummaries {
             return;
         }
         ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
-        built.stream().mapToInt(chunk -> requireNonNull(indexesByChunk.get(chunk))).sorted()
+        built.stream()
+                .mapToInt(chunk -> requireNonNull(indexesByChunk.get(chunk)))
+                .sorted()
                 .forEach(index ->
                         request.addItems(createItem(index).setDescribe(true).setIndex(index)));
         startCall(workerId, request, response -> acceptDescriptions(workerId, response));

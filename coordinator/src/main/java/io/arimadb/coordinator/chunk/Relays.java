@@ -1,9 +1,10 @@
 package io.arimadb.coordinator.chunk;
 
 import com.google.common.math.IntMath;
+import io.arimadb.rpc.bulk.BulkClient;
 import java.math.RoundingMode;
 
-/** When messages go through another worker. journal/scaling.md has the measurements behind both thresholds. */
+/** When messages go through another worker. journal/scaling.md and journal/cold-search.md have the measurements behind the thresholds. */
 final class Relays {
     /**
      * The fan-out from which a job's requests and results go through a tree of workers. The tree cuts the coordinator's
@@ -12,7 +13,8 @@ final class Relays {
      */
     static final int TREE_MERGE_WORKER_COUNT = Integer.getInteger("arimadb.treeMergeWorkerCount", 2000);
     /** The cluster size from which rows are redistributed in two stages: twice the bytes, over far fewer connections. */
-    static final int TWO_STAGE_WORKER_COUNT = Integer.getInteger("arimadb.twoStageWorkerCount", 256);
+    static final int TWO_STAGE_WORKER_COUNT =
+            Integer.getInteger("arimadb.twoStageWorkerCount", BulkClient.MAX_PEER_COUNT + 1);
 
     private Relays() {}
 

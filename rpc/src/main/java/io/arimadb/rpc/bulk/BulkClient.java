@@ -36,7 +36,7 @@ public final class BulkClient implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
 
     /** A connection takes 120 KiB at each end. In a larger cluster, rows pass through relays. */
-    private static final int MAX_PEER_COUNT = 255;
+    public static final int MAX_PEER_COUNT = 511;
 
     private final SslContext context;
     private final IntFunction<NodeAddress> addressFinder;

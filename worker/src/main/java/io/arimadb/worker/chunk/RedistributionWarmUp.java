@@ -15,6 +15,7 @@ import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.TlsFiles;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.bulk.BulkClient;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.TaskMessages;
@@ -75,9 +76,6 @@ public record RedistributionWarmUp(
     private static final Duration BUFFER_IDLE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration DIRECTORY_POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration CONNECTION_INTERVAL = Duration.ofMillis(50);
-
-    /** In a larger cluster, a worker fetches through relays and meets few of its peers. */
-    private static final int MAX_CONNECTED_PEER_COUNT = 255;
 
     private static final List<ColumnType> COLUMN_TYPES = List.of(ColumnType.BIGINT, ColumnType.DOUBLE_PRECISION);
     private static final KeyGrid GRID = KeyGrid.newBuilder()
@@ -170,7 +168,8 @@ public record RedistributionWarmUp(
         while (true) {
             Set<Integer> workerIds = peers.getAddresses().keySet();
             for (int workerId : workerIds) {
-                if (workerIds.size() <= MAX_CONNECTED_PEER_COUNT && connectedIds.add(workerId)) {
+                // In a larger cluster, a worker fetches through relays and meets few of its peers.
+                if (workerIds.size() <= BulkClient.MAX_PEER_COUNT && connectedIds.add(workerId)) {
                     idleWait.waitUntilIdle();
                     peerConnector.accept(workerId);
                     Thread.sleep(CONNECTION_INTERVAL);
