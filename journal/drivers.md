@@ -70,7 +70,8 @@ I expected the estimator to dominate. But `Forecaster.computeEndState` took 41 o
 | The Vector API with unaligned loads, instead of a shifted copy for each step | No gain within the noise, and it is slow until it is compiled. Dropped |
 | Four seasons in each iteration of `PeriodDetector` | 3.0 to 2.2 ms. Dropped |
 
-The Kalman filter of seasonal orders with gaps is unchanged. It now runs on the table's driver, or on the worker for a short series.
+The Kalman filter of seasonal orders with gaps is unchanged. It now runs on the table's driver, or on the worker for a short series. Its two sweeps over a factor of 100 columns and 386 rows
+take 7.7 µs a reading, or 0.1 ns an element. Four columns in each loop gave 6.8 µs, and the Vector API 12. So only fewer readings, or running the twelve filters on twelve workers, would shorten it much.
 
 ## Priorities
 
