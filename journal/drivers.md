@@ -78,3 +78,6 @@ take 7.7 µs a reading, or 0.1 ns an element. Four columns in each loop gave 6.8
 The priority is a prefix of the queue key, which every task already carries, so no message changed. A weight for each key would not do, since a nightly job on a hundred tables has a hundred keys.
 Strict priority would starve a batch task that holds memory or is building a chunk that an interactive search waits for. So batch tasks together get a tenth of the time.
 In the queue, ignoring the batch searches' chunks would bring back the [thrashing](search-admission.md), and waiting for them would not be yielding, so they are preempted: a replay costs only their unfinished fits.
+
+One client searched a short series while 40 others searched other series, on three workers of two threads and a busy machine. In two rounds its mean wait was 89 and 48 ms alone,
+363 and 273 ms beside interactive searches, and 99 and 119 ms beside batch searches. The other clients' throughput, 117 to 159 a second, did not differ beyond the noise.
