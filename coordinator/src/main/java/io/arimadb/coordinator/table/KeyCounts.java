@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.table;
 
+import com.google.protobuf.ByteString;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.TaskGroup;
@@ -87,13 +89,16 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
         ProbeBlockRequest request = ProbeBlockRequest.newBuilder()
                 .setBlock(block.toVisibleBlock())
                 .setTombstones(reader.selectTombstones(List.of(block)))
-                .setKeys(UnsafeByteOperations.unsafeWrap(
-                        RowBatchCodec.encode(RowBatch.ofLongs(Arrays.copyOfRange(keys, startIndex, endIndex)))))
+                .setKeys(encodeKeys(startIndex, endIndex))
                 .build();
         addCounts(startIndex, reader.readBlock(block, stub -> stub.probeBlock(request)));
     }
 
-    /** Decodes under the lock, so that only one response is expanded at a time. */
+    /** This and {@link #addCounts} hold the lock, so that only one probe's keys or counts are on the heap as arrays. */
+    private synchronized ByteString encodeKeys(int startIndex, int endIndex) {
+        return UnsafeByteOperations.unsafeWrap(RowBatchCodec.encode(RowBatch.ofLongs(Arrays.copyOfRange(keys, startIndex, endIndex))));
+    }
+
     private synchronized void addCounts(int startIndex, ProbeBlockResponse response) {
         RowBatch counts = RowBatchCodec.decode(response.getCounts().toByteArray());
         for (int index = 0; index < counts.getRowCount(); index++) {

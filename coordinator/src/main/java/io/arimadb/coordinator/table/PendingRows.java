@@ -36,7 +36,10 @@ final class PendingRows {
     /** Each statement compares its keys with all those in the buffer. */
     private static final int MAX_CHECKED_ROW_COUNT = 1 << 14;
 
-    private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
+    /** A sorted key and its two counts, and those of one probe. */
+ private static final long PROBE_BYTES_PER_KEY = 6 * Long.BYTES;
+
+ private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
 
     private final WriteBuffers owner;
     private final SeriesRegistrar series;
@@ -151,11 +154,13 @@ final class PendingRows {
         }
         awaitWrites();
         if (checkedRowCount < buffer.getRowCount()) {
+            try (var _ = owner.getContext().chargeBytes(PROBE_BYTES_PER_KEY * (buffer.getRowCount() - checkedRowCount))) {
             long[] keys = sortBufferedKeys(checkedRowCount);
             findBufferedKey(keys).ifPresent(key -> {
                 throw UniqueKeys.createViolation(getTable(), key);
             });
             owner.checkKeys(getTable(), keys);
+            }
             markKeysChecked();
         }
         if (checkedRowCount > MAX_CHECKED_ROW_COUNT) {

@@ -81,7 +81,10 @@ final class RowSpool implements AutoCloseable {
     void readSortedRows(Consumer<RowBatch> consumer) {
         rows.awaitWrites();
         if (blocks.isEmpty()) {
-            rows.copyBuffer().ifPresent(batch -> context.readBatches(new SliceCursor(batch.sortByKey(0)), consumer));
+            // A copy, its sorted form, and the permutation.
+ try (var _ = context.chargeBytes(3 * rows.getBufferedBytes())) {
+ rows.copyBuffer().map(batch -> batch.sortByKey(0)).ifPresent(batch -> context.readBatches(new SliceCursor(batch), consumer));
+ }
         } else {
             TableReader reader = context.openBlocks(rows.getTable(), writeBlocks());
             context.readBatches(

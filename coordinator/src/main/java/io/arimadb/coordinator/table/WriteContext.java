@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.common.MemoryBudget;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -71,6 +73,11 @@ record WriteContext(
                         ScanRequest.NO_LIMIT));
     }
 
+    /** Accounts for copies of rows that hold a reservation already, and so must not wait for another. */
+    MemoryBudget.Reservation chargeBytes(long byteCount) {
+        return tables.getBudget().chargeBytes(user, "a batch of keys", byteCount);
+    }
+
     /** Passes the keys of the rows that pass {@code filters} to {@code consumer}, in ascending order and in batches. */
     void readKeys(TableReader reader, List<ColumnFilter> filters, Consumer<long[]> consumer) {
         readBatches(
@@ -84,7 +91,7 @@ record WriteContext(
      */
     void readBatches(RowCursor cursor, Consumer<RowBatch> consumer) {
         try (cursor;
-                var reservation = tables.getBudget().openReservation(user, "a batch of keys")) {
+                var reservation = chargeBytes(0)) {
             RowBatch rows = cursor.readBatch();
             if (rows == null) {
                 return;
@@ -94,7 +101,7 @@ record WriteContext(
                 Blocking.checkInterrupted();
                 int count = batch.getByteSize() < BATCH_BYTES ? rows.getRowCount() : countRowsOfLastKey(batch, rows);
                 batch.appendRows(rows, 0, count);
-                // The cursor holds a reservation, so this must not wait.
+                
                 reservation.forceResize(HEAP_BYTES_PER_BATCH_BYTE * batch.getByteSize());
                 if (count < rows.getRowCount()) {
                     consumer.accept(batch.build());

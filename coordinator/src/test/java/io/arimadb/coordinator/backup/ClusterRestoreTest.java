@@ -1,5 +1,18 @@
 package io.arimadb.coordinator.backup;
 
+import io.arimadb.rpc.proto.BackupBase;
+
+import io.arimadb.storage.SeriesDictionary;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.TimeResolution;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.storage.PrimaryKey;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.coordinator.catalog.UserIdentity;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,6 +77,37 @@ class ClusterRestoreTest {
 
             assertThatThrownBy(restore::restoreBackup).hasMessageContaining("the searches of the backup exceed 2 MiB");
             assertThat(cluster.catalog.read().getSearches()).isEmpty();
+        }
+    }
+
+    @Test
+    void seriesKeepTheirOrdinalsAndTheirKeyStaysUnique() throws IOException {
+        TableSchema schema = new TableSchema(List.of(new Column("meter", ColumnType.BIGINT), new Column("ts", ColumnType.BIGINT)), 1, new PrimaryKey(0, TimeResolution.MILLISECOND));
+        RowBatch rows = RowBatch.ofLongs(new long[] {30, -20, 30}, new long[] {1L << 40, 5, 5});
+        ByteArrayOutputStream backup = new ByteArrayOutputStream();
+        SeriesDictionary expectedSeries;
+        try (InProcessCluster source = new InProcessCluster(directory.resolve("source"), 1, 1);
+                Transaction writer = source.begin();
+                Transaction reader = source.begin()) {
+            writer.createTable("t", schema);
+            var _ = writer.addSeries("t", List.of(99L));
+            writer.append("t", rows);
+            writer.commit();
+            try (ReadView view = reader.openView()) {
+                expectedSeries = view.getSeries("t");
+                new ClusterBackup(view, UserIdentity.FIRST_ADMINISTRATOR, List.of(), BackupBase.getDefaultInstance()).writeBackup(backup);
+            }
+        }
+        try (InProcessCluster target = new InProcessCluster(directory.resolve("target"), 1, 1);
+                Transaction restore = target.begin();
+                Transaction writer = target.begin()) {
+            assertThat(new ClusterRestore(new ByteArrayInputStream(backup.toByteArray()), restore).restoreBackup()).isEqualTo(3);
+
+            TableSnapshot table = target.catalog.read().getTable("t");
+            assertThat(table.schema()).isEqualTo(schema);
+            assertThat(table.series()).isEqualTo(expectedSeries);
+            writer.append("t", rows.selectRows(new int[] {0}));
+            assertThatThrownBy(writer::commit).hasMessageContaining("(meter, ts)=(30, %d)", 1L << 40);
         }
     }
 

@@ -43,6 +43,20 @@ class GrantTest extends SqlTestBase {
         execute("DROP USER grant_loader");
     }
 
+    /** The DELETE writes the other row of its time again. */
+    @Test
+    void deleteByValueNeedsOnlyDeleteAndUpdateNeedsInsertToo() throws SQLException {
+        execute("INSERT INTO t VALUES (1, 2); GRANT DELETE ON t TO grant_loader");
+
+        assertThat(execute(loader, "DELETE FROM t WHERE v = 1")).isOne();
+        assertSqlError(DENIED, () -> execute(loader, "UPDATE t SET v = 3"));
+        execute("GRANT INSERT ON t TO grant_loader");
+        assertThat(execute(loader, "UPDATE t SET v = v + 1")).isOne();
+        execute("REVOKE DELETE ON t FROM grant_loader");
+        assertSqlError(DENIED, () -> execute(loader, "UPDATE t SET v = 4"));
+        assertThat(queryRows("TABLE t")).containsExactly("1|3");
+    }
+
     @ParameterizedTest
     @CsvSource({"INSERT, grant_loader", "DELETE, grant_loader", "TRUNCATE, grant_loader", "INSERT, PUBLIC"})
     void grantAllowsOnlyItsOwnStatementUntilRevoked(String privilege, String grantee) throws SQLException {

@@ -1,5 +1,9 @@
 package io.arimadb.sql.query.plan;
 
+import io.arimadb.sql.query.syntax.SqlParser;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.bound.Value;
+
 import com.google.common.collect.Lists;
 import io.arimadb.expression.bound.BoundExpression.ColumnReference;
 import io.arimadb.expression.bound.ColumnCondition.Form;
@@ -39,7 +43,7 @@ record SeriesCondition(List<Term> terms, boolean isSingleSeries) {
     static SeriesCondition extractCondition(Column column, SelectBlock block) {
         AtomicBoolean hasEquality = new AtomicBoolean();
         List<Term> terms = block.extractConjuncts(node -> {
-            Optional<Term> term = bindValueList(node, column, block).or(() -> bindIntegerTerm(node, column, block));
+            Optional<Term> term = bindValueList(node, column, block).or(() -> bindArray(node, column, block)).or(() -> bindIntegerTerm(node, column, block));
             if (term.isPresent() && node.hasType("COMPARE_EQUAL")) {
                 hasEquality.set(true);
             }
@@ -117,6 +121,23 @@ record SeriesCondition(List<Term> terms, boolean isSingleSeries) {
                         constants.stream()
                                 .map(constant -> constant.evaluate(execution).object())
                                 .filter(Objects::nonNull)));
+    }
+
+    /** Binds {@code column = ANY (array)}, which is how drivers pass a list. */
+    private static Optional<Term> bindArray(Node node, Column column, SelectBlock block) {
+        if (!node.hasType(SqlParser.ARRAY_COMPARISON) || !node.getComparisonOperator().equals("=") || !block.isColumn(node.getNodes("children").getFirst(), column.name())) {
+            return Optional.empty();
+        }
+        boolean isText = column.type() == ColumnType.TEXT;
+        PgType arrayType = ColumnTypes.toPgType(column.type()).findArrayType().orElseThrow();
+        Set<PgType> elementTypes = isText ? Set.of(PgType.TEXT, PgType.VARCHAR) : Set.of(PgType.INT2, PgType.INT4, PgType.INT8);
+        return block.findConstant(node.getNodes("children").getLast(), arrayType)
+                .filter(array -> array.type() == PgType.UNKNOWN || (array.type().getElementType() != null && elementTypes.contains(array.type().getElementType())))
+                .map(array -> (series, execution) -> {
+                    Value value = array.evaluate(execution);
+                    List<?> ids = (List<?>) (value.type() == PgType.UNKNOWN ? value.castTo(arrayType, execution.getTimeZone()) : value.object());
+                    return findIds(series, Stream.ofNullable(ids).flatMap(List::stream).filter(Objects::nonNull).map(id -> isText ? id : (Object) ((Number) id).longValue()));
+                });
     }
 
     private static BitSet findIds(SeriesDictionary series, Stream<?> ids) {
