@@ -56,9 +56,11 @@ An upsert of one day of 1e5 meters changes 1e5 separate runs of keys, and a comm
 
 The first version rewrote from 2,048 runs on. That was wrong for the main case: a range that spans several series covers their future times
 too, so a correction of yesterday could never commit while today's readings arrived. Even exact tombstones conflicted, because the change
-log merges 1e5 runs into 1,024 such ranges. Two changes fixed it:
+log merges 1e5 runs into 1,024 such ranges. Three changes fixed it:
 
 - Each entry of the change log has the range of its times, and a conflict needs an overlap in both keys and times.
+- A full log merges the entries of its oldest versions before it forgets any. Without that, four appends to 2,000 series each displaced the
+  whole log, and an upsert of a day had not committed after ten minutes beside a writer of four commits a second. A test with one append had passed.
 - A table of many series takes exact tombstones up to 262,144, packed into one statement of about 7 bytes a range instead of 47, and clustering
   rewrites them later. Only beyond that does the statement rewrite, and accept the coarser conflict.
 
@@ -71,3 +73,16 @@ carry the deleted rows past it.
 guessed from names and repeated values whether `1.10` was an identifier. A declared series column is now text and part of the key, so both
 are gone. Tables without a key keep their refusals, as queries on a staging table: making `--replace` need a key would have broken every
 nightly load into a table of an earlier release, and no statement adds a key to a table.
+
+## Measurements
+
+Single runs on one coordinator and four workers with heaps of 2 GB, on a 32-core machine whose load average was 60 from other work, so the
+times are upper bounds. The table had 1e5 series and 3e7 rows, and another client appended 2,000 rows four times a second throughout.
+
+| Statement | Time |
+|---|---|
+| Upsert of one day of every series, 4.8e6 rows from another table | 12.2, 8.5 and 6.5 s |
+| UPDATE of one series, about 300 rows | 0.15 to 0.44 s |
+| The concurrent appends, median and maximum | 0.14 and 0.69 s |
+
+Before the dictionary tried the next ordinal first, a load in time order spent 37% of the coordinator's samples in its hash tables.

@@ -40,9 +40,35 @@ public record ChangeLog(long baseVersion, PVector<Entry> entries) {
         PVector<Entry> extended = entries.plusAll(Lists.transform(
                 new KeyRangeSet(ranges).coarsen(MAX_ADDED_COUNT).ranges(),
                 range -> new Entry(version, range, !rowKeys.overlaps(range), times)));
+        extended = mergeOldVersions(extended);
         boolean isFull = extended.size() > MAX_ENTRY_COUNT;
         return createTrimmed(
                 isFull ? extended.get(extended.size() - MAX_ENTRY_COUNT - 1).version() : baseVersion, extended);
+    }
+
+    /**
+     * Makes room by giving each of the oldest versions one entry, if they have times. A write to many series has up to {@link
+     * #MAX_ADDED_COUNT} entries, so the log would otherwise forget it four commits later.
+     */
+    private static PVector<Entry> mergeOldVersions(PVector<Entry> entries) {
+        if (entries.size() <= MAX_ENTRY_COUNT || entries.getLast().times().equals(TimeRange.ALL)) {
+            return entries;
+        }
+        int surplusCount = entries.size() - MAX_ENTRY_COUNT;
+        List<Entry> merged = new ArrayList<>(entries.size());
+        for (Entry entry : entries) {
+            if (!merged.isEmpty() && merged.getLast().version() == entry.version() && surplusCount-- > 0) {
+                Entry last = merged.removeLast();
+                merged.add(new Entry(
+                        entry.version(),
+                        last.range().span(entry.range()),
+                        last.hasNoRows() && entry.hasNoRows(),
+                        last.times().span(entry.times())));
+            } else {
+                merged.add(entry);
+            }
+        }
+        return merged.size() == entries.size() ? entries : TreePVector.from(merged);
     }
 
     static ChangeLog createTrimmed(long baseVersion, PVector<Entry> entries) {

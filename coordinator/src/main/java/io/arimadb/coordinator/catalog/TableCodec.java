@@ -30,7 +30,8 @@ public final class TableCodec {
         TableSnapshot predecessor = predecessorsByTableId.put(table.id(), table);
         Set<BlockId> knownIds =
                 predecessor == null ? Set.of() : predecessor.blocksById().keySet();
-        long knownVersion = predecessor == null ? 0 : predecessor.version();
+        // A table of many series merges its old changes, so a later snapshot cannot inherit them.
+        long knownVersion = predecessor == null || table.schema().hasSeriesColumn() ? 0 : predecessor.version();
         StoredTable.Builder message = encodeDefinition(table, knownVersion);
         table.getBlocks().stream()
                 .filter(block -> !knownIds.contains(block.id()))
@@ -84,7 +85,10 @@ public final class TableCodec {
                 .filter(tombstone -> message.getInheritsTombstones()
                         && !removedKeys.contains(tombstone.range().firstKey()));
         ChangeLog changeLog = ChangeLog.createTrimmed(
-                message.getChangeLogBaseVersion(), base.changeLog().entries().plusAll(decodeChanges(message)));
+                message.getChangeLogBaseVersion(),
+                (base.schema().hasSeriesColumn() ? ChangeLog.EMPTY : base.changeLog())
+                        .entries()
+                        .plusAll(decodeChanges(message)));
         TableSnapshot table = new TableSnapshot(
                 base.id(),
                 base.name(),

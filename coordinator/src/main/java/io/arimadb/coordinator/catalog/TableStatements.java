@@ -74,7 +74,7 @@ public final class TableStatements {
     }
 
     /** Returns a range that encloses the times that {@code statement} changes. With one series, the keys say more. */
-    static TimeRange findChangedTimes(TableStatement statement, KeyCodec codec) {
+    public static TimeRange findChangedTimes(TableStatement statement, KeyCodec codec) {
         if (!statement.hasAppend() || !codec.isPacked()) {
             return findTimes(listChangedRanges(statement), codec);
         }
@@ -86,7 +86,8 @@ public final class TableStatements {
                 .orElse(TimeRange.ALL);
     }
 
-    static TimeRange findTimes(List<KeyRange> ranges, KeyCodec codec) {
+    /** Returns a range that encloses the times of {@code ranges}, which is not empty; all times with one series. */
+    public static TimeRange findTimes(List<KeyRange> ranges, KeyCodec codec) {
         return codec.isPacked()
                 ? ranges.stream()
                         .map(codec::decodeRange)

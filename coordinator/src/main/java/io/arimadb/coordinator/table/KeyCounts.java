@@ -1,8 +1,7 @@
 package io.arimadb.coordinator.table;
 
-import com.google.protobuf.ByteString;
-
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.BlockEntry;
@@ -96,7 +95,8 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
 
     /** This and {@link #addCounts} hold the lock, so that only one probe's keys or counts are on the heap as arrays. */
     private synchronized ByteString encodeKeys(int startIndex, int endIndex) {
-        return UnsafeByteOperations.unsafeWrap(RowBatchCodec.encode(RowBatch.ofLongs(Arrays.copyOfRange(keys, startIndex, endIndex))));
+        return UnsafeByteOperations.unsafeWrap(
+                RowBatchCodec.encode(RowBatch.ofLongs(Arrays.copyOfRange(keys, startIndex, endIndex))));
     }
 
     private synchronized void addCounts(int startIndex, ProbeBlockResponse response) {

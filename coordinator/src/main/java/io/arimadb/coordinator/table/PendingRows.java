@@ -37,13 +37,13 @@ final class PendingRows {
     private static final int MAX_CHECKED_ROW_COUNT = 1 << 14;
 
     /** A sorted key and its two counts, and those of one probe. */
- private static final long PROBE_BYTES_PER_KEY = 6 * Long.BYTES;
+    private static final long PROBE_BYTES_PER_KEY = 6 * Long.BYTES;
 
- private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
 
     private final WriteBuffers owner;
     private final SeriesRegistrar series;
-    private final boolean hasPrimaryKey;
+    private final boolean checksKeys;
     private final RowBatch.Builder buffer;
     private final long rowOverheadBytes;
     private final Set<Privilege> checkedPrivileges = EnumSet.noneOf(Privilege.class);
@@ -58,7 +58,7 @@ final class PendingRows {
     PendingRows(WriteBuffers owner, TableSnapshot table) {
         this.owner = owner;
         series = new SeriesRegistrar(owner.getContext().catalog(), table);
-        hasPrimaryKey = table.schema().hasPrimaryKey();
+        checksKeys = table.schema().hasPrimaryKey() && owner.hasKeyChecker();
         reservation = owner.openReservation();
         this.buffer = RowBatch.builder(table.schema().getColumnTypes());
         rowOverheadBytes = TEXT_OVERHEAD_BYTES
@@ -91,7 +91,7 @@ final class PendingRows {
 
     void addWrittenBlock(WrittenBlock block) {
         writes.add(Futures.immediateFuture(block));
-        hasUncheckedWrites = hasPrimaryKey;
+        hasUncheckedWrites = checksKeys;
     }
 
     /** Returns empty if no row is buffered. */
@@ -149,17 +149,18 @@ final class PendingRows {
 
     /** Throws {@code UNIQUE_VIOLATION} if the rows violate the table's primary key. No row becomes a statement without this check. */
     void checkKeys() {
-        if (!hasPrimaryKey) {
+        if (!checksKeys) {
             return;
         }
         awaitWrites();
         if (checkedRowCount < buffer.getRowCount()) {
-            try (var _ = owner.getContext().chargeBytes(PROBE_BYTES_PER_KEY * (buffer.getRowCount() - checkedRowCount))) {
-            long[] keys = sortBufferedKeys(checkedRowCount);
-            findBufferedKey(keys).ifPresent(key -> {
-                throw UniqueKeys.createViolation(getTable(), key);
-            });
-            owner.checkKeys(getTable(), keys);
+            try (var _ =
+                    owner.getContext().chargeBytes(PROBE_BYTES_PER_KEY * (buffer.getRowCount() - checkedRowCount))) {
+                long[] keys = sortBufferedKeys(checkedRowCount);
+                findBufferedKey(keys).ifPresent(key -> {
+                    throw UniqueKeys.createViolation(getTable(), key);
+                });
+                owner.checkKeys(getTable(), keys);
             }
             markKeysChecked();
         }
@@ -251,7 +252,7 @@ final class PendingRows {
 
     void startWrite() {
         if (buffer.getRowCount() > 0) {
-            hasUncheckedWrites |= hasPrimaryKey && checkedRowCount < buffer.getRowCount();
+            hasUncheckedWrites |= checksKeys && checkedRowCount < buffer.getRowCount();
             checkedRowCount = 0;
             var write = owner.startWrite(buffer.build(), getTable(), reservation);
             writes.add(write.result());

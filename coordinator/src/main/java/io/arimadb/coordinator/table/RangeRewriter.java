@@ -80,7 +80,7 @@ final class RangeRewriter implements AutoCloseable {
                 table.schema().hasSeriesColumn()
                         ? MAX_TOMBSTONE_COUNT - table.tombstones().size()
                         : 0);
-        keptRows = RowSpool.openForTable(context, table);
+        keptRows = new RowSpool(context, table);
         maxKeptRowCount =
                 Math.min(BlockEncoder.MAX_ROW_COUNT, BlockEncoder.TARGET_BYTE_SIZE / table.estimateRowBytes());
         concurrency = Math.clamp(

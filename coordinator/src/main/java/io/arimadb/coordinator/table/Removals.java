@@ -6,6 +6,7 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TimeRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,9 @@ final class Removals implements AutoCloseable {
     record Removal(TableSnapshot table, KeyRangeSet keys, int startIndex, int endIndex) {
         /** Returns a superset of the keys whose rows differ in {@code newTable}. */
         KeyRangeSet findChangedKeys(TableSnapshot newTable) {
-            return new KeyRangeSet(newTable.getRangesChangedSince(table.version()).ranges().stream()
+            TimeRange times =
+                    TableStatements.findTimes(keys.ranges(), table.schema().getKeyCodec());
+            return new KeyRangeSet(newTable.getRangesChangedSince(table.version(), times).ranges().stream()
                     .flatMap(range -> keys.intersect(range).stream())
                     .toList());
         }

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.collect.Lists;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.Column;
@@ -10,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,32 +24,24 @@ final class RowSpool implements AutoCloseable {
     private final List<WrittenBlock> blocks = new ArrayList<>();
     private final PendingRows rows;
 
-    /** The rows have {@code columnTypes}, with a key at {@code keyColumnIndex}. */
-    RowSpool(WriteContext context, String tableName, List<ColumnType> columnTypes, int keyColumnIndex) {
+    /** Holds rows of {@code table} as a block stores them. */
+    RowSpool(WriteContext context, TableSnapshot table) {
         this.context = context;
-        List<Column> columns = IntStream.range(0, columnTypes.size())
-                .mapToObj(index -> new Column("column " + index, columnTypes.get(index)))
-                .toList();
         rows = new WriteBuffers(
                         context,
                         statement -> blocks.addAll(statement.getAppend().getBlocksList()),
-                        (_, _) -> {
-                            throw new IllegalStateException("a spool has no primary key");
-                        })
-                .openRows(TableSnapshot.createEmpty(
-                        TableSnapshot.UNCOMMITTED_ID,
-                        tableName,
-                        context.user().name(),
-                        new TableSchema(columns, keyColumnIndex)));
+                        null)
+                .openRows(table);
     }
 
-    /** Returns a spool for rows of {@code table} as a block stores them. */
-    static RowSpool openForTable(WriteContext context, TableSnapshot table) {
+    /** Returns a spool for rows that have a key and then {@code valueTypes}. */
+    static RowSpool openForValues(WriteContext context, String tableName, List<ColumnType> valueTypes) {
+        List<Column> columns = Lists.newArrayList(new Column("key", ColumnType.BIGINT));
+        valueTypes.forEach(type -> columns.add(new Column("value " + columns.size(), type)));
         return new RowSpool(
                 context,
-                table.name(),
-                table.schema().getColumnTypes(),
-                table.schema().timeColumnIndex());
+                TableSnapshot.createEmpty(
+                        TableSnapshot.UNCOMMITTED_ID, tableName, context.user().name(), new TableSchema(columns, 0)));
     }
 
     void append(RowBatch batch) {
@@ -82,9 +74,11 @@ final class RowSpool implements AutoCloseable {
         rows.awaitWrites();
         if (blocks.isEmpty()) {
             // A copy, its sorted form, and the permutation.
- try (var _ = context.chargeBytes(3 * rows.getBufferedBytes())) {
- rows.copyBuffer().map(batch -> batch.sortByKey(0)).ifPresent(batch -> context.readBatches(new SliceCursor(batch), consumer));
- }
+            try (var _ = context.chargeBytes(3 * rows.getBufferedBytes())) {
+                rows.copyBuffer()
+                        .map(batch -> batch.sortByKey(0))
+                        .ifPresent(batch -> context.readBatches(new SliceCursor(batch), consumer));
+            }
         } else {
             TableReader reader = context.openBlocks(rows.getTable(), writeBlocks());
             context.readBatches(

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.table;
 
-import com.google.common.collect.Lists;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.RowBatch;
 import java.util.List;
@@ -31,11 +30,8 @@ abstract class SpooledEditor implements RowEditor {
     /** The spooled rows have a key, and then {@code columnTypes}. */
     SpooledEditor(Target target, List<ColumnType> columnTypes) {
         this.target = target;
-        spool = new RowSpool(
-                target.getContext(),
-                target.getEncoder().table().name(),
-                Lists.asList(ColumnType.BIGINT, columnTypes.toArray(ColumnType[]::new)),
-                0);
+        spool = RowSpool.openForValues(
+                target.getContext(), target.getEncoder().table().name(), columnTypes);
     }
 
     /** {@code rows} are sorted by their first column, and are all that have those keys. */

@@ -33,7 +33,7 @@ final class TableEdit implements AutoCloseable {
         this.encoder = encoder;
         table = view.openReader(encoder.table().name(), KeyRangeSet.ALL).getTable();
         rewriter = new RangeRewriter(context, view, table, encoder);
-        newRows = RowSpool.openForTable(context, table);
+        newRows = new RowSpool(context, table);
     }
 
     TableSnapshot getTable() {

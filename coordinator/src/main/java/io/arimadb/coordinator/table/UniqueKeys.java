@@ -8,6 +8,7 @@ import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.rpc.proto.TableStatement;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
 /**
@@ -94,11 +96,10 @@ final class UniqueKeys {
             List<TableStatement> ownStatements = statements.stream()
                     .filter(statement -> statement.getTableId() == checked.id() && !statement.hasDrop())
                     .toList();
-            KeyRangeSet changedKeys = latest.getRangesChangedSince(checked.version());
+
             KeyRangeSet contendedKeys = new KeyRangeSet(ownStatements.stream()
                     .filter(UniqueKeys::addsKeys)
-                    .flatMap(statement -> TableStatements.listChangedRanges(statement).stream())
-                    .flatMap(range -> changedKeys.intersect(range).stream())
+                    .flatMap(append -> findContendedRanges(append, checked, latest))
                     .toList());
             if (!contendedKeys.isEmpty()) {
                 hasLoggedConflict = true;
@@ -107,6 +108,15 @@ final class UniqueKeys {
             checkedTablesById.put(latest.id(), latest);
         }
         return hasLoggedConflict;
+    }
+
+    private static Stream<KeyRange> findContendedRanges(
+            TableStatement append, TableSnapshot checked, TableSnapshot latest) {
+        KeyRangeSet changedKeys = latest.getRangesChangedSince(
+                checked.version(),
+                TableStatements.findChangedTimes(append, latest.schema().getKeyCodec()));
+        return TableStatements.listChangedRanges(append).stream()
+                .flatMap(range -> changedKeys.intersect(range).stream());
     }
 
     /** A compaction gives its blocks the version that it has read, so later rows are always in later blocks. */

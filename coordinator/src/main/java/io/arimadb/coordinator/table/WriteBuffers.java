@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.table;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -12,11 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link PendingRows} of each table that a transaction writes. Not thread-safe. */
 final class WriteBuffers {
     private final WriteContext context;
-    private final KeyChecker keyChecker;
+    private final @Nullable KeyChecker keyChecker;
     private final Consumer<TableStatement> statementListener;
     private final Map<String, PendingRows> pendingByTable = new LinkedHashMap<>();
 
@@ -25,8 +28,8 @@ final class WriteBuffers {
         void checkKeys(TableSnapshot table, long[] keys);
     }
 
-    /** {@code statementListener} receives the statements that add series and append durable blocks. */
-    WriteBuffers(WriteContext context, Consumer<TableStatement> statementListener, KeyChecker keyChecker) {
+    /** {@code statementListener} receives the statements that add series and append durable blocks. Without a {@code keyChecker}, no primary key is checked. */
+    WriteBuffers(WriteContext context, Consumer<TableStatement> statementListener, @Nullable KeyChecker keyChecker) {
         this.context = context;
         this.keyChecker = keyChecker;
         this.statementListener = statementListener;
@@ -103,8 +106,12 @@ final class WriteBuffers {
         return context;
     }
 
+    boolean hasKeyChecker() {
+        return keyChecker != null;
+    }
+
     void checkKeys(TableSnapshot table, long[] keys) {
-        keyChecker.checkKeys(table, keys);
+        requireNonNull(keyChecker).checkKeys(table, keys);
     }
 
     void addStatement(TableStatement statement) {

@@ -1,13 +1,12 @@
 package io.arimadb.coordinator.table;
 
-import io.arimadb.common.MemoryBudget;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogMessages;
 import io.arimadb.coordinator.catalog.TableSnapshot;
@@ -101,7 +100,7 @@ record WriteContext(
                 Blocking.checkInterrupted();
                 int count = batch.getByteSize() < BATCH_BYTES ? rows.getRowCount() : countRowsOfLastKey(batch, rows);
                 batch.appendRows(rows, 0, count);
-                
+
                 reservation.forceResize(HEAP_BYTES_PER_BATCH_BYTE * batch.getByteSize());
                 if (count < rows.getRowCount()) {
                     consumer.accept(batch.build());

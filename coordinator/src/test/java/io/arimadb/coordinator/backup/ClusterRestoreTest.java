@@ -1,18 +1,5 @@
 package io.arimadb.coordinator.backup;
 
-import io.arimadb.rpc.proto.BackupBase;
-
-import io.arimadb.storage.SeriesDictionary;
-import io.arimadb.storage.Column;
-import io.arimadb.storage.TimeResolution;
-import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.storage.PrimaryKey;
-import io.arimadb.storage.RowBatch;
-import io.arimadb.storage.TableSchema;
-import io.arimadb.coordinator.table.ReadView;
-import io.arimadb.storage.ColumnType;
-import io.arimadb.coordinator.catalog.UserIdentity;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,11 +8,22 @@ import com.google.protobuf.ByteString;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.OpenTransaction;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.InProcessCluster;
+import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.rpc.proto.BackupBase;
 import io.arimadb.rpc.proto.BackupRecord;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StoredCatalog;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.PrimaryKey;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.SeriesDictionary;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeResolution;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -82,7 +80,10 @@ class ClusterRestoreTest {
 
     @Test
     void seriesKeepTheirOrdinalsAndTheirKeyStaysUnique() throws IOException {
-        TableSchema schema = new TableSchema(List.of(new Column("meter", ColumnType.BIGINT), new Column("ts", ColumnType.BIGINT)), 1, new PrimaryKey(0, TimeResolution.MILLISECOND));
+        TableSchema schema = new TableSchema(
+                List.of(new Column("meter", ColumnType.BIGINT), new Column("ts", ColumnType.BIGINT)),
+                1,
+                new PrimaryKey(0, TimeResolution.MILLISECOND));
         RowBatch rows = RowBatch.ofLongs(new long[] {30, -20, 30}, new long[] {1L << 40, 5, 5});
         ByteArrayOutputStream backup = new ByteArrayOutputStream();
         SeriesDictionary expectedSeries;
@@ -95,13 +96,15 @@ class ClusterRestoreTest {
             writer.commit();
             try (ReadView view = reader.openView()) {
                 expectedSeries = view.getSeries("t");
-                new ClusterBackup(view, UserIdentity.FIRST_ADMINISTRATOR, List.of(), BackupBase.getDefaultInstance()).writeBackup(backup);
+                new ClusterBackup(view, UserIdentity.FIRST_ADMINISTRATOR, List.of(), BackupBase.getDefaultInstance())
+                        .writeBackup(backup);
             }
         }
         try (InProcessCluster target = new InProcessCluster(directory.resolve("target"), 1, 1);
                 Transaction restore = target.begin();
                 Transaction writer = target.begin()) {
-            assertThat(new ClusterRestore(new ByteArrayInputStream(backup.toByteArray()), restore).restoreBackup()).isEqualTo(3);
+            assertThat(new ClusterRestore(new ByteArrayInputStream(backup.toByteArray()), restore).restoreBackup())
+                    .isEqualTo(3);
 
             TableSnapshot table = target.catalog.read().getTable("t");
             assertThat(table.schema()).isEqualTo(schema);

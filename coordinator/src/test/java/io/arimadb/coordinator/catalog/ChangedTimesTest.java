@@ -39,6 +39,27 @@ class ChangedTimesTest {
     }
 
     @Test
+    void manyWritesToAllSeriesKeepTheirTimes() {
+        TableCodec encoder = new TableCodec();
+        TableCodec decoder = new TableCodec();
+        TableSnapshot latest = table;
+        for (int time = 100; time < 120; time++) {
+            TimeRange times = new TimeRange(time, time);
+            latest = latest.withChange(
+                    latest.version() + 1, CODEC.encodeSeries(0, 2000, times, KeyRange.ALL), KeyRangeSet.ALL, times);
+
+            assertThat(decoder.decodeTable(encoder.encodeTable(latest).build()).changeLog())
+                    .isEqualTo(latest.changeLog());
+        }
+
+        assertThat(latest.changeLog().entries()).hasSize(ChangeLog.MAX_ENTRY_COUNT);
+        assertThat(latest.getRangesChangedSince(2, new TimeRange(0, 99)).isEmpty())
+                .isTrue();
+        assertThat(latest.getRangesChangedSince(2, new TimeRange(0, 100)).contains(CODEC.encodeKey(1234, 100)))
+                .isTrue();
+    }
+
+    @Test
     void packedDeletionKeepsItsRangesAndTimes() {
         KeyRangeSet keys = new KeyRangeSet(CODEC.encodeSeries(3, 5, new TimeRange(-10, 20), KeyRange.ALL));
         TableStatement delete = TableStatements.deleteRanges(table, keys);

@@ -1,7 +1,5 @@
 package io.arimadb.sql.command;
 
-import java.sql.ResultSet;
-
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,7 @@ import io.arimadb.sql.SqlTestBase;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
@@ -224,16 +223,21 @@ class PrimaryKeyTest extends SqlTestBase {
     @ParameterizedTest
     @CsvSource({"text, text", "text, varchar", "integer, int8", "bigint, int2"})
     void arraySelectsSeries(String idType, String elementType) throws SQLException {
-        execute("CREATE TABLE t (meter %s, ts bigint, PRIMARY KEY (meter, ts)); INSERT INTO t SELECT i, i FROM generate_series(1, 9) i".formatted(idType));
+        execute(
+                "CREATE TABLE t (meter %s, ts bigint, PRIMARY KEY (meter, ts)); INSERT INTO t SELECT i, i FROM generate_series(1, 9) i"
+                        .formatted(idType));
         try (PreparedStatement query = connection.prepareStatement("SELECT sum(ts) FROM t WHERE meter = ANY (?)")) {
             query.setArray(1, connection.createArrayOf(elementType, new String[] {"2", null, "7", "70"}));
             ResultSet result = query.executeQuery();
             assertThat(result.next()).isTrue();
             assertThat(result.getInt(1)).isEqualTo(9);
         }
-        assertThat(queryRows("SELECT count(*) FROM t WHERE meter = ANY ('{1,2,30}')")).containsExactly("2");
-        assertThat(queryRows("SELECT count(*) FROM t WHERE meter <> ANY ('{1}')")).containsExactly("8");
-        assertThat(queryRows("SELECT count(*) FROM t WHERE meter = ANY (NULL::%s[])".formatted(elementType))).containsExactly("0");
+        assertThat(queryRows("SELECT count(*) FROM t WHERE meter = ANY ('{1,2,30}')"))
+                .containsExactly("2");
+        assertThat(queryRows("SELECT count(*) FROM t WHERE meter <> ANY ('{1}')"))
+                .containsExactly("8");
+        assertThat(queryRows("SELECT count(*) FROM t WHERE meter = ANY (NULL::%s[])".formatted(elementType)))
+                .containsExactly("0");
     }
 
     @Test

@@ -1,14 +1,13 @@
 package io.arimadb.sql.query.plan;
 
-import io.arimadb.sql.query.syntax.SqlParser;
-import io.arimadb.expression.type.ColumnTypes;
-import io.arimadb.expression.bound.Value;
-
 import com.google.common.collect.Lists;
 import io.arimadb.expression.bound.BoundExpression.ColumnReference;
 import io.arimadb.expression.bound.ColumnCondition.Form;
+import io.arimadb.expression.bound.Value;
+import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
@@ -43,7 +42,9 @@ record SeriesCondition(List<Term> terms, boolean isSingleSeries) {
     static SeriesCondition extractCondition(Column column, SelectBlock block) {
         AtomicBoolean hasEquality = new AtomicBoolean();
         List<Term> terms = block.extractConjuncts(node -> {
-            Optional<Term> term = bindValueList(node, column, block).or(() -> bindArray(node, column, block)).or(() -> bindIntegerTerm(node, column, block));
+            Optional<Term> term = bindValueList(node, column, block)
+                    .or(() -> bindArray(node, column, block))
+                    .or(() -> bindIntegerTerm(node, column, block));
             if (term.isPresent() && node.hasType("COMPARE_EQUAL")) {
                 hasEquality.set(true);
             }
@@ -125,18 +126,31 @@ record SeriesCondition(List<Term> terms, boolean isSingleSeries) {
 
     /** Binds {@code column = ANY (array)}, which is how drivers pass a list. */
     private static Optional<Term> bindArray(Node node, Column column, SelectBlock block) {
-        if (!node.hasType(SqlParser.ARRAY_COMPARISON) || !node.getComparisonOperator().equals("=") || !block.isColumn(node.getNodes("children").getFirst(), column.name())) {
+        if (!node.hasType(SqlParser.ARRAY_COMPARISON)
+                || !node.getComparisonOperator().equals("=")
+                || !block.isColumn(node.getNodes("children").getFirst(), column.name())) {
             return Optional.empty();
         }
         boolean isText = column.type() == ColumnType.TEXT;
         PgType arrayType = ColumnTypes.toPgType(column.type()).findArrayType().orElseThrow();
-        Set<PgType> elementTypes = isText ? Set.of(PgType.TEXT, PgType.VARCHAR) : Set.of(PgType.INT2, PgType.INT4, PgType.INT8);
+        Set<PgType> elementTypes =
+                isText ? Set.of(PgType.TEXT, PgType.VARCHAR) : Set.of(PgType.INT2, PgType.INT4, PgType.INT8);
         return block.findConstant(node.getNodes("children").getLast(), arrayType)
-                .filter(array -> array.type() == PgType.UNKNOWN || (array.type().getElementType() != null && elementTypes.contains(array.type().getElementType())))
+                .filter(array -> array.type() == PgType.UNKNOWN
+                        || (array.type().getElementType() != null
+                                && elementTypes.contains(array.type().getElementType())))
                 .map(array -> (series, execution) -> {
                     Value value = array.evaluate(execution);
-                    List<?> ids = (List<?>) (value.type() == PgType.UNKNOWN ? value.castTo(arrayType, execution.getTimeZone()) : value.object());
-                    return findIds(series, Stream.ofNullable(ids).flatMap(List::stream).filter(Objects::nonNull).map(id -> isText ? id : (Object) ((Number) id).longValue()));
+                    List<?> ids = (List<?>)
+                            (value.type() == PgType.UNKNOWN
+                                    ? value.castTo(arrayType, execution.getTimeZone())
+                                    : value.object());
+                    return findIds(
+                            series,
+                            Stream.ofNullable(ids)
+                                    .flatMap(List::stream)
+                                    .filter(Objects::nonNull)
+                                    .map(id -> isText ? id : (Object) ((Number) id).longValue()));
                 });
     }
 

@@ -1,0 +1,50 @@
+package io.arimadb.coordinator.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.PrimaryKey;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
+import io.arimadb.storage.TimeResolution;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RowEditorTest {
+    private static final TableSchema SCHEMA = new TableSchema(
+            List.of(new Column("meter", ColumnType.BIGINT), new Column("ts", ColumnType.BIGINT)),
+            1,
+            new PrimaryKey(0, TimeResolution.SECOND));
+
+    @TempDir
+    Path directory;
+
+    /** Without them, the commit would be refused while any later reading of its partition arrives. */
+    @Test
+    void upsertOfSeveralBlocksLogsItsTimes() throws IOException {
+        long[] meters = LongStream.range(0, 1_100_000).map(row -> row / 100).toArray();
+        long[] times = LongStream.range(0, meters.length).map(row -> row % 100).toArray();
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            TestTables.runTransaction(cluster, transaction -> transaction.createTable("t", SCHEMA));
+            TestTables.runTransaction(cluster, transaction -> {
+                try (RowEditor editor = transaction.startUpsert("t", null)) {
+                    editor.addRows(RowBatch.ofLongs(meters, times));
+                    assertThat(transaction.runOnOneSnapshot(editor::applyChanges))
+                            .isEqualTo(meters.length);
+                }
+            });
+
+            TableSnapshot table = cluster.catalog.read().getTable("t");
+            assertThat(table.getBlocks()).hasSizeGreaterThan(1);
+            assertThat(table.hasChangedRowsSince(1, new TimeRange(99, 200))).isTrue();
+            assertThat(table.hasChangedRowsSince(1, new TimeRange(100, 200))).isFalse();
+        }
+    }
+}
