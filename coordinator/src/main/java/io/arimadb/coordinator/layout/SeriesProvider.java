@@ -20,6 +20,7 @@ import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassRunner;
+import io.arimadb.coordinator.pass.SharedScans;
 import io.arimadb.model.regression.RegressionSeries;
 import io.arimadb.model.regression.RegressorTable;
 import io.arimadb.model.series.ChunkBoundaries;
@@ -52,6 +53,7 @@ public final class SeriesProvider implements SeriesSource {
     private final PlanCache plans;
     private final DerivedLayouts derivedLayouts;
     private final SortedRanges sortedRanges;
+    private final SharedScans scans = new SharedScans();
 
     /** Makes the ids of this driver's passes differ from those of all others. */
     private final long nonce = new SecureRandom().nextLong();
@@ -163,7 +165,10 @@ public final class SeriesProvider implements SeriesSource {
                         Memo<int[]> defaultRowCounts = new Memo<>();
                         return new DistributedSeries.Shared(
                                 runner,
-                                new PassBatcher(runner::startPass, passDuration),
+                                new PassBatcher(
+                                        tasks -> scans.startPass(
+                                                sequence.getDigest(), context.getQueueKey(), tasks, runner::startPass),
+                                        passDuration),
                                 memory,
                                 workers.size(),
                                 countCores(workers),

@@ -102,6 +102,11 @@ public record RecurrenceTask(
     }
 
     @Override
+    public boolean isLight() {
+        return isEvaluation() && recurrence.getShape().isCommon() && recurrence.getPrecision() == Precision.DOUBLE;
+    }
+
+    @Override
     public boolean isPreparation() {
         return output == Output.END_STATE;
     }

@@ -70,9 +70,4 @@ public record ErrorTask(RegressionErrors errors, ChunkTask task) implements Stat
     public void addOutputSums(double[] earlierOutput, double[] chunkOutput) {
         ((StatefulTask) task).addOutputSums(earlierOutput, chunkOutput);
     }
-
-    @Override
-    public List<TaskResult> executeBatch(ChunkValues chunk, List<TaskInput> inputs) {
-        return inputs.stream().map(input -> input.task().execute(chunk, input)).toList();
-    }
 }

@@ -3,7 +3,6 @@ package io.arimadb.model.series;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 
 /** Executes tasks on one chunk. A result depends only on the chunk's values and on its own {@link TaskInput}. */
 public final class ChunkOperations {
@@ -15,7 +14,7 @@ public final class ChunkOperations {
     /** Returns one result per element of {@code inputs}, computed on the calling thread. */
     public static List<TaskResult> execute(ChunkValues values, List<TaskInput> inputs) {
         Iterator<TaskResult> evaluations = splitEvaluations(inputs).stream()
-                .flatMap(batch -> ((StatefulTask) batch.getFirst().task()).executeBatch(values, batch).stream())
+                .flatMap(batch -> batch.getFirst().task().executeBatch(values, batch).stream())
                 .toList()
                 .iterator();
         List<TaskResult> results = new ArrayList<>();
@@ -28,11 +27,17 @@ public final class ChunkOperations {
         return results;
     }
 
-    /** Returns a bound on what {@link #execute} allocates at one time for tasks of {@code sizes}, besides results. */
-    public static long estimateWorkingBytes(List<TaskSize> sizes) {
-        LongSummaryStatistics bytes =
-                sizes.stream().mapToLong(TaskSize::workingBytes).summaryStatistics();
-        return Math.max(bytes.getMax(), Math.min(bytes.getSum(), MAX_SHARED_WORKING_BYTES));
+    /** Returns a bound on what {@link #execute} allocates at one time for a chunk of {@code rowCount} rows, besides results. */
+    public static long estimateWorkingBytes(List<ChunkTask> tasks, int rowCount) {
+        long maxBytes = 0;
+        long sharedBytes = 0;
+        for (ChunkTask task : tasks) {
+            long byteCount = task.estimateSize(1, rowCount).workingBytes();
+            maxBytes = Math.max(maxBytes, byteCount);
+            // Only recurrences advance together.
+            sharedBytes += task instanceof StatefulTask ? byteCount : 0;
+        }
+        return Math.max(maxBytes, Math.min(sharedBytes, MAX_SHARED_WORKING_BYTES));
     }
 
     private static List<List<TaskInput>> splitEvaluations(List<TaskInput> inputs) {

@@ -1,5 +1,7 @@
 package io.arimadb.model.series;
 
+import java.util.List;
+
 /** A pure function of one chunk, with the arguments that all chunks share. Equal tasks give equal results. */
 public interface ChunkTask {
     /** Returns how many of the values that precede a chunk this task reads. */
@@ -15,7 +17,7 @@ public interface ChunkTask {
         return false;
     }
 
-    /** Returns whether this is a {@link StatefulTask} that can share one read of a chunk with other evaluations. */
+    /** Returns whether this task can share one read of a chunk with other evaluations. */
     default boolean isEvaluation() {
         return false;
     }
@@ -25,9 +27,19 @@ public interface ChunkTask {
         return false;
     }
 
+    /** Returns whether this evaluation takes only a few nanoseconds a row. */
+    default boolean isLight() {
+        return false;
+    }
+
     /** Returns the size of this task on {@code chunkCount} chunks of at most {@code rowCount} rows. */
     TaskSize estimateSize(int chunkCount, int rowCount);
 
     /** Runs on the calling thread. {@code input.task()} must be this task. */
     TaskResult execute(ChunkValues chunk, TaskInput input);
+
+    /** As {@link #execute} for each of {@code inputs}, which are evaluations of this class, in one read of {@code chunk} from memory. */
+    default List<TaskResult> executeBatch(ChunkValues chunk, List<TaskInput> inputs) {
+        return inputs.stream().map(input -> input.task().execute(chunk, input)).toList();
+    }
 }

@@ -1,7 +1,5 @@
 package io.arimadb.model.series;
 
-import java.util.List;
-
 /** A task whose chunk input is the state in which the preceding chunk ended. */
 public interface StatefulTask extends ChunkTask {
     /** Returns the state in a chunk's output. An empty output gives an empty state, which stands for zero. */
@@ -9,7 +7,4 @@ public interface StatefulTask extends ChunkTask {
 
     /** Adds the sums in {@code earlierOutput}, if it has any, to those in {@code chunkOutput}. */
     void addOutputSums(double[] earlierOutput, double[] chunkOutput);
-
-    /** As {@link #execute} for each of {@code inputs}, which are evaluations of this class, in one read of {@code chunk}. */
-    List<TaskResult> executeBatch(ChunkValues chunk, List<TaskInput> inputs);
 }

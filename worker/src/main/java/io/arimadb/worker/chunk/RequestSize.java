@@ -45,8 +45,9 @@ record RequestSize(long byteCount, int concurrency) {
         long sumBytes = sizes.stream().mapToLong(TaskSize::sumBytes).sum();
         long outputBytes = sizes.stream().mapToLong(TaskSize::outputBytes).sum();
         long responseBytes = COPY_COUNT * Math.min(ChunkLimits.TARGET_MESSAGE_BYTES, sumResultBytes(sizes, chunkCount));
-        long chunkBytes =
-                ChunkOperations.estimateWorkingBytes(sizes) + 2 * historyBytes + COPY_COUNT * (sumBytes + outputBytes);
+        long chunkBytes = ChunkOperations.estimateWorkingBytes(tasks, rowCount)
+                + 2 * historyBytes
+                + COPY_COUNT * (sumBytes + outputBytes);
         long pendingBytes = returnsResults ? RESULTS_PER_CHAIN * (sumBytes + outputBytes) : 0;
         int concurrency = Math.clamp(
                 Math.min(

@@ -53,6 +53,17 @@ public record FilterTask(
         candidates = List.copyOf(candidates);
     }
 
+    /** The evaluations of a batch run one after another, and find the chunk in the processor's cache. */
+    @Override
+    public boolean isEvaluation() {
+        return mode == Mode.SEEDED_SUMS;
+    }
+
+    @Override
+    public boolean isLight() {
+        return isEvaluation() && candidates.size() == 1 && SparseGapSums.supportsShape(FilterShape.of(spec.order()));
+    }
+
     @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
         FilterShape shape = FilterShape.of(spec.order());

@@ -107,11 +107,14 @@ final class SparseGapSums {
                         .evaluateChunk(chunk, input.history()));
     }
 
-    private static boolean supportsChunk(FilterShape shape, int rowCount, int overlapLength) {
+    static boolean supportsShape(FilterShape shape) {
         return shape.arLag() <= GapScores.MAX_P
                 && shape.maLag() <= GapScores.MAX_Q
-                && shape.getSize() <= MAX_STATE_SIZE
-                && rowCount / LANE_COUNT >= 2 * overlapLength;
+                && shape.getSize() <= MAX_STATE_SIZE;
+    }
+
+    private static boolean supportsChunk(FilterShape shape, int rowCount, int overlapLength) {
+        return supportsShape(shape) && rowCount / LANE_COUNT >= 2 * overlapLength;
     }
 
     private Optional<LikelihoodSums> evaluateChunk(ChunkValues chunk, double[] history) {
