@@ -24,6 +24,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Plain lagging, correction and seeding](lagging.md)
 - [Checking that the accepted mismatch does not move the fit](boundary-check.md)
 - [The kernel](kernel.md)
+- [The warm pass: packed chunks, shared passes, and why no fit skips it](warm-pass.md)
 - [Compensated arithmetic](compensated-arithmetic.md)
 - [The delta basis in the kernel, or fewer compensated Hessians](delta-basis-kernel.md)
 - [Passes at slow MA roots](slow-roots.md). **Superseded in part** by [one pass](one-pass.md)
@@ -39,7 +40,8 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [The time grid and missing readings](time-grid.md). **Superseded in part** by [declared time grids](declared-time-grids.md)
 - [Declared time grids](declared-time-grids.md)
 - [Filling missing readings](gap-fill.md). **Superseded** as the default by [the likelihood](likelihood-on-chunks.md)
-- [The likelihood on a cluster's chunks](likelihood-on-chunks.md)
+- [The likelihood on a cluster's chunks](likelihood-on-chunks.md). Its costs are **superseded** by the next entry
+- [Searches on long series with missing readings](gap-search-speed.md)
 
 ## Chunks and scheduling
 

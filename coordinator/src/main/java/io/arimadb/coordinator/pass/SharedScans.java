@@ -3,7 +3,6 @@ package io.arimadb.coordinator.pass;
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
 import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -136,6 +135,6 @@ public final class SharedScans {
         for (int index = 0; index < resultOrder.size(); index++) {
             resultsByTask.put(resultOrder.get(index), result.results().get(index));
         }
-        return new PassResult(List.copyOf(Lists.transform(tasks, resultsByTask::get)), result.report());
+        return new PassResult(tasks.stream().map(resultsByTask::get).toList(), result.report());
     }
 }
