@@ -142,4 +142,8 @@ public final class SeriesBatches {
                                 .mapToInt(WorkerStatus::coreCount)
                                 .sum());
     }
+
+    public ChunkCluster getCluster() {
+        return cluster;
+    }
 }

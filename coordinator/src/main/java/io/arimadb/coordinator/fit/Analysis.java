@@ -16,7 +16,6 @@ import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
-import io.arimadb.model.Transform;
 import io.arimadb.model.diagnostics.Correlogram;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.forecast.Backtest;
@@ -30,8 +29,6 @@ import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.regression.ErrorSeries;
-import io.arimadb.model.regression.RegressionSeries;
-import io.arimadb.model.regression.TimedErrors;
 import io.arimadb.model.search.FitResult;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.rpc.proto.AnalysisRequest;
@@ -42,7 +39,6 @@ import io.arimadb.rpc.search.StoredFits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -128,11 +124,7 @@ final class Analysis {
             TableSeries series,
             long fittedRowCount,
             Function<BlockReservation, BlockTarget> blockReserver) {
-        long testedRowCount = (long) request.getBacktest().getOriginCount()
-                * request.getBacktest().getHorizon().getStepCount();
-        series.findRegression()
-                .ifPresent(regression -> regression.checkReadings(
-                        request.hasBacktest() ? fittedRowCount + testedRowCount : Long.MAX_VALUE));
+
         AnalysisResponse response = switch (request.getKindCase()) {
             case FORECAST -> callWithFilterMemory(series, series.getRowCount(), () -> computeForecast(table, series));
             case BACKTEST ->
@@ -162,7 +154,7 @@ final class Analysis {
     private AnalysisResponse computeForecast(TableSnapshot table, TableSeries series) {
         Forecaster.PooledForecast forecast = Forecaster.forecastFromEnd(
                 getFit().getForecastModel(),
-                getModeledSeries(series),
+                series.getModeledSeries(getFit().model()),
                 request.getForecast().getStepCount(),
                 request.getForecast().getLevel());
         return AnalysisResults.toResponse(
@@ -182,16 +174,11 @@ final class Analysis {
                 options.getOriginCount(),
                 options.getHorizon().getLevel(),
                 options.getNaivePeriod());
-        Optional<RegressionSeries> regression = series.findRegression();
-        return backtest.run(
+        return series.runBacktest(
+                backtest,
                 getFit().getForecastModel(),
-                getModeledSeries(series),
-                regression
-                        .<TimedSeries>map(rows -> TimedErrors.ofReadings(series, rows))
-                        .orElse(series),
-                regression.map(rows -> rows.spec().transform()).orElse(Transform.NONE),
                 fittedRowCount,
-                OptionalLong.of(getLastTime()),
+                getLastTime(),
                 VarianceMode.valueOf(options.getVarianceMode()));
     }
 
@@ -210,7 +197,8 @@ final class Analysis {
     private List<CorrelogramLag> computeCorrelogram(TableSeries series) {
         int maxLag = request.getCorrelogramMaxLag();
         return request.hasFit()
-                ? Correlogram.ofResiduals(getFit().model(), getModeledSeries(series), getMethod(), maxLag)
+                ? Correlogram.ofResiduals(
+                        getFit().model(), series.getModeledSeries(getFit().model()), getMethod(), maxLag)
                 : Correlogram.ofSeries((TimedSeries) series, order, maxLag);
     }
 
@@ -221,6 +209,7 @@ final class Analysis {
                     "too few rows: the fit's range now has %d, and order %s needs more than %d"
                             .formatted(series.getRowCount(), order, order.getConditioningRowCount()));
         }
+        series.findRegression().ifPresent(regression -> regression.checkReadings(Long.MAX_VALUE));
         FittedModel model = getFit().model();
         TableSeries rows = series.hasGaps() ? series.markGaps(Forecaster.getPeriod(model)) : series;
         Optional<ErrorSeries> errors = rows.findRegression().map(regression -> regression.getErrors(model));
@@ -237,13 +226,6 @@ final class Analysis {
                 ResidualPlan.prepare(errors.isPresent() ? errors.get() : series, order, model.coefficients());
         return response.addAllBlocks(rows.writeOutputs(wrapper.apply(plan.task()), plan.chunkInputs(), targetSupplier))
                 .build();
-    }
-
-    /** Returns the errors of the fit's regression, or {@code series} if it has none. */
-    private TimedSeries getModeledSeries(TableSeries series) {
-        return series.findRegression()
-                .<TimedSeries>map(regression -> TimedErrors.of(series, regression, getFit().model()))
-                .orElse(series);
     }
 
     private FitOptions.Method getMethod() {

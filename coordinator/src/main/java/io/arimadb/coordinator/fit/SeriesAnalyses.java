@@ -24,6 +24,7 @@ import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.search.FitResult;
 import io.arimadb.model.search.FittedRows;
+import io.arimadb.rpc.chunk.RegressionMessages;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.AnalysisResult;
@@ -47,6 +48,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,10 +78,25 @@ public final class SeriesAnalyses {
             Object seriesId, @Nullable T value, @Nullable String error) {}
 
     /** A series, and the model that is applied to it. {@code seriesId} is a Long or a String. */
-    public record Model(Object seriesId, StoredSeriesModel stored) {}
+    public record Model(Object seriesId, StoredSeriesModel stored) {
+        public SearchRequest readRequest() {
+            return SearchDefinitions.toRequest(stored.getDefinition());
+        }
+
+        /** Requires a complete fit. */
+        public FitResult readFit() {
+            return StoredFits.toResult(
+                    Order.parse(stored.getDefinition().getOrders(0)), StoredFits.parseOutcome(stored.getOutcome()));
+        }
+    }
 
     /** The column that an analysis reads, on behalf of {@code user}. */
-    public record Source(UserIdentity user, TableSnapshot table, String valueColumn) {}
+    public record Source(UserIdentity user, TableSnapshot table, String valueColumn, BatchRegressors regressors) {
+        /** For models without a regression. */
+        public Source(UserIdentity user, TableSnapshot table, String valueColumn) {
+            this(user, table, valueColumn, new BatchRegressors(SeriesDescriptor.of(table.name(), valueColumn), null));
+        }
+    }
 
     private sealed interface Target {}
 
@@ -118,8 +135,7 @@ public final class SeriesAnalyses {
         if (!stored.getOutcome().getErrorCode().isEmpty()) {
             return new Result<>(model.seriesId, null, describeFailedFit(stored));
         }
-        FitResult fit = StoredFits.toResult(
-                Order.parse(stored.getDefinition().getOrders(0)), StoredFits.parseOutcome(stored.getOutcome()));
+        FitResult fit = model.readFit();
         FittedRows rows = fit.rows();
         Forecast forecast = new Forecast(
                 ColumnType.fromCode(stored.getDefinition().getTimeTypeCode()),
@@ -230,20 +246,21 @@ public final class SeriesAnalyses {
             long resultBytes,
             Iterator<Target> targets,
             Function<SeriesResult, T> decoder) {
+        SeriesContext context = new SeriesContext(source.table, source.user, waitTimeout, _ -> {});
         SeriesBatches.Operation operation = new SeriesBatches.Operation(
-                new SeriesContext(source.table, source.user, waitTimeout, _ -> {}),
-                template.build(),
+                context,
+                source.regressors.addTable(batches, context, template).build(),
                 BYTES_PER_SERIES + resultBytes);
         return batches.mapBatches(
                         operation,
                         Iterators.partition(targets, batches.chooseBatchSize(operation)),
                         true,
-                        batch -> analyzeBatch(operation, batch, decoder))
+                        batch -> analyzeBatch(operation, source, batch, decoder))
                 .flatMap(List::stream);
     }
 
     private <T> List<Result<T>> analyzeBatch(
-            SeriesBatches.Operation operation, List<Target> targets, Function<SeriesResult, T> decoder) {
+            SeriesBatches.Operation operation, Source source, List<Target> targets, Function<SeriesResult, T> decoder) {
         Iterator<SeriesResult> responses = batches.runBatch(
                         operation,
                         targets.stream()
@@ -260,7 +277,7 @@ public final class SeriesAnalyses {
                     if (response.getRowCount() > 0) {
                         SeriesResult result = response.getIsTooLong()
                                 ? SeriesResult.newBuilder()
-                                        .setAnalysis(analyzeLongSeries(operation, series))
+                                        .setAnalysis(analyzeLongSeries(operation, source, series))
                                         .build()
                                 : response;
                         String error = result.getAnalysis().getErrorMessage();
@@ -282,7 +299,7 @@ public final class SeriesAnalyses {
     }
 
     /** Has a driver analyze the series' chunks. */
-    private AnalysisResponse analyzeLongSeries(SeriesBatches.Operation operation, Series series) {
+    private AnalysisResponse analyzeLongSeries(SeriesBatches.Operation operation, Source source, Series series) {
         TableSnapshot table = operation.context().getSnapshot();
         AnalysisRequest.Builder request = AnalysisRequest.newBuilder()
                 .setTable(new TableCodec().encodeTable(table))
@@ -290,6 +307,9 @@ public final class SeriesAnalyses {
                         series.request.withSelection(SeriesSelection.ofOrdinal(table, series.item.getOrdinal())),
                         table));
         SeriesModel model = series.item.getModel();
+        if (model.hasRegression() && source.regressors.table() instanceof TableSnapshot regressorTable) {
+            request.setRegressorTable(new TableCodec().encodeTable(regressorTable));
+        }
         if (model.hasFit()) {
             request.setFit(
                     model.getInfersGrid()
@@ -337,6 +357,10 @@ public final class SeriesAnalyses {
         StoredFit fit = StoredFits.parseOutcome(stored.getOutcome());
         SearchRequest fitted = SearchDefinitions.toRequest(definition);
         SeriesDescriptor series = fitted.series();
+        if (!source.regressors.canServe(series)) {
+            return new Refusal(
+                    model.seriesId, "the model has another regression or time_zone than the first one of model_table");
+        }
         boolean isMerged = series.selection().mode() != null;
         long timeTo = series.timeRange().lastTime();
         long rangeEnd = timeTo == Long.MAX_VALUE && !isMerged ? fit.getLastKey() : timeTo;
@@ -352,6 +376,9 @@ public final class SeriesAnalyses {
                 .setFit(fit)
                 .setInfersGrid(isMerged)
                 .setRowOptions(SeriesMessages.toMessage(request.series().toReadingOptions()));
+        Optional.ofNullable(series.regression())
+                .map(RegressionMessages::toMessage)
+                .ifPresent(item.getModelBuilder()::setRegression);
         return new Series(model.seriesId, request, item.build());
     }
 

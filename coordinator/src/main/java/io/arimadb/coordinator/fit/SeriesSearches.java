@@ -67,8 +67,11 @@ public final class SeriesSearches {
      * threads. The caller keeps {@code table} pinned until it has closed the stream.
      */
     public <T> Stream<Batch<T>> searchSeries(
-            SearchRequest request, TableSnapshot table, Function<List<SeriesFits>, T> mapper) {
-        Run run = new Run(request, table);
+            SearchRequest request,
+            TableSnapshot table,
+            BatchRegressors regressors,
+            Function<List<SeriesFits>, T> mapper) {
+        Run run = new Run(request, table, regressors);
         List<Integer> ordinals = Ints.asList(request.series().selection().listOrdinals(table));
         return batches.mapSeries(
                 run.operation,
@@ -95,13 +98,15 @@ public final class SeriesSearches {
     private final class Run {
         private final SearchRequest request;
         private final TableSnapshot table;
+        private final BatchRegressors regressors;
         private final SearchDefinition definition;
         private final SearchSpec spec;
         private final SeriesBatches.Operation operation;
         private final Semaphore longSeriesPermits = new Semaphore(MAX_CONCURRENT_LONG_SERIES);
         private final Instant startTime = Instant.now();
 
-        Run(SearchRequest request, TableSnapshot table) {
+        Run(SearchRequest request, TableSnapshot table, BatchRegressors regressors) {
+            this.regressors = regressors;
 
             this.request = request;
             this.table = table;
@@ -112,15 +117,18 @@ public final class SeriesSearches {
                     orders.stream()
                             .map(order -> request.series().resolveFor(order).toRowOptions())
                             .toList(),
-                    request.fitOptions());
+                    request.fitOptions(),
+                    request.regression());
             long stateBytes = orders.stream()
                             .mapToLong(order -> order.getConditioningRowCount() + order.getMaLag())
                             .max()
                             .orElse(0)
                     * BYTES_PER_LAG;
+            SeriesContext context = new SeriesContext(table, request.owner(), Priority.BATCH, waitTimeout, _ -> {});
             operation = new SeriesBatches.Operation(
-                    new SeriesContext(table, request.owner(), Priority.BATCH, waitTimeout, _ -> {}),
-                    SeriesBatchRequest.newBuilder()
+                    context,
+                    regressors
+                            .addTable(batches, context, SeriesBatchRequest.newBuilder())
                             .setSearch(SeriesMessages.toMessage(spec))
                             .setColumns(SeriesSchemas.toMessage(
                                     table.schema(), table.schema().getColumnIndex(request.valueColumn())))
@@ -174,7 +182,8 @@ public final class SeriesSearches {
                                 .runFits(listener -> fits.getSeriesSource()
                                         .open(
                                                 SearchDefinitions.toSeriesRequest(
-                                                        single, table, key, waitTimeout, listener),
+                                                                single, table, key, waitTimeout, listener)
+                                                        .withRegressorTable(regressors.table()),
                                                 Priority.BATCH)));
             } finally {
                 longSeriesPermits.release();

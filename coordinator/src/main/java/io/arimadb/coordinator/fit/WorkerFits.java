@@ -9,6 +9,7 @@ import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.coordinator.series.ShortSearchRunner;
 import io.arimadb.model.Order;
+import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.search.SearchSpec;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
@@ -20,6 +21,9 @@ import java.util.stream.IntStream;
 
 /** The unfinished fits of a search on a short series, which one worker runs as one task. */
 final class WorkerFits extends FitExecution {
+    /** One task holds several copies of the regressors. */
+    private static final long MAX_REGRESSOR_VALUE_COUNT = 1 << 19;
+
     private final Search search;
     private final SearchRequest request;
     private final ResolvedOptions options;
@@ -32,7 +36,11 @@ final class WorkerFits extends FitExecution {
 
     /** Returns whether a search with {@code request} on {@code table} is one task. */
     static boolean isOneTask(SearchRequest request, TableSnapshot table, ShortSearchRunner runner) {
-        return runner.isShort(table) && request.regression() == null;
+        // A regressor table needs the memory that an open series reserves.
+        return runner.isShort(table)
+                && (!(request.regression() instanceof RegressionSpec spec)
+                        || (spec.tableName() == null
+                                && table.sumStoredRows() * spec.columnNames().size() <= MAX_REGRESSOR_VALUE_COUNT));
     }
 
     /** Returns an outcome for every unfinished fit. */
@@ -80,7 +88,8 @@ final class WorkerFits extends FitExecution {
                                 .resolveFor(orders.get(index))
                                 .toRowOptions())
                         .toList(),
-                request.fitOptions());
+                request.fitOptions(),
+                request.regression());
     }
 
     private FitOutcome checkOutcome(FitOutcome outcome) {

@@ -144,27 +144,29 @@ public final class RegressorTables {
         if (table == null) {
             return null;
         }
-        BlockClient client = new BlockClient(cluster.client().directory(), cluster.membership());
-        TableSchema seriesSchema = request.snapshot().schema();
-        List<String> columnNames = requireNonNull(request.key().regression()).columnNames();
-        long byteCount = estimateBytes(table.sumStoredRows(), columnNames.size());
+        long byteCount = estimateBytes(
+                table.sumStoredRows(),
+                requireNonNull(request.key().regression()).columnNames().size());
         memory.holdBytes(byteCount / COPY_COUNT);
         return memory.callWithMemory(
-                "a table of regressors",
-                byteCount,
-                () -> cluster.getScheduler()
-                        .callWithRetries(
-                                context.getRetryPolicy(),
-                                () -> readTable(
-                                        table.name(),
-                                        table.schema(),
-                                        KeyRange.ALL,
-                                        columnNames,
-                                        seriesSchema.getTimeColumn().type(),
-                                        request.key()
-                                                .getZone(seriesSchema
-                                                        .getTimeColumn()
-                                                        .type()),
-                                        scan -> new SnapshotScan(cluster.catalog(), client, table, scan))));
+                "a table of regressors", byteCount, () -> readTable(cluster, context, request.key(), table));
+    }
+
+    /** Reads the regressors of {@code series}, which is in the snapshot of {@code context}, from {@code table}. The caller reserves their memory. */
+    public static RegressorTable readTable(
+            ChunkCluster cluster, SeriesContext context, SeriesDescriptor series, TableSnapshot table) {
+        BlockClient client = new BlockClient(cluster.client().directory(), cluster.membership());
+        ColumnType timeType = context.getSnapshot().schema().getTimeColumn().type();
+        return cluster.getScheduler()
+                .callWithRetries(
+                        context.getRetryPolicy(),
+                        () -> readTable(
+                                table.name(),
+                                table.schema(),
+                                KeyRange.ALL,
+                                requireNonNull(series.regression()).columnNames(),
+                                timeType,
+                                series.getZone(timeType),
+                                scan -> new SnapshotScan(cluster.catalog(), client, table, scan)));
     }
 }

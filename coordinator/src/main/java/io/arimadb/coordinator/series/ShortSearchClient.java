@@ -1,11 +1,13 @@
 package io.arimadb.coordinator.series;
 
+import com.google.common.collect.Lists;
 import io.arimadb.coordinator.batch.SeriesWorkers;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesSchemas;
+import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.search.SearchSpec;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ShortSearchRequest;
@@ -44,6 +46,10 @@ public final class ShortSearchClient implements ShortSearchRunner {
                 .setColumns(SeriesSchemas.toMessage(schema, valueColumnIndex))
                 .setSpec(SeriesMessages.toMessage(spec))
                 .addAllOrderIndexes(orderIndexes)
+                .addAllRegressorColumnIndexes(
+                        spec.regression() instanceof RegressionSpec regression
+                                ? Lists.transform(regression.columnNames(), schema::getColumnIndex)
+                                : List.of())
                 .build();
         context.startPhase(SeriesPhase.Step.FITTING);
         return workers.runTask(

@@ -13,7 +13,7 @@ public final class RegressionForecast {
     private RegressionForecast() {}
 
     /**
-     * Returns the regressors times their {@code coefficients} at each of {@code keys}, or throws an error that names a missing value.
+     * Returns the regressors times their {@code coefficients} at each of {@code keys}, or throws {@code NULL_VALUE_NOT_ALLOWED} with a missing value.
      *
      * @param design has a table unless {@code spec} has no columns
      * @param tableName that of this table
@@ -33,7 +33,7 @@ public final class RegressionForecast {
             for (int column = 0; column < design.getColumnCount(); column++) {
                 if (!Double.isFinite(regressors[column])) {
                     throw new ArimadbException(
-                            ErrorCode.INVALID_SERIES,
+                            ErrorCode.NULL_VALUE_NOT_ALLOWED,
                             "regressor \"%s\" of table \"%s\" has no finite value at time %s, which is step %d of the forecast; supply one, name another future_table, or lower steps"
                                     .formatted(
                                             spec.columnNames().get(column),

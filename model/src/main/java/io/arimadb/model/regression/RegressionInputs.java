@@ -17,6 +17,11 @@ public record RegressionInputs(
         RegressionSpec spec,
         List<Readings> storedColumns,
         @Nullable RegressorTable table) {
+    /** Bounds what the columns of {@code spec} add to a series of {@code rowCount} rows: as readings, joined, and in a chunk. */
+    public static long estimateBytes(long rowCount, RegressionSpec spec) {
+        return 4L * Double.BYTES * rowCount * (1 + spec.listSourceColumnNames().size());
+    }
+
     /** {@code keys} has the key of each row. */
     public SeriesRows addColumns(SeriesRows rows, long[] keys) {
         return RegressionColumns.addColumns(rows, keys, storedColumns);

@@ -1,5 +1,7 @@
 package io.arimadb.model.search;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.arimadb.common.Memo;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.estimator.Estimator;
@@ -7,9 +9,12 @@ import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.plan.PlannedReadings;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.regression.RegressionInputs;
+import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.summary.SeriesSummary;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A search on a series that is in this process as a whole. Each result is a function of the readings and the spec alone, and has the
@@ -23,6 +28,7 @@ public final class ShortSearch {
     private final SeriesColumns columns;
     private final SearchSpec spec;
     private final SearchResources resources;
+    private final @Nullable RegressionInputs regressors;
     private final Map<RowOptions, Memo<Group>> groups = new ConcurrentHashMap<>();
 
     /** What the orders with equal row options share. */
@@ -30,6 +36,18 @@ public final class ShortSearch {
 
     /** @param readings all non-NULL readings of the series, by time */
     public ShortSearch(Readings readings, SeriesColumns columns, SearchSpec spec, SearchResources resources) {
+        this(readings, columns, spec, resources, null);
+    }
+
+    /** @param regressors those of the regression of {@code spec}, if it has one */
+    public ShortSearch(
+            Readings readings,
+            SeriesColumns columns,
+            SearchSpec spec,
+            SearchResources resources,
+            @Nullable RegressionInputs regressors) {
+        checkArgument((regressors == null) == (spec.regression() == null), "a regression needs its regressors");
+        this.regressors = regressors;
         this.readings = readings;
         this.columns = columns;
         this.spec = spec;
@@ -49,7 +67,10 @@ public final class ShortSearch {
                 .orElse(0);
         return estimateBytes(rowCount)
                 + SeriesSummary.estimateBytes(Math.min(rowCount, SeriesSummary.LEVELS.getLast()))
-                + threadCount * threadBytes;
+                + threadCount * threadBytes
+                + (spec.regression() instanceof RegressionSpec regression
+                        ? RegressionInputs.estimateBytes(rowCount, regression)
+                        : 0);
     }
 
     /** @throws ArimadbException if the row options refuse the readings, or the order cannot be fitted to them */
@@ -62,7 +83,7 @@ public final class ShortSearch {
         RowOptions options = spec.rowOptions().get(orderIndex);
         Group group = groups.computeIfAbsent(options, _ -> new Memo<>())
                 .get(() -> new Group(
-                        new ShortSeries(PlannedReadings.create(readings, options, columns), resources),
+                        new ShortSeries(PlannedReadings.create(readings, options, columns), resources, regressors),
                         new OrderFitter(spec.orders(), spec.fitOptions())));
         return group.fitter.estimateOrder(
                 group.series.getFilledRows().withListener(listener),

@@ -12,6 +12,7 @@ import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.search.SearchSpec;
+import io.arimadb.rpc.chunk.RegressionMessages;
 import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.proto.SearchSpecMessage;
 import io.arimadb.rpc.proto.SeriesColumnsMessage;
@@ -50,6 +51,9 @@ public final class SeriesMessages {
                 .setInitialValues(options.initialValues().name())
                 .setLagging(options.lagging().name())
                 .setSeedStates(options.seedStates());
+        Optional.ofNullable(spec.regression())
+                .map(RegressionMessages::toMessage)
+                .ifPresent(message::setRegression);
         Optional.ofNullable(options.includeMean()).ifPresent(message::setIncludeMean);
         return message.build();
     }
@@ -66,7 +70,8 @@ public final class SeriesMessages {
                         message.hasIncludeMean() ? message.getIncludeMean() : null,
                         FitOptions.InitialValues.valueOf(message.getInitialValues()),
                         FitOptions.Lagging.valueOf(message.getLagging()),
-                        message.getSeedStates()));
+                        message.getSeedStates()),
+                message.hasRegression() ? RegressionMessages.toSpec(message.getRegression()) : null);
     }
 
     public static RowOptionsMessage toMessage(RowOptions options) {

@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.fit.BatchRegressors;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.fit.SeriesFits;
@@ -52,18 +53,16 @@ final class FitEachFunction {
             SearchOptions.TIME_ZONE,
             SearchOptions.TIME_INTERVAL,
             SearchOptions.TIME_ORIGIN,
-            SearchOptions.SERIES_IDS);
+            SearchOptions.SERIES_IDS,
+            SearchOptions.REGRESSORS,
+            SearchOptions.REGRESSOR_TABLE,
+            SearchOptions.FOURIER,
+            SearchOptions.TRANSFORM,
+            SearchOptions.REGRESSION);
 
-    /** The columns of {@code arima_fits} that describe a record of the catalog, a regression or all series. */
-    private static final ImmutableSet<String> OMITTED_COLUMNS = ImmutableSet.of(
-            "fit_id",
-            "search_id",
-            "phase",
-            "source_table_dropped",
-            "series_ids",
-            "regressor_names",
-            "regressor_params",
-            "regressor_std_errors");
+    /** The columns of {@code arima_fits} that describe a record of the catalog, or all series. */
+    private static final ImmutableSet<String> OMITTED_COLUMNS =
+            ImmutableSet.of("fit_id", "search_id", "phase", "source_table_dropped", "series_ids");
 
     static final SqlFunction<Summary> FIT_EACH = new SqlFunction<>(
             "arima_fit_each",
@@ -155,10 +154,16 @@ final class FitEachFunction {
         long examinedCount = 0;
         try (Stream<SeriesSearches.Batch<T>> batches = scope.getCoordinator()
                 .getSeriesSearches()
-                .searchSeries(request, source, series -> {
-                    series.forEach(tally::addSeries);
-                    return encoder.apply(series);
-                })) {
+                .searchSeries(
+                        request,
+                        source,
+                        new BatchRegressors(
+                                request.series(),
+                                RegressionForecasts.pinRegressorTable(scope, scope.getTables(), request.regression())),
+                        series -> {
+                            series.forEach(tally::addSeries);
+                            return encoder.apply(series);
+                        })) {
             for (Iterator<SeriesSearches.Batch<T>> iterator = batches.iterator(); iterator.hasNext(); ) {
                 SeriesSearches.Batch<T> batch = iterator.next();
                 writer.accept(batch.value());
@@ -187,6 +192,9 @@ final class FitEachFunction {
         String tableName = CreatedTable.checkNewName(scope, call.getArgument(OUTPUT_TABLE.name(), String.class));
         TableSnapshot source = pinKeyedTable(scope, SearchArguments.getSourceTableName(call));
         SearchRequest request = SearchArguments.createRequest(call, call.getArgument("orders", String.class));
+        request.options()
+                .findValue(SearchOptions.REGRESSOR_TABLE)
+                .ifPresent(name -> FunctionAccess.checkCommitted("arima_fit_each", call, name));
         RowType<Row> rowType = createRowType(
                 ColumnTypes.toPgType(source.schema().getSeriesColumn().type()));
         Transaction transaction = scope.getTransaction();

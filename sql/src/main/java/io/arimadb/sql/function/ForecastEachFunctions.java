@@ -1,6 +1,9 @@
 package io.arimadb.sql.function;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -26,6 +29,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +40,8 @@ final class ForecastEachFunctions {
     private static final Parameter MODEL_TABLE = Parameter.createOptional("model_table", PgType.TEXT);
     private static final Parameter FIT_ID = Parameter.createOptional("fit_id", PgType.INT8);
 
-    private static final ImmutableSet<String> SHARED_PARAMETERS =
-            ImmutableSet.of("steps", "origin_count", "level", "from_newest_rows", "naive_period", "variance");
+    private static final ImmutableSet<String> SHARED_PARAMETERS = ImmutableSet.of(
+            "steps", "origin_count", "level", "from_newest_rows", "naive_period", "variance", "future_table");
 
     static final SqlFunction<StepRow> FORECAST_EACH = new SqlFunction<>(
             "arima_forecast_each",
@@ -78,8 +83,7 @@ final class ForecastEachFunctions {
         SeriesModels models = openModels(call);
         Function<Iterator<SeriesAnalyses.Model>, Stream<SeriesAnalyses.Result<Forecast>>> analysis;
         if (readsRows(call)) {
-            SeriesAnalyses.Source source =
-                    models.pinSource(scope.getContext().getUserIdentity()).orElse(null);
+            SeriesAnalyses.Source source = models.pinSource(scope).orElse(null);
             boolean fromNewestRows = ForecastFunctions.isFromNewestRows(call);
             analysis = rows -> source == null
                     ? Stream.empty()
@@ -96,7 +100,46 @@ final class ForecastEachFunctions {
         ZoneId zone = scope.getContext().getTimeZone();
         return new SqlFunction.Rows<>(
                 models.estimateSeriesCount() * stepCount,
-                () -> models.analyzeModels(analysis).flatMap(result -> listSteps(result, zone)));
+                () -> models.analyzeModels(rows -> call.arguments().containsKey(FIT_ID.name())
+                                ? analysis.apply(rows)
+                                : addRegressions(call, models, rows, analysis))
+                        .flatMap(result -> listSteps(result, zone)));
+    }
+
+    /** {@code analysis} gives one result for each of {@code rows}, in their order. A series whose regressors lack a future value gets that error. */
+    private static Stream<SeriesAnalyses.Result<Forecast>> addRegressions(
+            FunctionCall call,
+            SeriesModels models,
+            Iterator<SeriesAnalyses.Model> rows,
+            Function<Iterator<SeriesAnalyses.Model>, Stream<SeriesAnalyses.Result<Forecast>>> analysis) {
+        RegressionForecasts regressions = new RegressionForecasts(
+                call.scope(),
+                models.view(),
+                call.findArgument("future_table", String.class).orElse(null));
+        Queue<SeriesAnalyses.Model> pendingModels = new ConcurrentLinkedQueue<>();
+        return analysis.apply(Iterators.filter(rows, pendingModels::add)).map(result -> {
+            SeriesAnalyses.Model model = pendingModels.remove();
+            checkState(
+                    model.seriesId().equals(result.seriesId()),
+                    "the forecast of series %s is missing",
+                    model.seriesId());
+            try {
+                return result.value() instanceof Forecast errors
+                        ? new SeriesAnalyses.Result<>(
+                                result.seriesId(),
+                                regressions.addRegression(
+                                        model.readRequest(),
+                                        () -> model.readFit().model(),
+                                        errors),
+                                null)
+                        : result;
+            } catch (ArimadbException e) {
+                if (e.getCode() != ErrorCode.NULL_VALUE_NOT_ALLOWED) {
+                    throw e;
+                }
+                return new SeriesAnalyses.Result<>(result.seriesId(), null, e.getMessage());
+            }
+        });
     }
 
     /** A merged fit does not store where each series ends. */
@@ -117,7 +160,7 @@ final class ForecastEachFunctions {
         VarianceMode varianceMode = getVarianceMode(call);
         SeriesModels models = openModels(call);
         SeriesAnalyses analyses = call.scope().getCoordinator().getSeriesAnalyses();
-        return models.pinSource(call.scope().getContext().getUserIdentity())
+        return models.pinSource(call.scope())
                 .map(source -> new SqlFunction.Rows<>(
                         models.estimateSeriesCount(),
                         () -> models.analyzeModels(

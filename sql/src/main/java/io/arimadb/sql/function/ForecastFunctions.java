@@ -1,5 +1,7 @@
 package io.arimadb.sql.function;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.arimadb.coordinator.fit.FitFilter;
 import io.arimadb.coordinator.fit.FitRow;
@@ -180,7 +182,8 @@ final class ForecastFunctions {
         FitRow fit = scope.getFits().getCompleteFit(fitId);
         ForecastWarnings.findWarning(scope.getTablesForFit(fit), fit, forecast, fromNewestRows)
                 .ifPresent(scope.getContext()::sendWarning);
-        return RegressionForecasts.addRegression(scope, fit, forecast, futureTableName);
+        return new RegressionForecasts(scope, scope.getTablesForFit(fit), futureTableName)
+                .addRegression(fit.request(), () -> requireNonNull(fit.result()).model(), forecast);
     }
 
     private static List<ForecastRow> computeForecastRows(FunctionCall call) {

@@ -104,8 +104,7 @@ final class MadlibGroups {
                         models.table().schema().columns().getFirst(), Map.Entry::getKey)
                 .withColumns(MadlibColumns.FORECAST_COLUMNS, _ -> true, Map.Entry::getValue);
         createTable(scope.getTransaction(), outputTable, columns, "steps_ahead");
-        SeriesAnalyses.Source source =
-                models.pinSource(scope.getContext().getUserIdentity()).orElse(null);
+        SeriesAnalyses.Source source = models.pinSource(scope).orElse(null);
         if (source == null) {
             return;
         }

@@ -3,12 +3,14 @@ package io.arimadb.sql.function;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.fit.BatchRegressors;
 import io.arimadb.coordinator.fit.SeriesAnalyses;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredSeriesModel;
+import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.storage.TableSchema;
 import java.util.Iterator;
 import java.util.Optional;
@@ -38,11 +40,17 @@ interface SeriesModels {
     }
 
     /** Returns the current table and column of the first model, and keeps the table pinned until the statement ends. */
-    default Optional<SeriesAnalyses.Source> pinSource(UserIdentity user) {
-        return findFirstModel()
-                .map(StoredSeriesModel::getDefinition)
-                .map(definition -> new SeriesAnalyses.Source(
-                        user, pinSourceTable(view(), definition), definition.getValueColumn()));
+    default Optional<SeriesAnalyses.Source> pinSource(StatementScope scope) {
+        return findFirstModel().map(stored -> {
+            SeriesDescriptor series =
+                    new SeriesAnalyses.Model("", stored).readRequest().series();
+            return new SeriesAnalyses.Source(
+                    scope.getContext().getUserIdentity(),
+                    pinSourceTable(view(), stored.getDefinition()),
+                    series.valueColumn(),
+                    new BatchRegressors(
+                            series, RegressionForecasts.pinRegressorTable(scope, view(), series.regression())));
+        });
     }
 
     /** Applies {@code analysis} to one scan of the models, which ends when the result is closed. */

@@ -20,6 +20,9 @@ import io.arimadb.model.plan.SeriesSpan;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.regression.RegressionInputs;
+import io.arimadb.model.regression.RegressionSpec;
+import io.arimadb.model.regression.RegressorTable;
 import io.arimadb.model.search.FitResult;
 import io.arimadb.model.search.OrderFitter;
 import io.arimadb.model.search.SearchResources;
@@ -27,6 +30,7 @@ import io.arimadb.model.search.SearchSpec;
 import io.arimadb.model.search.ShortSearch;
 import io.arimadb.model.search.ShortSeries;
 import io.arimadb.model.summary.Residuals;
+import io.arimadb.rpc.chunk.RegressionMessages;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.FitOutcome;
@@ -49,7 +53,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -60,11 +63,13 @@ final class SeriesOperation {
     private final SeriesBatchRequest request;
     private final SeriesColumns columns;
     private final @Nullable SearchSpec spec;
+    private final @Nullable RegressorTable regressorTable;
 
     SeriesOperation(SeriesBatchRequest request) {
         this.request = request;
         columns = SeriesMessages.toColumns(request.getColumns());
         spec = request.hasSearch() ? SeriesMessages.toSpec(request.getSearch()) : null;
+        regressorTable = request.hasRegressorTable() ? RegressionMessages.toTable(request.getRegressorTable()) : null;
     }
 
     /** Returns a range that has all times that the operation on {@code item} reads. */
@@ -76,13 +81,17 @@ final class SeriesOperation {
     }
 
     long estimateBytes(long rowCount) {
-        return spec == null ? ShortSearch.estimateBytes(rowCount) : ShortSearch.estimateBytes(rowCount, spec, 1);
+        // The table exists as a message and as an array.
+        return 2L * request.getRegressorTable().getCells().size()
+                + (spec == null ? ShortSearch.estimateBytes(rowCount) : ShortSearch.estimateBytes(rowCount, spec, 1));
     }
 
     SeriesResult.Builder computeResult(SeriesItem item, Readings readings, SearchResources resources) {
         if (spec != null) {
             return SeriesResult.newBuilder()
-                    .addAllOutcomes(runSearch(new ShortSearch(readings, columns, spec, resources), spec.orders()));
+                    .addAllOutcomes(runSearch(
+                            new ShortSearch(readings, columns, spec, resources, createInputs(spec.regression())),
+                            spec.orders()));
         }
         try {
             SeriesResult.Builder result = SeriesResult.newBuilder();
@@ -123,6 +132,10 @@ final class SeriesOperation {
                 .setInterval(span.interval())
                 .setWarning(span.warning())
                 .build();
+    }
+
+    private @Nullable RegressionInputs createInputs(@Nullable RegressionSpec regression) {
+        return regression == null ? null : new RegressionInputs(regression, List.of(), regressorTable);
     }
 
     private SeriesModel getModel(SeriesItem item) {
@@ -179,7 +192,8 @@ final class SeriesOperation {
                         selection,
                         columns,
                         model.getInfersGrid() ? null : fit.rows().grid()),
-                resources);
+                resources,
+                createInputs(model.hasRegression() ? RegressionMessages.toSpec(model.getRegression()) : null));
         ShortSeries series = opener.apply(options);
         if (request.hasBacktest()) {
             return runBacktest(
@@ -194,7 +208,10 @@ final class SeriesOperation {
                         fit.model(),
                         series,
                         () -> Forecaster.forecastFromEnd(
-                                fit.getForecastModel(), series, horizon.getStepCount(), horizon.getLevel())),
+                                fit.getForecastModel(),
+                                series.getModeledSeries(fit.model()),
+                                horizon.getStepCount(),
+                                horizon.getLevel())),
                 ColumnType.fromCode(request.getColumns().getTimeTypeCode()),
                 series.getPlan().statistics().last().key(),
                 series.getPlan().grid(),
@@ -212,11 +229,11 @@ final class SeriesOperation {
         return AnalysisMessages.toResponse(callWithFilterMemory(
                 model,
                 series,
-                () -> backtest.run(
+                () -> series.runBacktest(
+                        backtest,
                         model,
-                        series,
                         fittedRange.statistics().readingCount(),
-                        OptionalLong.of(rangeEndKey),
+                        rangeEndKey,
                         VarianceMode.valueOf(options.getVarianceMode()))));
     }
 

@@ -6,6 +6,8 @@ import io.arimadb.common.TaskGroup;
 import io.arimadb.common.TimeSlicer;
 import io.arimadb.model.Order;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.model.regression.RegressionInputs;
+import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.search.SearchSpec;
 import io.arimadb.model.search.ShortSearch;
 import io.arimadb.rpc.RpcCalls;
@@ -29,6 +31,7 @@ import io.arimadb.worker.chunk.ReadingsReader;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** The worker's side of {@code series_tasks.proto}. */
 public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase implements AutoCloseable {
@@ -81,15 +84,18 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
         int threadCount = Math.min(coreCount, request.getOrderIndexesCount());
         long byteCount = ShortSearch.estimateBytes(request.getMaxRowCount(), spec, threadCount);
         try (TaskResources resources = new TaskResources(budget, reader.reserveMemory(rows, byteCount))) {
-            Readings readings = reader.readSeries(
-                            rows,
-                            KeyRangeSet.ALL,
-                            KeyCodec.IDENTITY,
-                            request.getColumns().getValueColumnIndex(),
-                            Map.of(0, (long) request.getMaxRowCount()))
+            Function<Integer, Readings> columnReader = index -> reader.readSeries(
+                            rows, KeyRangeSet.ALL, KeyCodec.IDENTITY, index, Map.of(0, (long) request.getMaxRowCount()))
                     .getReadings(0);
-            ShortSearch search =
-                    new ShortSearch(readings, SeriesMessages.toColumns(request.getColumns()), spec, resources);
+            Readings readings = columnReader.apply(request.getColumns().getValueColumnIndex());
+            List<Readings> storedColumns = request.getRegressorColumnIndexesList().stream()
+                    .map(columnReader)
+                    .toList();
+            RegressionInputs regressors = spec.regression() instanceof RegressionSpec regression
+                    ? new RegressionInputs(regression, storedColumns, null)
+                    : null;
+            ShortSearch search = new ShortSearch(
+                    readings, SeriesMessages.toColumns(request.getColumns()), spec, resources, regressors);
             return TaskGroup.mapConcurrently(
                     request.getOrderIndexesList(),
                     threadCount,

@@ -162,6 +162,13 @@ public final class StatementScope implements AutoCloseable {
         return result;
     }
 
+    /** Waits for {@code byteCount}, and keeps it reserved until the statement ends. */
+    public void reserveBytes(String purpose, long byteCount) {
+        reservations.add(coordinator
+                .getMemoryBudget()
+                .reserveBytes(context.getUserIdentity(), purpose, byteCount, SqlLimits.MEMORY_TIMEOUT));
+    }
+
     @Override
     public void close() {
         reservations.forEach(MemoryBudget.Reservation::close);
