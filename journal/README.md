@@ -103,6 +103,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Query engine](query-engine.md). **Superseded in part** by [query processes](query-processes.md) and [translation](query-translation.md)
 - [Translating queries](query-translation.md)
 - [A typed expression tree](bound-expressions.md)
+- [Plan fragments on the workers](plan-fragments.md)
 - [DuckDB in child processes](query-processes.md)
 - [Savepoints and REPEATABLE READ](savepoints.md)
 - [COPY throughput](copy.md)

@@ -8,6 +8,7 @@ import io.arimadb.coordinator.table.TableBlocks;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.plan.Operator;
+import io.arimadb.expression.plan.Operator.Aggregation;
 import io.arimadb.expression.plan.Operator.Exchange;
 import io.arimadb.expression.plan.Operator.Window;
 import io.arimadb.expression.plan.Pipeline;
@@ -34,6 +35,11 @@ public final class PipelineRun implements AutoCloseable {
 
     private static final int MIN_PARTITION_COUNT = 16;
     private static final int MAX_PARTITION_COUNT = 2048;
+    private static final int MIN_SAMPLED_PARTITION_COUNT = 128;
+    private static final long SAMPLED_PARTITION_BYTES = 8 << 20;
+
+    /** Bounds the number of slices if the sample is not typical. */
+    private static final int MAX_SAMPLING_DIVISOR = 16;
 
     private final TableBlocks table;
     private final List<ColumnFilter> filters;
@@ -117,18 +123,35 @@ public final class PipelineRun implements AutoCloseable {
 
     private PartitionInput runExchange(List<Operator> operators, FragmentInput input) {
         List<Integer> keyIndexes = ((Exchange) operators.getLast()).keyIndexes();
-        int partitionCount = keyIndexes.isEmpty()
-                ? 1
-                : Math.clamp(table.getStoredRowCount() / ROWS_PER_PARTITION, MIN_PARTITION_COUNT, MAX_PARTITION_COUNT);
+        FragmentTask task = createTemplate(operators.subList(0, operators.size() - 1));
+        int partitionCount = keyIndexes.isEmpty() ? 1 : choosePartitionCount(operators, task, input);
         indexReservation.resize(
                 indexReservation.getByteCount() + (long) Long.BYTES * partitionCount * input.getTaskCount(),
                 SqlLimits.MEMORY_TIMEOUT);
         SpooledOutputs outputs =
                 new SpooledOutputs(statement.createSpool(keyIndexes, partitionCount), input.getTaskCount());
-        Fragment fragment =
-                new Fragment(statement, createTemplate(operators.subList(0, operators.size() - 1)), input, outputs);
+        Fragment fragment = new Fragment(statement, task, input, outputs);
         fragment.runTasks();
         return new PartitionInput(fragment, outputs, statement.getScheduler().getHealth());
+    }
+
+    /**
+     * Each task writes a frame for each partition, which is wasteful if it has few groups. So one task of a large aggregation first
+     * runs as a sample. If the others have many more groups, their partitions are read in slices.
+     */
+    private int choosePartitionCount(List<Operator> operators, FragmentTask task, FragmentInput input) {
+        int maxCount =
+                Math.clamp(table.getStoredRowCount() / ROWS_PER_PARTITION, MIN_PARTITION_COUNT, MAX_PARTITION_COUNT);
+        if (maxCount < MIN_SAMPLED_PARTITION_COUNT || !(operators.get(operators.size() - 2) instanceof Aggregation)) {
+            return maxCount;
+        }
+        SpooledOutputs sample = new SpooledOutputs(statement.createSpool(List.of(), 1), 1);
+        new Fragment(statement, task, new TaskRange(input, input.getTaskCount() / 2, 1), sample).runTasks();
+        long heapBytes = sample.getPartitionHeapBytes()[0] * input.getTaskCount();
+        return Math.clamp(
+                heapBytes / SAMPLED_PARTITION_BYTES,
+                Math.max(MIN_PARTITION_COUNT, maxCount / MAX_SAMPLING_DIVISOR),
+                maxCount);
     }
 
     private FragmentTask createTemplate(List<Operator> operators) {

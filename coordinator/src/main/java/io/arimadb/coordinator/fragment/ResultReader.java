@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.fragment;
 
-import io.arimadb.common.ArimadbException;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.vector.VectorBatch;
@@ -9,7 +8,6 @@ import io.arimadb.rpc.proto.FragmentTask;
 import io.arimadb.rpc.proto.SpoolOutput;
 import io.arimadb.storage.RowBatch;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,34 +29,6 @@ public final class ResultReader implements AutoCloseable {
     private int waveTaskCount;
 
     private record Wave(String spoolId, PartitionInput input, SpooledOutputs outputs, SpoolReader reader) {}
-
-    /** Some consecutive tasks of {@code input}. */
-    private record TaskRange(FragmentInput input, int firstIndex, int taskCount) implements FragmentInput {
-        @Override
-        public int getTaskCount() {
-            return taskCount;
-        }
-
-        @Override
-        public Optional<List<Integer>> findCandidates(int taskIndex) {
-            return input.findCandidates(firstIndex + taskIndex);
-        }
-
-        @Override
-        public void describeInput(int taskIndex, FragmentTask.Builder task) {
-            input.describeInput(firstIndex + taskIndex, task);
-        }
-
-        @Override
-        public void recoverOutputs(int workerId) {
-            input.recoverOutputs(workerId);
-        }
-
-        @Override
-        public ArimadbException explainFailure(ArimadbException failure) {
-            return input.explainFailure(failure);
-        }
-    }
 
     ResultReader(
             FragmentStatement statement,

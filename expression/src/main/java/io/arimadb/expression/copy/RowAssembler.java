@@ -174,8 +174,16 @@ public final class RowAssembler {
         vectors[columnIndex].appendNull();
     }
 
-    /** Throws {@code NOT_NULL_VIOLATION} unless the table's column at {@code columnIndex} accepts NULL. */
-    public void checkNullable(int columnIndex) {
+    /** Throws {@code NOT_NULL_VIOLATION} if {@code rows}, which have all columns of the table, have a NULL that it refuses. */
+    public void checkNullable(RowBatch rows) {
+        for (int index = 0; index < rows.getColumnCount(); index++) {
+            if (!rows.getColumn(index).getNulls(0, rows.getRowCount()).isEmpty()) {
+                checkNullable(index);
+            }
+        }
+    }
+
+    private void checkNullable(int columnIndex) {
         Column column = schema.columns().get(columnIndex);
         if (column.notNull() || columnIndex == schema.timeColumnIndex()) {
             throw createNullError(column.name());

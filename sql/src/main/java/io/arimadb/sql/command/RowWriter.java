@@ -85,11 +85,7 @@ final class RowWriter {
         RowBatch rows = fields.selectColumns(schema.listColumnIndexes().stream()
                 .map(selection.columnIndexes()::indexOf)
                 .toList());
-        for (int index = 0; index < rows.getColumnCount(); index++) {
-            if (!rows.getColumn(index).getNulls(0, rows.getRowCount()).isEmpty()) {
-                assembler.checkNullable(index);
-            }
-        }
+        assembler.checkNullable(rows);
         consumer.accept(rows);
         return rows.getRowCount();
     }

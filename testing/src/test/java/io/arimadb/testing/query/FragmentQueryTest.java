@@ -177,6 +177,31 @@ class FragmentQueryTest {
         assertSameRows("SELECT * FROM fragment_result ORDER BY 1, 2, 3, 4");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ts", "meter, ts"})
+    void enforcesAPrimaryKey(String key) throws SQLException {
+        String insert = "INSERT INTO fragment_result SELECT %s ts, meter, kwh FROM fragment_readings %s";
+        String uniqueInsert =
+                insert.formatted("DISTINCT ON (%s)".formatted(key), "ORDER BY %s, meter, quality".formatted(key));
+        servers.executeOnBoth(
+                "CREATE TABLE fragment_result (ts timestamptz, meter integer, kwh float8, PRIMARY KEY (%s))"
+                        .formatted(key));
+
+        assertThatThrownBy(() -> servers.executeOnEach(insert.formatted("", ""), ""))
+                .hasFieldOrPropertyWithValue("SQLState", "23505");
+        assertThatThrownBy(() -> servers.executeOnEach(
+                        "INSERT INTO fragment_result (meter) SELECT meter FROM fragment_readings", ""))
+                .hasFieldOrPropertyWithValue("SQLState", "23502");
+        servers.executeOnBoth(uniqueInsert);
+        assertThatThrownBy(() -> servers.executeOnEach(uniqueInsert, ""))
+                .hasFieldOrPropertyWithValue("SQLState", "23505");
+
+        assertSameRows("SELECT * FROM fragment_result ORDER BY 1, 2");
+        assertSameRows("""
+                SELECT meter, ts::date, sum(kwh) FROM fragment_result
+                WHERE meter IN (0, 9) AND ts >= '2024-04-07 12:00' AND kwh * 2 > 1 GROUP BY 1, 2 ORDER BY 1, 2""");
+    }
+
     @Test
     void commitsNoBlockOfAFailedInsert() throws SQLException {
         servers.executeOnBoth("CREATE TABLE fragment_result (ts timestamptz, total bigint NOT NULL)");

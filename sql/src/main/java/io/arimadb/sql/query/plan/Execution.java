@@ -23,10 +23,12 @@ import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.translate.Literals;
 import io.arimadb.sql.query.translate.TimeTexts;
+import io.arimadb.storage.RowBatch;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -107,6 +109,11 @@ final class Execution implements AutoCloseable {
             @Override
             public @Nullable Object getValue(int columnIndex) {
                 return rows.getValue(columnIndex);
+            }
+
+            @Override
+            public Optional<Iterator<RowBatch>> findBatches() {
+                return rows.findBatches();
             }
 
             @Override

@@ -2,10 +2,13 @@ package io.arimadb.sql.query.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.fragment.PipelineRun;
 import io.arimadb.coordinator.fragment.ResultReader;
+import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.copy.ColumnSelection;
+import io.arimadb.expression.copy.RowAssembler;
 import io.arimadb.expression.evaluator.RowEvaluator;
 import io.arimadb.expression.evaluator.StrictFunctions;
 import io.arimadb.expression.evaluator.Values;
@@ -21,7 +24,9 @@ import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.translate.ColumnBindings;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -123,26 +128,40 @@ record FragmentSource(
                             : StrictFunctions.createAssignment(
                                     results.get(fieldIndex).expression(), column));
         }
-        // Rows of a table with series or a primary key pass through the transaction, which numbers the series and
-        // checks the key.
-        return schema.hasSeriesColumn()
-                        || schema.hasPrimaryKey()
-                        || !values.stream().allMatch(RowEvaluator::canEvaluate)
+        return !values.stream().allMatch(RowEvaluator::canEvaluate)
                 ? Optional.empty()
                 : Optional.of(Pipeline.create(operators, values));
     }
 
     /** Has the workers append the results to a table, and returns their count. Returns empty, without writing, if they cannot. */
     OptionalLong insertRows(String tableName, ColumnSelection selection, Execution execution) {
-        return findInsertion(selection)
-                .flatMap(pipeline -> execution
-                        .startPipeline(this)
-                        .map(run -> OptionalLong.of(run.writeRows(
-                                bindPipeline(pipeline, execution),
-                                execution.getScope().getTransaction(),
-                                tableName,
-                                selection.schema()))))
-                .orElse(OptionalLong.empty());
+        Optional<Pipeline> pipeline = findInsertion(selection).map(found -> bindPipeline(found, execution));
+        Optional<PipelineRun> run = pipeline.flatMap(_ -> execution.startPipeline(this));
+        if (run.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        Transaction transaction = execution.getScope().getTransaction();
+        long rowCount = selection.schema().hasSeriesColumn()
+                ? appendRows(run.get().readRows(pipeline.orElseThrow()), transaction, tableName, selection)
+                : run.get().writeRows(pipeline.orElseThrow(), transaction, tableName, selection.schema());
+        transaction.checkKeys(tableName);
+        return OptionalLong.of(rowCount);
+    }
+
+    /** The keys of a table with series need its dictionary, which the transaction extends. */
+    private static long appendRows(
+            ResultReader reader, Transaction transaction, String tableName, ColumnSelection selection) {
+        RowAssembler constraints = new RowAssembler(selection, ZoneOffset.UTC);
+        long rowCount = 0;
+        try (reader) {
+            for (RowBatch rows = reader.readBatch(); rows != null; rows = reader.readBatch()) {
+                Blocking.checkInterrupted();
+                constraints.checkNullable(rows);
+                transaction.append(tableName, rows);
+                rowCount += rows.getRowCount();
+            }
+        }
+        return rowCount;
     }
 
     private Pipeline createPipeline(List<Integer> columnIndexes) {

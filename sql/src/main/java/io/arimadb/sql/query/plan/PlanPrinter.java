@@ -35,9 +35,11 @@ import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.BuiltInFunctions;
 import io.arimadb.storage.Column;
+import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -55,9 +57,16 @@ final class PlanPrinter {
         this.sources = sources;
     }
 
-    /** @param tableName that to which the statement appends the rows, or null if it returns them */
-    List<String> describeStatement(CompiledSelect select, @Nullable String tableName, boolean writesOnWorkers) {
-        if (writesOnWorkers) {
+    /**
+     * @param tableName that to which the statement appends the rows, or null if it returns them
+     * @param workerTarget its schema, if the workers compute those rows
+     */
+    List<String> describeStatement(
+            CompiledSelect select, @Nullable String tableName, Optional<TableSchema> workerTarget) {
+        if (workerTarget.filter(TableSchema::hasSeriesColumn).isPresent()) {
+            describeFragments(select.wholeQuery().orElseThrow(), "");
+            lines.add("Coordinator: write blocks of " + tableName + ", commit");
+        } else if (workerTarget.isPresent()) {
             describeFragments(select.wholeQuery().orElseThrow(), "");
             lines.add(INDENT + "Write blocks of " + tableName);
             lines.add("Coordinator: commit");

@@ -13,6 +13,7 @@ import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.SqlParser;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -138,7 +139,12 @@ public final class QueryPlan {
 
     public List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection) {
         return new PlanPrinter(sources)
-                .describeStatement(select, tableName, selection != null && canInsertOnWorkers(selection));
+                .describeStatement(
+                        select,
+                        tableName,
+                        Optional.ofNullable(selection)
+                                .filter(this::canInsertOnWorkers)
+                                .map(ColumnSelection::schema));
     }
 
     private List<TableSource> listLargeTables(StatementScope scope) {

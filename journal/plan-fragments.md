@@ -1,0 +1,65 @@
+# Plan fragments on the workers
+
+## The problem
+
+Only fits used the cluster. On 3.5e7 rows and four cores, an analyst's filter into a new table took 32 s, a join with weather 27 s, and
+`meter_id IN (77, 78)` 10.6 s against 0.7 s for `meter_id = 77`. Finding or removing duplicates failed at the coordinator's 1 GiB. All of
+those rows passed through one thread of DuckDB.
+
+## Decisions
+
+**An evaluator in Java, not DuckDB on each worker.** A query process takes 160 MB to 1.5 GiB outside the memory budget, on machines of 4 GiB, and more than half of
+the function templates call back into Java anyway. DuckDB on the workers was not built.
+
+**Two layers of evaluation.** `RowEvaluator` interprets a `BoundExpression` on boxed values, and defines what a worker can evaluate. It reads the
+templates of `functions.txt` that only nest Java functions, so those are still defined once. `VectorEvaluator` has primitive loops for predicates, CASE and
+arithmetic. Any other subtree is evaluated once for each distinct argument, through the hash table of GROUP BY. Meters share their times, so
+`(ts AT TIME ZONE 'Australia/Melbourne')::date` is 7% of its aggregation's profile, without a kernel for any time function.
+
+**A pass after the translation.** The query is first compiled as before, which reports every error and fixes the result's types. A copy then loses its clauses to the
+workers in their order of evaluation, and the rest goes through the same translator. The first plan remains as the fallback: for a broadcast that turns out too large, for a
+window's partition that does not fit a task, and for a data error in a subquery that a condition may guard. Tables under 100,000 rows skip the pass.
+
+**Aggregates always end on the workers.** Letting DuckDB merge few groups would save one round of calls, but every merge would be written twice, and the planner would have to guess the number of groups.
+
+**The exchange is the spill.** A task writes its partitions to a temporary file. The coordinator then knows their sizes, joins small ones and slices large ones by
+further hash bits, so that each task of the next fragment holds about 32 MiB. No operator spills by itself. A slice reads its whole partition, and a window's partition cannot be sliced at all. An external sort would lift that limit, and
+is not built. Exchanges that stream between running tasks were rejected, since a failure would repeat the whole statement.
+
+**A task is a function of its request.** It reads one block, or partitions in the order of their producers, and every threshold that shapes its output is a constant, never the
+worker's memory. So a lost output is computed again to the same bytes, even under a cursor that has read half of it, and sums do not depend on placement. They
+do depend on the blocks. Compensated summation makes that rare but not impossible; an exact accumulator would need several times the state for each group.
+
+## What each change gained
+
+Processor time of one worker for each input row, after two warm-up runs. The machine was heavily loaded, so differences under a third are noise. The first two
+columns are of 2e7 rows of 20,000 meters, and the others of 1e8 rows of 100,000 meters, with a profiler attached for feeders and duplicates.
+
+| ns for each row | First version | Hash table in loops over columns | The same, on 1e8 rows | Dictionaries, runs, dense join, local I/O |
+|---|---|---|---|---|
+| Clean into a table | 104 | 74 | | 58 |
+| Meters to feeders | 105 | 45 | 54 | 28 |
+| Half hours to days | 122 | 45 | 84 | 66 |
+| Join weather | 84 | 56 | | 42 |
+| Remove duplicates | 643 | 318 | 522 | 286 |
+
+The second column also includes larger batches for short texts. The last has four changes, which were not timed apart. Their shares of the profiles were:
+
+| Change | Before | After |
+|---|---|---|
+| Texts as codes into a dictionary. Arrays of a million strings are humongous objects, which G1 scans at every collection | 17% of removing duplicates | 2% |
+| A worker reads its own spool and writes its own replica without gRPC | 6% of removing duplicates | 1% |
+| An array instead of a hash table for a join on one dense integer | 26% of feeders | 3% |
+| Only the first row of a run of equal keys is hashed | 11 ns of feeders | 4 ns |
+
+Wrong guesses:
+
+- The first hash table held each key's words side by side, to take one cache miss for each row. Its three short loops over the words cost more than the misses, and a miss could
+  not overlap the next row's.
+- The calls of a worker to itself looked harmless at 6% of the profile. But one network thread serves a connection, so on 32 cores they alone would take 10 s of 3e8 rows.
+- A partition for each 500,000 input rows gave frames of 17 rows when 100 meters make one feeder. A large aggregation now runs one task as a sample first.
+
+## Not built
+
+Joins of two large tables, ordered-set aggregates, windows without PARTITION BY, and the final sort run in DuckDB, which now spills to disk. Rows for a table with a
+series column pass through the coordinator, which owns the dictionary and checks the keys. An exchange by time range would let most duplicates be removed without moving them.
