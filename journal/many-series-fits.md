@@ -36,6 +36,16 @@ Forecasts, backtests and gaps are streams with a bounded lookahead: 336 steps of
 
 The end state was 29% of a plain search of twelve orders on 30,000 rows, 8% of a daily one and 56% of a weekly one, by sampled CPU time.
 
+| Workers' processor time for twelve orders on 30,000 rows | Now | The goal on 100 cores, for 100,000 series | What limits it |
+|---|---|---|---|
+| Plain | 23 ms | 15 ms | 45% explores starts on the summary, half of that in `Jet`; 14% is the passes |
+| Plain, 0.5% of days missing | 68 ms | 30 ms | The likelihood's passes |
+| Daily | 155 ms | 30 ms | 71% is the scalar recurrence with Hessians, on which seasonal starts are explored |
+| Weekly | 735 ms | 60 ms | 66% is that recurrence, and 12% the best model's Kalman filter |
+
+Reading is a few percent of a plain search, and the coordinator spent about 0.1 ms on a row of the output, messages included. The remaining gain needs eight
+runs in the lanes of one sweep, which changes the starting rule, and so must hold for the chunked and the sequential fit too. It is not built.
+
 ## Merged series
 
 A concatenated series needs keys. Real times shifted end to end overflow at 5e9 half hours, so the keys are positions: a series' first
@@ -52,5 +62,11 @@ commit touches those series in its time range.
 | Chunks of whole series with local keys | Rejected. An append still changes every chunk, and the fit would not have the merged table's bits |
 | **Rebuild all** | Chosen. A correction rebuilds only its series' chunks, and an append beyond `time_to` none |
 
+The first rebuild after an append took 10 to 12 core-seconds on 60 million rows, and a third of the samples were in copies: into a growing buffer
+for each range, row by row into series, twice in the selection, and row by row into the chunk. Decoding straight into each series' buffer and copying runs
+left 5 to 7, measured at a lower load of the machine. Inferring the grid of a series with gaps took 1.25 ms, as long as reading it; stopping at the
+first weekend, and at a phase that all rows share, left 0.53 ms. Describing a series and building its chunk still read it twice.
+
 A pooled series is the same layout with a long gap between the series, which the likelihood already treats as independent segments. That took no
-change to the estimator. It costs the likelihood's several passes; a sum of squares that restarts at each series would need one, and is not built.
+change to the estimator. I expected the sparse gap solver to make it nearly as fast as a concatenated one. It takes 22 to 26 core-seconds warm against 0.7:  three passes
+for each order, and a third of their time in the patches around the joins. A sum of squares that restarts at each series would need one pass, and is not built.

@@ -25,9 +25,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class OrderSearchTest {
     private static final String TWELVE_ORDERS = "(0..3,1,0..2)";
 
+    /** The first series is short, so it is one task on a worker, which builds no chunk. */
     @ParameterizedTest
-    @CsvSource({"20000, 1048576, 1", "28000, 4096, 7", "25600, 64, 400", "16000, 8, 2000", "60, 1, 60"})
-    void searchMatchesTheSequentialFit(int rowCount, int chunkRows, int expectedChunkCount) throws Exception {
+    @CsvSource({
+        "20000, 1048576, 1, 0",
+        "270000, 1048576, 1, 270000",
+        "28000, 4096, 7, 28000",
+        "25600, 64, 400, 25600",
+        "16000, 8, 2000, 16000",
+        "60, 1, 60, 60"
+    })
+    void searchMatchesTheSequentialFit(int rowCount, int chunkRows, int expectedChunkCount, int expectedBuiltRowCount)
+            throws Exception {
         Readings readings = SearchSession.generateReadings(rowCount);
         try (var cluster = ProcessCluster.start(1, 3, chunkRows);
                 var session = new SearchSession(cluster.connect(), "readings")) {
@@ -36,13 +45,13 @@ class OrderSearchTest {
                 fit.assertMatchesSequentialFit(readings.values(), FitOptions.DEFAULT);
                 assertThat(fit.chunkCount()).isEqualTo(expectedChunkCount);
             });
-            assertThat(countBuiltRows(cluster)).isEqualTo(rowCount);
+            assertThat(countBuiltRows(cluster)).isEqualTo(expectedBuiltRowCount);
             Fit second =
                     session.runSearch("(1,1,1)", "initial_values => 'zero'").getFirst();
             second.assertMatchesSequentialFit(
                     readings.values(), FitOptions.DEFAULT.withInitialValues(FitOptions.InitialValues.ZERO));
             assertThat(second.bytesRedistributed()).isZero();
-            assertThat(countBuiltRows(cluster)).isEqualTo(rowCount);
+            assertThat(countBuiltRows(cluster)).isEqualTo(expectedBuiltRowCount);
         }
     }
 
