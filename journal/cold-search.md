@@ -1,14 +1,113 @@
 # The cold and the restarted search
 
-## Question for a cluster
+This supersedes the batch sizes of [the exchange](exchange.md), and the relay threshold of [scaling](scaling.md).
 
-On one machine, a worker spends 2.5 s on its 3e7 feeder rows in a cold search, and 3.6 s at full precision. The reference cluster takes 17
-and 41 s. Processes on one machine share a page cache and a loopback device, and their memory is already backed by the host. So they cannot show
-how the rest divides between the network, the disks, the first touch of pages, the compiler and the wait for slow machines.
-24 one-core workers with 3e7 rows each and one coordinator are the smallest cluster with a fair sample of slow machines.
+## Problem
 
-They took 6.9 and 20 s, so half of the reference cluster's time comes with its size. The second question is what grows from 24 workers to 100: the
-calls of each batch, the slowest machine, or the leader's work. Only 100 workers can answer that.
+On one machine, a worker spends 2.5 s on its 3e7 feeder rows in a cold search, and 3.6 s at full precision. The reference cluster took 17
+and 41 s, and 6.2 s at 30 s after a restart. The goals were 5, 12 and 1.5 s. **All three are missed on 100 workers**, by 1.9 s, by more than 7 s and by 0.5 s.
 
-The third question is whether relays still pay at their threshold of 256 workers, now that a sort makes fewer calls. On 100 workers they lost, but the
-calls of a direct sort grow with the cluster and a relay's bytes do not. 250 workers with 1e10 rows are the smallest cluster at that threshold.
+## Questions for clusters
+
+Processes on one machine share a page cache and a loopback device, and the host already backs their memory.
+
+| Question | Workers |
+|---|---|
+| How does the time divide between the network, the disks, the first touch of pages, the compiler and slow machines? | 24 |
+| Those took half as long as the reference cluster. What grows with its size: the calls, the slowest machine, or the leader's work? | 100 |
+| Do relays still pay at their threshold? The calls of a direct sort grow with the cluster, and a relay's bytes do not | 250 |
+| What remains at the size of the goals? | 100 |
+
+## Method
+
+One-core virtual machines with TLS, one four-core coordinator, 3e7 shuffled rows a worker, and the orders `(0..3,1,0..2)`. The load began 30 to 40 s after
+the start. A temporary interceptor logged the leader's calls, each machine sampled `/proc` five times a second, and async-profiler ran on the leader and, in most runs, on a few workers.
+**Each figure is one run, on its own set of machines.** The same load took from 34 to 75 s on them, so the counts and the shares of time are better evidence than the totals.
+All versions gave the same sum of log-likelihoods for a table, to the 15 digits that were printed.
+
+## Where the time went
+
+| Seconds of the mean worker during the sort, before | 24, feeders | 100, feeders | 100, full precision |
+|---|---|---|---|
+| Java, user | 1.8 | 4.0 | 7.7 |
+| Java, kernel | 0.6 | 0.8 | 1.9 |
+| Other processes, mostly the network tunnel; time stolen by the host | 1.1 | 2.5 | 8.2 |
+| Waiting for the disk | 0.01 | 0.03 | 0.08 |
+| Idle | 0.8 | 3.4 | 6.5 |
+| The whole search | 6.9 | 13.3 | 31.4 |
+
+I had expected the bytes and the disks. It was the calls: the same rows cost twice the user time on 100 workers. And about 60% of the fetches
+used gRPC, which a sort should not. They were **second copies**. The balancer saw the chunks that were built during the sort, and had standbys build
+them again from the unsorted blocks, one at a time, each with a call to every source: 531 chunks of feeders, and 1,417 at full precision.
+
+| Floor, measured on those machines | Seconds |
+|---|---|
+| 64 MiB out and in through the tunnel, processor time. Writes of 60 KB, 64 KiB and 1 MiB cost the same | 0.3 to 1.0 |
+| First touch of 256 MiB in huge pages / in small pages that the host still backs | 0.4 to 1.1 / 0.12 to 0.25 |
+| Writing 256 MiB with `fsync`: buffered / direct | 0.5 to 1.3 / 0.1 to 0.3 |
+
+## Changes
+
+| Change | Its own effect |
+|---|---|
+| No second copies until the sort is committed | Builds beyond one a chunk fell from 531 to none, and gRPC from 780 to 40 ms of a worker |
+| Batches by stored bytes, with at least 256 KiB a source | 943 batches became 415, and 486 with smaller first ones |
+| A source skips the blocks without a row in the batch | With the two above, slicing fell from 930 to 290 ms |
+| The warm-up makes 1,000 bulk calls, and a search's first requests | With fewer calls, compilation in the sort fell from 950 to 230 ms. The barrier of descriptions fell from 130 to 46 ms at the median |
+| Descriptions and first levels during the sort | The first level's barrier fell from 0.7 to 1.3 s to 0.25 s, and its median call from 410 to 49 ms. The sort absorbs that work |
+| The coordinator's warm-up also completes its fits | From the last pass to the reply, 0.5 to 0.7 s became 0.26 s, together with cheaper commits |
+| On one core, the kernels are compiled first | On 24 workers, that warm-up was unfinished 30 s after a restart, and now ended after 20 s on the worker that I checked |
+| Blocks are copied over the bulk transport | Not timed alone. It is off the search's path |
+
+Larger batches first made the shares uneven: a worker that finished one batch early counted as far faster, and took up to 98 ranges of a mean of 50. The passes
+then waited for it. A helper now takes only what lets both finish together, and the assumption of average speed weighs a whole share. With first batches of a fifth of a share, one slow
+machine ended the sort 1.9 s after the others; they are now an eighth.
+
+The early sums are discarded. A worker caches a first level under its chunk, center and history, so a wrong guess costs time and never a bit. Chunks with gaps are left out, since the search reads views of them.
+
+Changing the batches also changed the seeded simulations' histories, which found three older faults: a lone read was hedged only after 0.4 s although
+a pass had found its worker paused; repair could use the disk reserve for a third copy; and deleted duplicates could hide a range's added rows from clustering.
+
+## Relays
+
+| Seconds | Direct | Relays |
+|---|---|---|
+| 100 workers, 3e9 rows: sort / a worker's processor time in it | 5.6 / 4.3 | 8.3 / 5.9 |
+| 250 workers, 1e10 rows: the same | 7.5 / 6.1 | 11.4 / 8.7 |
+| Its whole search | 12.2 | 16.0 |
+
+The relays ran second, on warmer workers. The threshold is now 512. That is an extrapolation: twice the calls should cost less than the relays' 4 s, and
+511 peers take 120 MB of buffers. Nothing ran between 251 and 993 workers.
+
+## Result
+
+The later figures include the other changes to passes, commits and drivers of the same release.
+
+| Seconds | Before | After |
+|---|---|---|
+| 100 workers, feeders | 13.3 | 6.9 |
+| 100 workers, full precision | 31.4, of which the sort 23.4 | Stopped at the end of the cluster's time: 85% of the ranges were sorted after 18 s |
+| 100 workers, 30 s after a restart | 6.2 in release 0.4.0 | 2.0 |
+| 24 workers: feeders / full precision / restart | 6.9 / 20.2 / 2.3 | 4.4 / 10.2 / 1.5 |
+
+## What limits each goal
+
+**Feeders.** The sort takes 4.2 s, with workers busy for 3.5 s, of which 1.4 s are the tunnel and stolen time. The leader takes 1.0 s before it, in code that runs
+for the first time: the SQL statement, the count and the placement. In a later search that was 0.4 s. The last builds and the reads of histories take 0.55 s, the first level 0.25, the pass 0.5 and the end 0.3.
+
+**Full precision.** The tunnel and stolen time are 6 s of the mean worker, and Java 7 s. But the median worker is a third idle. Each machine sends about the same
+230 MB, however slow it is, and six were saturated throughout while they sorted 6 to 16 ranges. Every batch waits for them. A reader avoids a source only after its own slow call, and forgets that after 10 s.
+The leader knows the slow machines from their batches, and could order the replicas for all readers; that was not built.
+
+**Restart.** The preload has built every chunk and summary after 23 s. The search then spends 1.0 s on the coordinator before its first call, and 0.85 s in the pass. On 24 workers, two thirds of that
+first part were the TLS handshake and the planning of the process's first statement.
+
+## Not built
+
+| Idea | Why |
+|---|---|
+| Summaries on disk | They are 0.7 s of the 24 s that a worker computes in the 30 s after a restart. Compilers take 11 s, the warm-up 3.6 and class loading 2. The preload ends before the search, which would gain nothing |
+| Chunks from the sorter's output | All building, with the interleaving that would remain, is 0.25 s of a worker's sort, in either shape |
+| Not waiting for `fsync` | Workers waited 0.02 to 0.13 s for their disks |
+| Direct writes of sorted blocks | Up to 0.4 s at full precision, but only with the previous idea, and not on every file system |
+| Hedging a slow batch sooner | A worker that loses a hedge is avoided, and its sorted blocks have no other replica yet. The search would sort them again |

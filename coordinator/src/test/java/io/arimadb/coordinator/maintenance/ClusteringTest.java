@@ -54,6 +54,28 @@ class ClusteringTest extends MaintenanceTestBase {
         assertKeys(LongStream.range(0, ROW_COUNT).boxed().toList());
     }
 
+    /** The base loses 400 rows with one key, which is too few of its keys for the estimate, and as many as are added. */
+    @Test
+    void addedRowsThatDeletedDuplicatesHideAreClustered() throws IOException {
+        startCluster(1, 1, CHUNK_ROWS);
+        commit(transaction -> writeKeys(
+                transaction,
+                LongStream.concat(
+                        LongStream.range(0, 300).map(index -> 2 * index),
+                        LongStream.generate(() -> 4).limit(400))));
+        commit(transaction -> writeKeys(transaction, LongStream.range(0, 300).map(index -> 2 * index + 1)));
+        commit(transaction -> transaction.deleteRanges(TABLE, KeyRangeSet.of(new KeyRange(4, 5))));
+
+        assertThat(compactor.compactTable(getTable())).isTrue();
+
+        assertThat(compactor.compactTable(getTable())).isFalse();
+        assertThat(getTable().getBlocks()).hasSize(1);
+        assertKeys(LongStream.range(0, 600)
+                .filter(key -> key != 4 && key != 5)
+                .boxed()
+                .toList());
+    }
+
     @Test
     void concurrentCorrectionsAreKept() throws IOException {
         startCluster(4, 2, CHUNK_ROWS);
