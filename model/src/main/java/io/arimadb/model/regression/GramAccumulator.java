@@ -1,5 +1,9 @@
 package io.arimadb.model.regression;
 
+import io.arimadb.model.series.ChunkValues;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorSpecies;
+
 import com.google.common.primitives.Doubles;
 import io.arimadb.common.Blocking;
 import io.arimadb.model.ModelSpec;
@@ -13,15 +17,23 @@ import java.util.stream.IntStream;
 /** Adds up the sums of a {@link GramTask} over consecutive rows. No sum is split over vector lanes, so the bits do not depend on their count. */
 final class GramAccumulator {
     /** The rows that share one update of the products. */
-    private static final int BATCH_LENGTH = 4;
+    private static final int BATCH_LENGTH = 32;
+
+private static final int TILE_HEIGHT = 4;
+private static final VectorSpecies<Double> SPECIES = ChunkValues.SPECIES;
 
     private final GramTask task;
     private final DesignReader reader;
     private final ColumnFilter filter;
-    private final double[][] batch;
+    private final double[] columns;
 
-    /** The lower triangle. */
-    private final double[][] products;
+    /** The length of a row of {@link #batch} and of {@link #products}, in whole vectors. */
+    private final int stride;
+
+    private final double[] batch;
+
+    /** Only the lower triangle is complete. */
+    private final double[] products;
 
     private final double[] rawSquares;
     private int batchLength;
@@ -41,8 +53,10 @@ final class GramAccumulator {
         reader = new DesignReader(design);
         filter = new ColumnFilter(
                 startsSeries ? task.spec() : new LikelihoodSpec(order, false), task.armaCoefficients(), means);
-        batch = new double[BATCH_LENGTH][columnCount];
-        products = IntStream.rangeClosed(1, columnCount).mapToObj(double[]::new).toArray(double[][]::new);
+        columns = new double[columnCount];
+stride = Math.ceilDiv(columnCount, ChunkValues.LANE_COUNT) * ChunkValues.LANE_COUNT;
+batch = new double[BATCH_LENGTH * stride];
+products = new double[stride * stride];
         rawSquares = new double[columnCount];
     }
 
@@ -54,7 +68,7 @@ final class GramAccumulator {
                 filter.skipRow(rows.getCode(row));
                 continue;
             }
-            double[] columns = batch[batchLength];
+            
             int termCount = task.coefficients().length;
             System.arraycopy(reader.readRegressors(rows, row), 0, columns, 0, termCount);
             columns[termCount] = 0;
@@ -63,7 +77,10 @@ final class GramAccumulator {
             for (int column = 0; column < (isCounted ? columns.length : 0); column++) {
                 rawSquares[column] += columns[column] * columns[column];
             }
-            if (filter.consumeReading(columns) && isCounted && ++batchLength == BATCH_LENGTH) {
+            if (filter.consumeReading(columns) && isCounted) {
+                System.arraycopy(columns, 0, batch, batchLength++ * stride, columns.length);
+            }
+            if (batchLength == BATCH_LENGTH) {
                 addBatch();
             }
         }
@@ -71,29 +88,38 @@ final class GramAccumulator {
 
     /** Returns the sums in the layout of {@link GramMatrix#fromSums}. */
     double[] getSums() {
-        for (int row = batchLength; row < BATCH_LENGTH; row++) {
-            Arrays.fill(batch[row], 0);
-        }
         addBatch();
-        return Doubles.concat(Doubles.concat(products), rawSquares);
+        double[][] triangle = new double[columns.length][];
+        Arrays.setAll(triangle, i -> Arrays.copyOfRange(products, i * stride, i * stride + i + 1));
+        return Doubles.concat(Doubles.concat(triangle), rawSquares);
     }
 
     private void addBatch() {
-        for (int i = 0; i < products.length; i++) {
-            addProducts(products[i], i, batch[0], batch[1], batch[2], batch[3]);
+        for (int i = 0; i < columns.length; i += TILE_HEIGHT) {
+            for (int j = 0; j < i + TILE_HEIGHT; j += SPECIES.length()) {
+                addTile(i, j);
+            }
         }
         batchLength = 0;
     }
 
-    private static void addProducts(
-            double[] sums, int column, double[] first, double[] second, double[] third, double[] fourth) {
-        double firstFactor = first[column];
-        double secondFactor = second[column];
-        double thirdFactor = third[column];
-        double fourthFactor = fourth[column];
-        for (int j = 0; j < sums.length; j++) {
-            sums[j] += (firstFactor * first[j] + secondFactor * second[j])
-                    + (thirdFactor * third[j] + fourthFactor * fourth[j]);
+    /** Updates a vector in each of {@link #TILE_HEIGHT} rows of the products. */
+    private void addTile(int i, int j) {
+        DoubleVector sum0 = DoubleVector.zero(SPECIES);
+        DoubleVector sum1 = sum0;
+        DoubleVector sum2 = sum0;
+        DoubleVector sum3 = sum0;
+        for (int start = 0, end = batchLength * stride; start < end; start += stride) {
+            DoubleVector values = DoubleVector.fromArray(SPECIES, batch, start + j);
+            sum0 = values.fma(DoubleVector.broadcast(SPECIES, batch[start + i]), sum0);
+            sum1 = values.fma(DoubleVector.broadcast(SPECIES, batch[start + i + 1]), sum1);
+            sum2 = values.fma(DoubleVector.broadcast(SPECIES, batch[start + i + 2]), sum2);
+            sum3 = values.fma(DoubleVector.broadcast(SPECIES, batch[start + i + 3]), sum3);
         }
+        int index = i * stride + j;
+        sum0.add(DoubleVector.fromArray(SPECIES, products, index)).intoArray(products, index);
+        sum1.add(DoubleVector.fromArray(SPECIES, products, index + stride)).intoArray(products, index + stride);
+        sum2.add(DoubleVector.fromArray(SPECIES, products, index + 2 * stride)).intoArray(products, index + 2 * stride);
+        sum3.add(DoubleVector.fromArray(SPECIES, products, index + 3 * stride)).intoArray(products, index + 3 * stride);
     }
 }

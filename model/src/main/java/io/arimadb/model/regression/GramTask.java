@@ -37,7 +37,7 @@ public record GramTask(
         return new TaskSize(
                 sumBytes,
                 0,
-                2 * sumBytes
+                4 * sumBytes
                         + rowBytes
                         + design.estimateBytes()
                         + ColumnFilter.estimateBytes(spec.order(), getColumnCount()));
