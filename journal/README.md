@@ -15,6 +15,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Checking the summary's Hessian before it gives standard errors](summary-hessian-check.md)
 - [Slow MA roots on the summary](modal-form.md)
 - [A seasonal root next to the unit circle](seasonal-roots.md)
+- [Regression with ARIMA errors](regression.md)
 - [Ranking a search's fits](rank.md)
 - [The variance of prediction intervals](interval-variance.md)
 - [Leads about fits, tried on real processes](estimator-leads.md)

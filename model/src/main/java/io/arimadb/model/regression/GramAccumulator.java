@@ -1,26 +1,24 @@
 package io.arimadb.model.regression;
 
-import io.arimadb.model.series.ChunkValues;
-import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorSpecies;
-
 import com.google.common.primitives.Doubles;
 import io.arimadb.common.Blocking;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.ColumnFilter;
 import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.SeriesRows;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /** Adds up the sums of a {@link GramTask} over consecutive rows. No sum is split over vector lanes, so the bits do not depend on their count. */
 final class GramAccumulator {
     /** The rows that share one update of the products. */
     private static final int BATCH_LENGTH = 32;
 
-private static final int TILE_HEIGHT = 4;
-private static final VectorSpecies<Double> SPECIES = ChunkValues.SPECIES;
+    private static final int TILE_HEIGHT = 4;
+    private static final VectorSpecies<Double> SPECIES = ChunkValues.SPECIES;
 
     private final GramTask task;
     private final DesignReader reader;
@@ -54,9 +52,9 @@ private static final VectorSpecies<Double> SPECIES = ChunkValues.SPECIES;
         filter = new ColumnFilter(
                 startsSeries ? task.spec() : new LikelihoodSpec(order, false), task.armaCoefficients(), means);
         columns = new double[columnCount];
-stride = Math.ceilDiv(columnCount, ChunkValues.LANE_COUNT) * ChunkValues.LANE_COUNT;
-batch = new double[BATCH_LENGTH * stride];
-products = new double[stride * stride];
+        stride = Math.ceilDiv(columnCount, ChunkValues.LANE_COUNT) * ChunkValues.LANE_COUNT;
+        batch = new double[BATCH_LENGTH * stride];
+        products = new double[stride * stride];
         rawSquares = new double[columnCount];
     }
 
@@ -68,7 +66,7 @@ products = new double[stride * stride];
                 filter.skipRow(rows.getCode(row));
                 continue;
             }
-            
+
             int termCount = task.coefficients().length;
             System.arraycopy(reader.readRegressors(rows, row), 0, columns, 0, termCount);
             columns[termCount] = 0;

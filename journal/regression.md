@@ -1,0 +1,75 @@
+# Regression with ARIMA errors
+
+## Problem
+
+On vic_elec, the best order without regressors had a day-ahead MAPE of 4.5%, and R reached 2.6% with temperature, holidays, Fourier terms and a logarithm. A
+regression had to work on chunks, with missing readings, for up to 256 terms, and without slowing other searches.
+
+## The errors are a series
+
+`ErrorSeries` presents `transform(y) - X b` as an ordinary `ChunkedSeries`. It wraps any task in an `ErrorTask`, which computes the errors of a chunk and of its history
+and runs the task on them. So the starting rule, both likelihood evaluators, the end state, the rank, backtests and correlograms are unchanged, and no search without
+regressors runs new code.
+
+| Rejected | Why |
+|---|---|
+| A cached view of the errors for each `b` | Every evaluation would add 8 bytes a row to the workers' caches |
+| Regressors in the kernels' recurrences | The boundary state grows with the number of terms, and the likelihood's two evaluators would need it too |
+| The table's rows in the catalog record | vic_elec's table is 31 MB. The search pins a second snapshot instead |
+
+One mistake: I assumed that only the start reads the value of a filled row. The gap solver also needs it to be the same in a chunk and in the next chunk's history. A test
+that cut chunks inside a gap gave sums of squares of 1,439 and 1,545. The comparison of the two filters refused the point, and `ErrorTask` now checks that a chunk ends in a reading.
+
+## Variable projection
+
+The optimizer sees only the ARIMA coefficients, so its dimension, bounds and starts are those without regressors. The likelihood's gradient at the best `b` is that of the
+errors, and the inverse of the profile's Hessian is the ARIMA block of the joint inverse. The regressors' variance adds `J V J'`, with `J` from finite differences of `b`.
+
+The best `b` needs the products of the filtered columns. The gains of a Kalman filter do not depend on the values, so `ColumnFilter` reads them from one scalar filter,
+by giving it a unit error, and applies them to all columns. Against R's `arima(xreg)`, with CSS on complete series and ML with gaps, coefficients agree to 1e-5 and standard errors to 0.1%.
+
+## One pass
+
+That form takes two passes for each of 15 to 50 evaluations of each order. For complete series, the lagged products of all pairs of columns replace them.
+
+- **No edge formulas.** The series and an excerpt of its first and last rows have the same start-up and run-out terms. So the sum of squares is that of the excerpt, from the
+  ordinary filter, plus the difference of their lagged products weighted by the filter's autocovariance.
+- **One backward filter** gives the derivatives by all AR, MA and regression coefficients. A window starts its filter on the preceding rows and filters its own residuals back through them. That is the exact
+  gradient of the window's own sum, so no state crosses windows, and the eight lanes of a chunk run as vectors.
+- **A table costs one column.** The coordinator combines its columns, the pass returns the derivative by each row of the table, and the coordinator multiplies by the columns.
+
+Twelve orders `(0..3,1,0..2)` on 1e7 rows, two workers on a 32-core AMD EPYC at a load of 30 to 130, in CPU seconds of the workers:
+
+| Search | First | Warm | Passes of an order |
+|---|---|---|---|
+| No regressors | | 0.10 to 0.12 | 1 |
+| Four stored regressors | 13.6 | 0.8 to 1.8 | 1 |
+| 32 from a table of 1e4 rows | 22.9 | 0.95 to 1.02 | 1 |
+| The same on a series with an omitted sine, which gives two orders MA roots within 5e-4 of the unit circle | 113 | 77 to 82, and 51 to 57 on the coordinator | 22 and 24 for those two |
+
+At 3e7 rows for each core, the warm figures mean about 3 s, against a goal of 2 s. They were not measured at that size. The last row is the weak point: such roots fall back to the rows, and
+beyond a memory of 2^17 rows to one thread. A reverse scan over the chunks, and cross terms in the filter energies, would remove it.
+
+## vic_elec
+
+150 terms: `fourier => '48:12; 336:27; 17531.64:3'`, and 72 columns of a table. Those are degrees above 18 and 26 and below 16 of the **observed** temperature and of its means over 6, 24 and 72 hours, holidays on workdays
+and the Christmas period, with products of these and of the annual cycle with harmonics of the day. The columns were fixed once. The order and the method were chosen on the second half of 2013, after a fit on the rows before it.
+
+| MAPE, day-ahead / week-ahead | Joint | Least squares first |
+|---|---|---|
+| Validation: `(3,0,0)(1,0,0)[48]` | 2.83 / 4.02 | 2.57 / 3.22 |
+| `(3,0,0)(1,0,0)[48](1,0,0)[336]` | 3.37 / 3.95 | 2.81 / 3.08 |
+| `(2,0,1)(1,0,1)[48]` | 2.67 / 3.23 | 2.41 / 2.78 |
+| `(2,0,1)(1,0,1)[48](1,0,1)[336]` | 2.67 / 3.40 | **2.32 / 2.78** |
+| 2014, after a fit on 2012 and 2013: the chosen model | | **2.46 / 2.85** |
+| 2014: `(2,0,1)(1,0,1)[48]` | 2.70 / 3.18 | 2.54 / 2.84 |
+
+Least squares first won every comparison. The joint fit halves the one-step variance, which is its objective, so I suppose that it weights the regressors for quick changes and not for the level a day ahead. It
+stays the default because it is R's estimate and has standard errors.
+
+| `(2,0,1)(1,0,1)[48]` on 35,088 rows | Elapsed | CPU | Log-likelihood |
+|---|---|---|---|
+| R's `arima(method = "CSS")`, which stopped at its 100 iterations, on a busier machine | 1,023 s | 936 s | 127,898 |
+| Joint, with products in loops that the compiler vectorizes | 13.7 to 16 s | 16 s | 128,116 |
+| Joint, with products in register tiles | 7.3 to 8.1 s | 11 to 14 s | 128,116 |
+| Least squares first | 1.4 s | 2 s | 115,478 |
