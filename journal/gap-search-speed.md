@@ -57,6 +57,26 @@ The last two columns were measured at twice the load of the first. A third of wh
 In 149 random cases with `d` up to 3, roots up to 0.999 (AR) and 0.985 (MA) and runs of up to 400, the sums and gradients of the chunks that took this path were within 4e-12 of those in compensated arithmetic.
 Larger errors, up to 6e-7, were the row filter's own. True `I(2)` and `I(3)` series fall back to it, because a straight line across a gap is then so far off that the normal equations cancel.
 
+Two smaller changes, each timed beside its predecessor:
+
+| Change | Case | Before, ns a row | After |
+|---|---|---|---|
+| Differences are written straight to their reader, instead of a shared block | (4,1,3), singly | 3.55 | 3.11 |
+| A scan's second pass takes the lanes' transfers from its first | (2,2,1) with an MA root of 0.99999, singly | 16.2 | 12.4 |
+| | The same with missing days, in compensated arithmetic | 855 | 662 |
+
+## Result
+
+CPU ns a row for a whole search on 1.6e7 rows, one order after another, before those two changes:
+
+| Search | 0.5% of days: before | After | 1% singly: before | After |
+|---|---|---|---|---|
+| `(0..3,1,0..2)` | 253 | 117 | 552 | 202 |
+| `(1..4,1,1..3)` | 591 | 156 | 1,338 | 231 |
+
+On a local cluster, where the orders share their passes, the first took 3.1 to 3.7 s of the workers' CPU on 3e7 rows with missing days, and 3.3 to 4.1 s with single gaps. **The goals of 1.5 and 3 s are missed.**
+An order still takes three to five evaluations, because its tolerance is 1e-7 of its smallest coefficient, and the loops that compute are under half of an evaluation. The rest is reading the rows twice, and allocating the tape.
+
 ## Not done
 
 MA roots that outlast 3,770 rows, as in over-differenced orders, still take the row filter's scan. The residuals, the scores and the dual filter would each need a scan between chunks.

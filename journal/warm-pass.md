@@ -44,6 +44,9 @@ The coordinators still plan with 8 bytes a row, so the freed memory holds more s
 With packed chunks, a worker's samples for `(1..4,1,1..3)` were: generated loops 62%, decoding 8%, differencing 2%, seeds 4%, the code between tiles 6%, other work
 for each chunk 5%, and the scheduler, gRPC and the JVM's threads 12%. These orders take 168 multiply-adds a row, or 10.5 cycles with two 512-bit units.
 
+Without the cluster, one thread took 3.8 ns a row for `(0..3,1,0..2)` and 4.7 for `(1..4,1,1..3)`, against floors of 2.1 and 3.5 with one read. Limited to AVX2 it took 7.8 and 12.5, and
+tiles of 256 steps instead of 512 were 2 to 11% slower. A 32-core machine of that speed needed 0.5 to 0.7 s and 0.9 to 1.1 s for 1e9 rows. Its host was overloaded, and the one run of the earlier code that finished (0.59 and 0.86 s) shows no gain from packing there.
+
 - **Fusing the reading into the loops was not built.** The twelve orders already share each tile of 256 steps in the first-level cache. Decoding in every loop would repeat it twelve times.
 - **Commuting the filters** (`e = phi(B) (x / theta(B))`) would save `q` of `2p + 4q + 1` operations, 14% here. It changes the states that seeding, prediction and the rounding check reason about, and was not tried.
 
@@ -59,3 +62,9 @@ concurrent searches of a series often send the same task, bit for bit.
 | **Join an equal task in a running pass** | Chosen. Nothing waits that did not wait before, and nothing is kept |
 
 A joined pass runs in its own user's queue. So only passes of light tasks are shared, and with another user only while that queue holds at most two.
+Eight equal searches at once on 3e7 rows took 260 ms of the workers' CPU, and one alone 190 to 250. Searches gain only in the orders that they have in common.
+
+## Not done
+
+- **The starts** take about 70 ms of CPU for twelve orders, on up to eight threads. Their profile is flat: `Jet`'s arithmetic is a third, and nothing else exceeds 6%. Fewer runs would change which minimum a fit finds.
+- **Sharing a slow group's end beyond its three replicas.** A fourth worker has no copy of the chunk. Sending 4 MB costs the slow worker about as much as the 4 to 5 ms of computing it, so only copies made in advance could help. Packing has freed the memory for those.

@@ -100,7 +100,8 @@ final class ChunkRows {
         }
     }
 
-    private void readLanes(long firstStep, int stepCount, double[] target) {
+    /** Writes {@code stepCount} steps of the interleaved values to the start of {@code target}. */
+    void readLanes(long firstStep, int stepCount, double[] target) {
         int negativeCount = Math.clamp(-firstStep, 0, stepCount);
         if (negativeCount > 0) {
             gatherLanes(firstStep, negativeCount, target);

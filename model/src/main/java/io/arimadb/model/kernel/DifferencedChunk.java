@@ -1,31 +1,65 @@
 package io.arimadb.model.kernel;
 
 import static io.arimadb.model.kernel.FilterGraph.MAX_TILE_LENGTH;
+import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
+import com.google.common.primitives.Ints;
 import io.arimadb.model.series.ChunkValues;
 import java.util.List;
 
 /** Reads a chunk's differenced values for operations other than the recurrence. Negative indexes reach its history. */
 public final class DifferencedChunk {
+    /** Up to this lag, reading the lags again for each tile costs less than copying from a shared block. */
+    private static final int MAX_REREAD_LAG = 4;
+
+    private static final int REREAD_TILE_LENGTH = 272;
+
+    private final ChunkRows chunkRows;
+    private final int[] differenceLags;
+    private final int totalLag;
+    private final double[] tile;
     private final DifferencedRows lanes;
     private final DifferencedRows rows;
 
     public DifferencedChunk(ChunkValues values, double[] history, List<Integer> differenceLags) {
-        ChunkRows chunkRows = new ChunkRows(values, history);
+        chunkRows = new ChunkRows(values, history);
         DifferencedRows.Format format = new DifferencedRows.Format(differenceLags, Precision.DOUBLE);
+        this.differenceLags = Ints.toArray(differenceLags);
+        totalLag = format.getTotalLag();
+        tile = new double[totalLag <= MAX_REREAD_LAG ? (REREAD_TILE_LENGTH + totalLag) * LANE_COUNT : 0];
         lanes = chunkRows.getLanes(format);
         rows = chunkRows.createSingleLane(format);
     }
 
     /** Writes {@code stepCount} steps of the interleaved lanes to the start of {@code target}. */
     public void readLanes(int firstStep, int stepCount, double[] target) {
-        copySteps(lanes, firstStep, stepCount, target);
+        if (totalLag > MAX_REREAD_LAG) {
+            copySteps(lanes, firstStep, stepCount, target);
+        } else if (totalLag == 0) {
+            chunkRows.readLanes(firstStep, stepCount, target);
+        } else {
+            for (int step = 0; step < stepCount; step += REREAD_TILE_LENGTH) {
+                differenceTile(
+                        firstStep + step, Math.min(REREAD_TILE_LENGTH, stepCount - step), target, step * LANE_COUNT);
+            }
+        }
     }
 
     public double[] readRows(int firstRow, int rowCount) {
         double[] values = new double[rowCount];
         copySteps(rows, firstRow, rowCount, values);
         return values;
+    }
+
+    private void differenceTile(int firstStep, int stepCount, double[] target, int targetIndex) {
+        chunkRows.readLanes(firstStep - totalLag, totalLag + stepCount, tile);
+        int count = (totalLag + stepCount) * LANE_COUNT;
+        for (int i = 0; i < differenceLags.length; i++) {
+            boolean isLast = i == differenceLags.length - 1;
+            count -= differenceLags[i] * LANE_COUNT;
+            Differences.subtractLag(
+                    tile, 0, differenceLags[i] * LANE_COUNT, isLast ? target : tile, isLast ? targetIndex : 0, count);
+        }
     }
 
     private static void copySteps(DifferencedRows source, int firstStep, int stepCount, double[] target) {

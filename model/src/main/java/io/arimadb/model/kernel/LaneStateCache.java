@@ -1,12 +1,10 @@
 package io.arimadb.model.kernel;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.series.ChunkValues;
-import io.arimadb.model.series.StatisticKey;
+import io.arimadb.model.series.NextPassCache;
 import io.arimadb.model.series.TaskInput;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,22 +26,24 @@ record LaneStateCache(ChunkValues values, RecurrenceTask task, TaskInput input) 
             long decayLength,
             Seeding seeding,
             long firstRowIndex,
-            ImmutableDoubleArray history) {}
-
-    private record EntriesKey(long estimateBytes) implements StatisticKey {}
-
-    private record Entries(Cache<Key, List<double[]>> states) {}
+            ImmutableDoubleArray history)
+            implements NextPassCache.Key {
+        @Override
+        public int countElements() {
+            return history.length() + parameters.coefficients().length();
+        }
+    }
 
     /** Returns the lanes' end states and evicts them, or returns null on a miss. */
     @Nullable
     List<double[]> removeStates() {
-        return getEntries().states().asMap().remove(createKey());
+        return getCache().removeArrays(createKey());
     }
 
     /** Keeps {@code endStates} if another pass of the recurrence is certain to follow. */
     void offerStates(List<double[]> endStates) {
         if (task.output() == Output.END_STATE) {
-            getEntries().states().put(createKey(), List.copyOf(endStates));
+            getCache().offerArrays(createKey(), endStates);
         }
     }
 
@@ -57,19 +57,8 @@ record LaneStateCache(ChunkValues values, RecurrenceTask task, TaskInput input) 
                 ImmutableDoubleArray.copyOf(input.history()));
     }
 
-    private Entries getEntries() {
+    private NextPassCache getCache() {
         boolean isSeasonal = task.recurrence().getShape().order().isSeasonal();
-        int elementCount = values.getRowCount() / (isSeasonal ? ROWS_PER_SEASONAL_ELEMENT : ROWS_PER_ELEMENT);
-        return values.memoize(
-                new EntriesKey((long) elementCount * Double.BYTES),
-                Entries.class,
-                () -> new Entries(Caffeine.newBuilder()
-                        .maximumWeight(elementCount)
-                        .weigher((Key key, List<double[]> states) ->
-                                key.history().length()
-                                        + key.parameters().coefficients().length()
-                                        + states.size() * states.getFirst().length)
-                        .executor(Runnable::run)
-                        .build()));
+        return new NextPassCache(values, isSeasonal ? ROWS_PER_SEASONAL_ELEMENT : ROWS_PER_ELEMENT);
     }
 }

@@ -4,7 +4,9 @@ import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.likelihood.filter.FilterRows.Lanes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Filters one chunk as its lanes and the rows that remain after them, whose boundaries it finds like those between chunks. */
 final class ChunkLanes {
@@ -34,23 +36,42 @@ final class ChunkLanes {
     }
 
     ChunkSweep sweep(Boundary startState, Boundary endAdjoint) {
-        return sweepUntilFinished(new BoundaryIteration(model.precision, rangeCount, startState, endAdjoint));
+        BoundaryIteration iteration = new BoundaryIteration(model.precision, rangeCount, startState, endAdjoint);
+        return sweepUntilFinished(iteration, () -> computeTransfers(iteration.getStartStates()));
     }
 
-    /** @param isRefined whether the lanes start from their true states, which takes a sweep, instead of from zero */
-    Transfer computeTransfer(Boundary startState, boolean isRefined) {
+    /** As {@link #sweep(Boundary, Boundary)} after a pass that has {@linkplain #computeTransfer(LaneTransferCache) filled} {@code cache}. */
+    ChunkSweep sweep(Boundary startState, Boundary endAdjoint, LaneTransferCache cache) {
+        BoundaryIteration iteration = new BoundaryIteration(model.precision, rangeCount, startState, endAdjoint);
+        return sweepUntilFinished(iteration, () -> cache.removeTransfers().orElseGet(this::computeZeroTransfers));
+    }
+
+    /** Returns the chunk's transfer from zero, and keeps those of its lanes. */
+    Transfer computeTransfer(LaneTransferCache cache) {
+        List<Transfer> transfers = computeZeroTransfers();
+        if (rangeCount > 1) {
+            cache.offerTransfers(transfers);
+        }
+        return transfers.stream().reduce(Transfer::append).orElseThrow();
+    }
+
+    /** Returns the chunk's transfer with its lanes started from their true states, which takes a sweep. */
+    Transfer computeRefinedTransfer(Boundary startState) {
         BoundaryIteration iteration = new BoundaryIteration(
                 model.precision, rangeCount, startState, Boundary.createZero(model.shape.getSize()));
-        if (isRefined && rangeCount > 1) {
-            sweepUntilFinished(iteration);
+        if (rangeCount > 1) {
+            sweepUntilFinished(iteration, () -> computeTransfers(iteration.getStartStates()));
         }
-        return computeTransfers(iteration).stream().reduce(Transfer::append).orElseThrow();
+        return computeTransfers(iteration.getStartStates()).stream()
+                .reduce(Transfer::append)
+                .orElseThrow();
     }
 
-    private ChunkSweep sweepUntilFinished(BoundaryIteration iteration) {
-        while (true) {
+    private ChunkSweep sweepUntilFinished(BoundaryIteration iteration, Supplier<List<Transfer>> firstTransfers) {
+        for (boolean isFirstRound = true; ; isFirstRound = false) {
             if (rangeCount > 1) {
-                iteration.correct(computeTransfers(iteration)::get);
+                iteration.correct(
+                        (isFirstRound ? firstTransfers.get() : computeTransfers(iteration.getStartStates()))::get);
             }
             List<SweepResult> parts = new ArrayList<>();
             int firstIndex = 0;
@@ -72,10 +93,14 @@ final class ChunkLanes {
         }
     }
 
-    private List<Transfer> computeTransfers(BoundaryIteration iteration) {
+    private List<Transfer> computeZeroTransfers() {
+        return computeTransfers(Collections.nCopies(rangeCount, Boundary.createZero(model.shape.getSize())));
+    }
+
+    private List<Transfer> computeTransfers(List<Boundary> startStates) {
         List<Transfer> transfers = new ArrayList<>();
         for (LaneFilter filter : filters) {
-            transfers.addAll(filter.computeTransfers(iteration.getStartStates().subList(transfers.size(), rangeCount)));
+            transfers.addAll(filter.computeTransfers(startStates.subList(transfers.size(), rangeCount)));
         }
         return transfers;
     }

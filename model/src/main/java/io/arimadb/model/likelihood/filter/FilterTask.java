@@ -40,9 +40,9 @@ public record FilterTask(
     public enum Mode {
         /** No input or output. The sums are {@link SeededSums}. Requires {@link Precision#DOUBLE}. */
         SEEDED_SUMS,
-        /** The input is a start state, and the output is its {@link Transfer}. */
+        /** No input. The output is the {@link Transfer} from zero. */
         TRANSFER,
-        /** The same from the true states of the chunk's lanes, which has smaller rounding errors. */
+        /** The input is a start state, and the output its transfer from the true states of the lanes, which has smaller rounding errors. */
         REFINED_TRANSFER,
         /** The input is a start state and an end adjoint, and the output is their {@link ChunkSweep}. */
         SUMS
@@ -118,12 +118,15 @@ public record FilterTask(
         DD[] numbers = readPart(input.chunkInput(), index);
         Boundary startState = Boundary.unpack(size, i -> numbers.length == 0 ? DD.ZERO : numbers[i]);
         ChunkLanes lanes = new ChunkLanes(model, rows, input.firstRowIndex());
+        LaneTransferCache cache = new LaneTransferCache(chunk, model, input);
         if (mode == Mode.SUMS) {
             Boundary endAdjoint = Boundary.unpack(size, i -> numbers[Boundary.getPackedLength(size) + i]);
-            return precision.encodeNumbers(lanes.sweep(startState, endAdjoint).pack());
+            return precision.encodeNumbers(
+                    lanes.sweep(startState, endAdjoint, cache).pack());
         }
-        return precision.encodeNumbers(
-                lanes.computeTransfer(startState, mode == Mode.REFINED_TRANSFER).pack());
+        Transfer transfer =
+                mode == Mode.TRANSFER ? lanes.computeTransfer(cache) : lanes.computeRefinedTransfer(startState);
+        return precision.encodeNumbers(transfer.pack());
     }
 
     private int getOutputLength() {

@@ -68,7 +68,9 @@ final class GapWindow {
     /** Writes the filled rows of {@code stepCount} steps to the start of {@code target}. */
     void readSteps(int firstStep, int stepCount, double[] target) {
         int laneStepCount = Math.clamp((long) laneLength - firstStep, 0, stepCount);
-        differences.readLanes(firstStep, laneStepCount, target);
+        if (laneStepCount > 0) {
+            differences.readLanes(firstStep, laneStepCount, target);
+        }
         if (laneStepCount < stepCount) {
             double[] rows =
                     differences.readRows(getRow(LANE_COUNT - 1, firstStep + laneStepCount), stepCount - laneStepCount);

@@ -3,22 +3,31 @@ package io.arimadb.model.likelihood.filter;
 import static io.arimadb.model.likelihood.filter.FilterCase.assertSumsMatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.iteration.InterceptedSeries;
+import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.likelihood.filter.FilterKernel.Operation;
 import io.arimadb.model.likelihood.filter.FilterShape.Tier;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.SeriesRows;
+import io.arimadb.model.series.TaskInput;
+import io.arimadb.model.series.TaskResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.numbers.core.DD;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ChunkedFilterTest {
     private final List<Double> passMismatches = new ArrayList<>();
@@ -136,6 +145,36 @@ class ChunkedFilterTest {
             assertSumsMatch(
                     sums.get(i), createFilter(testCase, 3, true).evaluate(candidates.get(i), Precision.DOUBLE), 0);
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(Precision.class)
+    void scanWithCachedTransfersHasTheBitsOfAMiss(Precision precision) {
+        FilterCase testCase =
+                FilterCase.simulate("(1,1,1)", "0.5 -0.9999", 40_000).withGaps(0.01, 3);
+        SeriesRows rows = testCase.getRows();
+        BudgetedCache cache = new BudgetedCache(new MemoryBudget(1 << 24), "the test", 1 << 20);
+        ChunkValues firstChunk = ChunkValues.copyOf(rows.slice(0, 20_000)).withCache(cache, 0);
+        LocalSeries series = new LocalSeries(List.of(
+                firstChunk, ChunkValues.copyOf(rows.slice(20_000, 40_000)).withCache(cache, 1)));
+        FilterModel model = new FilterModel(testCase.spec(), testCase.getPreciseCoefficients(), precision);
+        List<Boolean> cacheHits = new ArrayList<>();
+        ChunkedSeries observed = new InterceptedSeries(series, (task, inputs) -> {
+            TaskResult result = series.runTask(task, inputs);
+            LaneTransferCache entry =
+                    new LaneTransferCache(firstChunk, model, new TaskInput(task, 0, SeriesRows.EMPTY, new double[0]));
+            Optional<List<Transfer>> transfers = entry.removeTransfers();
+            transfers.ifPresent(entry::offerTransfers);
+            cacheHits.add(transfers.isPresent());
+            return result;
+        });
+
+        LikelihoodSums sums = new ChunkedFilter(observed, testCase.spec(), FitOptions.DEFAULT, PassListener.NONE)
+                .evaluate(testCase.getPreciseCoefficients(), precision);
+
+        assertThat(cacheHits).containsExactly(true, false);
+        assertSumsMatch(
+                sums, createFilter(testCase, 2, true).evaluate(testCase.getPreciseCoefficients(), precision), 0);
     }
 
     @Test
