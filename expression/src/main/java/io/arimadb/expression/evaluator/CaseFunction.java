@@ -5,7 +5,6 @@ import io.arimadb.expression.vector.VectorBatch;
 import io.arimadb.expression.vector.VectorBuilder;
 import io.arimadb.storage.ColumnType;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Evaluates each condition and result of a CASE only for the rows that reach it.
@@ -19,7 +18,7 @@ record CaseFunction(List<VectorEvaluator.VectorFunction> operands, ColumnType ty
         VectorBuilder results = new VectorBuilder(type, batch.getRowCount());
         int[] resultIndexes = new int[batch.getRowCount()];
         int resultCount = 0;
-        int[] openRows = IntStream.range(0, batch.getRowCount()).toArray();
+        int[] openRows = VectorBatch.listRows(0, batch.getRowCount());
         int openCount = openRows.length;
         for (int index = 0; openCount > 0; index += 2) {
             int[] chosenRows = openRows;

@@ -12,7 +12,6 @@ import io.arimadb.storage.ColumnType;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Applies a {@link RowEvaluator} once to each distinct combination of the columns that it reads. Many series share their times,
@@ -59,7 +58,7 @@ final class MemoizedFunction implements VectorEvaluator.VectorFunction {
         }
         if (isBypassed) {
             VectorBuilder values = new VectorBuilder(type, batch.getRowCount());
-            var _ = appendResults(batch, IntStream.range(0, batch.getRowCount()).toArray(), values);
+            var _ = appendResults(batch, VectorBatch.listRows(0, batch.getRowCount()), values);
             return values.toVector();
         }
         int firstGroup = arguments.getGroupCount();

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,7 +200,7 @@ public final class VectorEvaluator {
             long[] values = new long[rowCount];
             Arrays.fill(values, 1 - deciding);
             boolean[] nulls = new boolean[rowCount];
-            int[] openRows = IntStream.range(0, rowCount).toArray();
+            int[] openRows = VectorBatch.listRows(0, rowCount);
             int openCount = rowCount;
             for (int index = 0; index < functions.size() && openCount > 0; index++) {
                 boolean isSelected = needsGuard.get(index) && openCount < rowCount;

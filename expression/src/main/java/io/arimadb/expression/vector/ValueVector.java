@@ -4,7 +4,6 @@ import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.codec.PageCodec;
-import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +136,9 @@ public record ValueVector(ColumnType type, long[] longs, String[] dictionary, bo
         }
         if (!hasNulls()) {
             String[] texts = new String[endRow - startRow];
-            Arrays.setAll(texts, index -> getText(startRow + index));
+            for (int row = startRow; row < endRow; row++) {
+                texts[row - startRow] = getText(row);
+            }
             column.appendTexts(texts, 0, texts.length);
             return;
         }

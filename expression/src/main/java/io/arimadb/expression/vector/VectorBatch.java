@@ -5,7 +5,6 @@ import io.arimadb.storage.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rows in columnar form, whose columns can be computed at their first use. Thread-safe only if it was created from a list. */
@@ -30,6 +29,15 @@ public final class VectorBatch {
         this.columns = new ValueVector[columnCount];
         this.columnFactory = columnFactory;
         this.rowCount = rowCount;
+    }
+
+    /** Returns the indexes from {@code startRow} to before {@code endRow}. Workers do not optimize the code of streams. */
+    public static int[] listRows(int startRow, int endRow) {
+        int[] rows = new int[endRow - startRow];
+        for (int index = 0; index < rows.length; index++) {
+            rows[index] = startRow + index;
+        }
+        return rows;
     }
 
     public int getRowCount() {
@@ -65,9 +73,7 @@ public final class VectorBatch {
 
     /** Returns the rows from {@code startRow} to before {@code endRow}. */
     public VectorBatch sliceRows(int startRow, int endRow) {
-        return endRow - startRow == rowCount
-                ? this
-                : selectRows(IntStream.range(startRow, endRow).toArray(), endRow - startRow);
+        return endRow - startRow == rowCount ? this : selectRows(listRows(startRow, endRow), endRow - startRow);
     }
 
     /** Returns the columns of this batch and then those of {@code other}, which has as many rows. */

@@ -4,7 +4,6 @@ import io.arimadb.expression.vector.GroupTable;
 import io.arimadb.expression.vector.VectorBatch;
 import io.arimadb.rpc.fragment.SpoolReader;
 import io.arimadb.rpc.proto.ExchangeInput;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an {@link ExchangeInput}. */
@@ -40,9 +39,12 @@ final class SpoolInput implements TaskInput {
             return batch;
         }
         long[] hashes = GroupTable.hashRows(batch.selectColumns(message.getKeyIndexesList()));
-        int[] rows = IntStream.range(0, hashes.length)
-                .filter(row -> Math.floorMod((int) hashes[row], message.getSliceCount()) == message.getSliceIndex())
-                .toArray();
-        return batch.selectRows(rows, rows.length);
+        int[] rows = new int[hashes.length];
+        int count = 0;
+        for (int row = 0; row < hashes.length; row++) {
+            rows[count] = row;
+            count += Math.floorMod((int) hashes[row], message.getSliceCount()) == message.getSliceIndex() ? 1 : 0;
+        }
+        return batch.selectRows(rows, count);
     }
 }

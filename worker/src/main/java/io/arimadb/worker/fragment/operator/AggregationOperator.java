@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** See {@link Aggregation}. Groups are returned in the order of their first rows, and each sums its rows in their order. */
 final class AggregationOperator extends BufferingOperator {
@@ -37,7 +36,7 @@ final class AggregationOperator extends BufferingOperator {
     Iterator<VectorBatch> acceptBatch(VectorBatch batch) {
         VectorBatch batchKeys = batch.selectColumns(plan.keyIndexes());
         if (isBypassed) {
-            accumulateRows(batch, IntStream.range(0, batch.getRowCount()).toArray(), batch.getRowCount());
+            accumulateRows(batch, VectorBatch.listRows(0, batch.getRowCount()), batch.getRowCount());
             return Iterators.singletonIterator(batchKeys.appendColumns(takeColumns(batch.getRowCount())));
         }
         int firstGroup = groups.getGroupCount();

@@ -5,7 +5,6 @@ import io.arimadb.expression.vector.BatchBuilder;
 import io.arimadb.expression.vector.VectorBatch;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** See {@link TopRows}. Once it has enough rows, it discards those that do not precede the last of them. */
@@ -49,7 +48,7 @@ final class TopRowsOperator extends BufferingOperator {
 
     private VectorBatch takeFirstRows() {
         VectorBatch batch = rows.takeBatch();
-        int[] order = IntStream.range(0, batch.getRowCount()).toArray();
+        int[] order = VectorBatch.listRows(0, batch.getRowCount());
         comparator.sortRows(batch, order, 0, order.length, new int[order.length]);
         return batch.selectRows(order, Math.min(order.length, maxRowCount));
     }

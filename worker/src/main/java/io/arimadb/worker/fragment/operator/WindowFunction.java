@@ -3,11 +3,11 @@ package io.arimadb.worker.fragment.operator;
 import com.google.common.base.Suppliers;
 import io.arimadb.expression.plan.WindowCall;
 import io.arimadb.expression.vector.ValueVector;
+import io.arimadb.expression.vector.VectorBatch;
 import io.arimadb.storage.ColumnType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Computes one {@link WindowCall}. */
 final class WindowFunction {
@@ -27,7 +27,7 @@ final class WindowFunction {
     /** Returns the values for the positions from {@code start} to before {@code end}. */
     ValueVector computeValues(int start, int end) {
         if (call.kind() != WindowCall.Kind.AGGREGATE && !call.kind().readsOneValue()) {
-            return runningValues.get().selectRows(IntStream.range(start, end).toArray(), end - start);
+            return runningValues.get().selectRows(VectorBatch.listRows(start, end), end - start);
         }
         int[] firsts = new int[end - start];
         int[] lasts = new int[end - start];
