@@ -50,7 +50,7 @@ The changes of the second row were not timed one by one. The release's rate of 6
 
 `arimadb bench commits --clients 64,64,64,64,64,1` spreads the clients over all coordinators, and runs for longer. In one run on a shared machine with a load average of 45, its steps of 10 s
 gave 426, 952, 1,841, 3,733 and 3,763 commits a second, and then 9.5 ms for one client. Compaction kept up: the table had at most 139 blocks after a step. So the rate meets its goal after
-30 s of compilation, and the latency misses it. With `--tables 21`, no two transactions share a batch, and the third step of 8 s reached 1,433 a second: each commit then costs three files.
+30 s of compilation, and the latency misses it. With `--tables 21`, almost no two transactions share a batch, and the third step of 8 s reached 1,433 a second: each commit then costs three files.
 
 ## What failed, and wrong guesses
 
