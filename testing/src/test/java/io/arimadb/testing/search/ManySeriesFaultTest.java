@@ -62,8 +62,11 @@ class ManySeriesFaultTest {
         Thread.startVirtualThread(call);
         await().atMost(TIMEOUT)
                 .pollInterval(Duration.ofMillis(10))
-                .until(() ->
-                        call.isDone() || worker.fetchMetrics().orElseThrow().get("arimadb_memory_reserved_bytes") > 0);
+                .until(() -> call.isDone()
+                        || worker.fetchMetrics()
+                                        .map(metrics -> metrics.get("arimadb_memory_reserved_bytes"))
+                                        .orElse(0.0)
+                                > 0);
 
         worker.kill();
         cluster.getCoordinators().get(leaderId).kill();

@@ -1,11 +1,7 @@
 package io.arimadb.worker.series;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.primitives.Doubles;
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
-import io.arimadb.model.FitListener;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.Backtest;
@@ -24,7 +20,6 @@ import io.arimadb.model.regression.RegressionInputs;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.regression.RegressorTable;
 import io.arimadb.model.search.FitResult;
-import io.arimadb.model.search.OrderFitter;
 import io.arimadb.model.search.SearchResources;
 import io.arimadb.model.search.SearchSpec;
 import io.arimadb.model.search.ShortSearch;
@@ -33,7 +28,6 @@ import io.arimadb.model.summary.Residuals;
 import io.arimadb.rpc.chunk.RegressionMessages;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
-import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesExtent;
@@ -41,19 +35,12 @@ import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesModel;
 import io.arimadb.rpc.proto.SeriesResiduals;
 import io.arimadb.rpc.proto.SeriesResult;
-import io.arimadb.rpc.proto.StoredFit;
 import io.arimadb.rpc.search.AnalysisMessages;
-import io.arimadb.rpc.search.FitRecorder;
 import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TimeRange;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +76,7 @@ final class SeriesOperation {
     SeriesResult.Builder computeResult(SeriesItem item, Readings readings, SearchResources resources) {
         if (spec != null) {
             return SeriesResult.newBuilder()
-                    .addAllOutcomes(runSearch(
+                    .addAllOutcomes(RankedSearch.run(
                             new ShortSearch(readings, columns, spec, resources, createInputs(spec.regression())),
                             spec.orders()));
         }
@@ -140,43 +127,6 @@ final class SeriesOperation {
 
     private SeriesModel getModel(SeriesItem item) {
         return item.hasModel() ? item.getModel() : request.getModel();
-    }
-
-    /** Completes only the best fit. If that fails, the next one is the best. */
-    private static List<FitOutcome> runSearch(ShortSearch search, List<Order> orders) {
-        List<@Nullable FitResult> results = new ArrayList<>(Collections.nCopies(orders.size(), null));
-        FitOutcome[] outcomes = new FitOutcome[orders.size()];
-        Map<Integer, OrderFitter.Estimate> estimates = new HashMap<>();
-        BiPredicate<Integer, Supplier<FitResult>> step = (index, computation) -> {
-            FitRecorder recorder = new FitRecorder(index, orders.get(index));
-            try {
-                FitResult result = computation.get();
-                results.set(index, result);
-                StoredFit.Builder fit = StoredFits.toMessage(result).toBuilder();
-                outcomes[index] = recorder.createOutcome(
-                        (result.recentVariance() == null ? fit.clearLastValues().clearLastResiduals() : fit).build());
-                return true;
-            } catch (RuntimeException e) {
-                results.set(index, null);
-                outcomes[index] = recorder.createFailure(TaskResources.checkFinalFailure(e));
-                return false;
-            }
-        };
-        for (int index = 0; index < orders.size(); index++) {
-            int orderIndex = index;
-            var _ = step.test(
-                    index,
-                    () -> estimates
-                            .computeIfAbsent(orderIndex, _ -> search.estimateOrder(orderIndex, FitListener.NONE))
-                            .result());
-        }
-        int bestIndex;
-        do {
-            bestIndex = Ints.indexOf(FitResult.computeRanks(results), 1);
-        } while (bestIndex >= 0
-                && !step.test(
-                        bestIndex, requireNonNull(estimates.get(bestIndex)).completion()));
-        return List.of(outcomes);
     }
 
     private AnalysisResponse runAnalysis(SeriesModel model, Readings readings, SearchResources resources) {
