@@ -59,6 +59,22 @@ Wrong guesses:
 - The calls of a worker to itself looked harmless at 6% of the profile. But one network thread serves a connection, so on 32 cores they alone would take 10 s of 3e8 rows.
 - A partition for each 500,000 input rows gave frames of 17 rows when 100 meters make one feeder. A large aggregation now runs one task as a sample first.
 
+## Beside DuckDB
+
+`arimadb bench prepare --rows 3e8 --meters 100000 --workers 1 --runs 2 --systems ARIMADB,DUCKDB` on an idle 32-core AMD EPYC machine, before the last column's changes:
+
+| Seconds, first and second run | arimadb | DuckDB |
+|---|---|---|
+| Clean into a table | 9.0, 2.4 | 1.9, 1.5 |
+| Meters to feeders | 2.9, 1.5 | 0.29, 0.29 |
+| Half hours to days | 3.5, 3.1 | 4.3, 2.8 |
+| Join weather | 2.3, 2.2 | 2.1, 1.8 |
+| Remove duplicates | 20.1, 15.6 | 21.1, 11.9 |
+| Differences by `lag` | 16.2, 13.8 | 6.3, 6.1 |
+
+A run after those changes, with searches beside it, is not comparable: its processors waited 1,640 s for their host, and it was stopped at its timeout. It took 6.0 to 8.1 s to clean,
+2.1 to 3.7 s for feeders, 4.9 to 6.1 s for days, 3.1 to 5.4 s for weather and 16.3 to 20.5 s for duplicates.
+
 ## Not built
 
 Joins of two large tables, ordered-set aggregates, windows without PARTITION BY, and the final sort run in DuckDB, which now spills to disk. Rows for a table with a

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,6 +50,10 @@ final class FragmentJob implements Job {
     /** The worker on which each task has last failed. */
     private final Map<Integer, Integer> failedWorkersByTask = new HashMap<>();
 
+    /** The workers on which an attempt has used half of its hedge delay, since they last finished one. */
+    private final Set<Integer> slowWorkerIds = new HashSet<>();
+
+    private int liveWorkerCount;
     private long longestNanos;
 
     FragmentJob(FragmentStatement statement, FragmentTask template, FragmentInput input, FragmentOutput output) {
@@ -72,6 +77,8 @@ final class FragmentJob implements Job {
     public List<? extends Attempt<?>> assignTasks(List<Integer> taskIndexes, JobState state) {
         Map<Integer, Integer> capacitiesByWorker = statement.getCapacitiesByWorker();
         List<Integer> liveIds = new ArrayList<>(capacitiesByWorker.keySet());
+        liveWorkerCount = liveIds.size();
+        slowWorkerIds.retainAll(capacitiesByWorker.keySet());
         Collections.shuffle(liveIds, statement.getScheduler().getRandom());
         Set<Integer> suspectIds = liveIds.stream()
                 .filter(id -> state.getAvoidedWorkerIds().contains(id)
@@ -143,6 +150,7 @@ final class FragmentJob implements Job {
         @Override
         public void acceptResult(FragmentTaskResult result, long elapsedNanos) {
             tasksByWorker.remove(workerId, taskIndex);
+            slowWorkerIds.remove(workerId);
             if (isDone(taskIndex)) {
                 return;
             }
@@ -163,6 +171,7 @@ final class FragmentJob implements Job {
         @Override
         public void acceptFailure(ArimadbException failure) {
             tasksByWorker.remove(workerId, taskIndex);
+            slowWorkerIds.remove(workerId);
             failedWorkersByTask.put(taskIndex, workerId);
         }
 
@@ -171,9 +180,15 @@ final class FragmentJob implements Job {
             if (!statement.isLive(workerId)) {
                 return 0;
             }
-            return longestNanos == 0
+            long delayNanos = longestNanos == 0
                     ? INITIAL_HEDGE_DELAY.toNanos()
                     : MIN_HEDGE_DELAY.toNanos() + HEDGE_FACTOR * longestNanos;
+            if (elapsedNanos >= delayNanos / 2) {
+                slowWorkerIds.add(workerId);
+            }
+            // If most workers are slow, they are busy with other work. A hedge would add to that, and make searches
+            // avoid them.
+            return 2 * slowWorkerIds.size() > liveWorkerCount ? NO_HEDGE : delayNanos;
         }
     }
 }

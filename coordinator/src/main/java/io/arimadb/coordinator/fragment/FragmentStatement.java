@@ -23,6 +23,9 @@ import java.util.stream.Collectors;
 
 /** What one execution of a pipeline keeps on the workers: its broadcasts and spools. Thread-safe. */
 final class FragmentStatement implements AutoCloseable {
+    /** Ends a task that cannot be hedged on a worker with a stalled disk. One that yields to searches can take minutes. */
+    private static final Duration TASK_TIMEOUT = Duration.ofMinutes(10);
+
     private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
 
     private final BlockClient client;
@@ -84,7 +87,8 @@ final class FragmentStatement implements AutoCloseable {
 
     FragmentTaskResult runTask(int workerId, FragmentTask task) {
         usedWorkerIds.add(workerId);
-        var stub = FragmentServiceGrpc.newBlockingStub(getWorkers().getChannel(workerId));
+        var stub = FragmentServiceGrpc.newBlockingStub(getWorkers().getChannel(workerId))
+                .withDeadlineAfter(TASK_TIMEOUT);
         Memo<Boolean> transfer = transfersByWorker.computeIfAbsent(workerId, _ -> new Memo<>());
         try {
             var _ = transfer.get(() -> {
