@@ -153,7 +153,7 @@ final class Leadership implements AutoCloseable {
         }
         int driverId = catalog.getLocalState()
                 .findTable(request.getSeries().getTableName())
-                .map(table -> assigner.routeTable(table, /* mayMove= */ false))
+                .map(assigner::routeTable)
                 .filter(assigner::isAvailable)
                 .orElse(catalog.getCoordinatorId());
         AssignedAnalysis analysis = AssignedAnalysis.newBuilder()

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.fit;
 
+import com.google.common.collect.Maps;
+import java.util.Collection;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.MapMaker;
 import com.google.common.collect.Multiset;
@@ -47,34 +49,32 @@ final class TableRouter {
     /**
      * Returns the driver of {@code table}, which is the leader or one of {@code driverIds}. The leader drives an unsorted
      * table, since its searches read the blocks that the leader's clustering has not committed yet.
-     *
-     * @param mayMove whether the table may leave an available driver for a less loaded one
      */
-    int routeTable(TableSnapshot table, Set<Integer> driverIds, boolean mayMove) {
-        Integer currentId = driverIdsByTableId.remove(table.id());
-        int driverId;
-        if (driverIds.isEmpty() || !isSortedBySnapshot.computeIfAbsent(table, TableRouter::isSorted)) {
+    int routeTable(TableSnapshot table, Set<Integer> driverIds) {
+        Integer driverId = driverIdsByTableId.get(table.id());
+        if (driverIds.isEmpty() || !isMovable(table)) {
             driverId = leaderId;
-        } else {
-            Multiset<Integer> loads = countActiveTables();
-            int leastLoadedId = Collections.min(
-                    driverIds,
-                    Comparator.<Integer>comparingInt(loads::count)
-                            .thenComparing(id -> id == leaderId)
-                            .thenComparing(Comparator.naturalOrder()));
-            driverId = currentId != null
-                            && driverIds.contains(currentId)
-                            && (!mayMove || loads.count(currentId) <= loads.count(leastLoadedId))
-                    ? currentId
-                    : leastLoadedId;
+        } else if (driverId == null || !driverIds.contains(driverId)) {
+            driverId = findLeastLoaded(driverIds, countActiveTables());
         }
-        setRoute(table.id(), driverId);
+        driverIdsByTableId.put(table.id(), driverId);
+        lastUseNanosByTableId.put(table.id(), nanoClock.getAsLong());
         return driverId;
     }
 
-    void setRoute(long tableId, int driverId) {
-        driverIdsByTableId.put(tableId, driverId);
-        lastUseNanosByTableId.put(tableId, nanoClock.getAsLong());
+    /** Moves at most one of {@code tables} to one of {@code driverIds}: the smallest, whose caches cost least, that evens the loads. */
+    void rebalanceRoutes(Collection<TableSnapshot> tables, Set<Integer> driverIds) {
+        if (driverIds.isEmpty()) {
+            return;
+        }
+        Multiset<Integer> loads = countActiveTables();
+        int targetId = findLeastLoaded(driverIds, loads);
+        tables.stream()
+                .filter(table -> isActive(table.id())
+                        && loads.count(driverIdsByTableId.get(table.id())) >= loads.count(targetId) + 2
+                        && isMovable(table))
+                .min(Comparator.comparingLong(TableSnapshot::sumStoredRows))
+                .ifPresent(table -> driverIdsByTableId.put(table.id(), targetId));
     }
 
     /** Keeps only the routes of one of {@code tableIds} to one of {@code driverIds}. */
@@ -86,14 +86,26 @@ final class TableRouter {
 
     /** Returns one element for each active table, which is its driver. */
     private Multiset<Integer> countActiveTables() {
-        long nowNanos = nanoClock.getAsLong();
         Multiset<Integer> loads = HashMultiset.create();
-        driverIdsByTableId.forEach((tableId, driverId) -> {
-            if (nowNanos - lastUseNanosByTableId.getOrDefault(tableId, nowNanos) < ACTIVE_PERIOD.toNanos()) {
-                loads.add(driverId);
-            }
-        });
+        Maps.filterKeys(driverIdsByTableId, this::isActive).values().forEach(loads::add);
         return loads;
+    }
+
+    private int findLeastLoaded(Set<Integer> driverIds, Multiset<Integer> loads) {
+        return Collections.min(
+                driverIds,
+                Comparator.<Integer>comparingInt(loads::count)
+                        .thenComparing(id -> id == leaderId)
+                        .thenComparing(Comparator.naturalOrder()));
+    }
+
+    private boolean isActive(long tableId) {
+        Long useNanos = lastUseNanosByTableId.get(tableId);
+        return useNanos != null && nanoClock.getAsLong() - useNanos < ACTIVE_PERIOD.toNanos();
+    }
+
+    private boolean isMovable(TableSnapshot table) {
+        return isSortedBySnapshot.computeIfAbsent(table, TableRouter::isSorted);
     }
 
     /** Returns whether blocks with disjoint key ranges hold two thirds of the rows, by weighted interval scheduling. */

@@ -255,6 +255,9 @@ final class DriverSimulation {
         for (long searchId : assignment.getSearchIdsList()) {
             if (!driver.executions.containsKey(searchId)
                     && !catalog.read().getSearch(searchId).isFinished()) {
+                if (driver.health != Health.UP) {
+                    exposedIds.add(searchId);
+                }
                 if (startedIds.add(searchId, 1) > 0) {
                     events.add(Event.REPLAY);
                 }

@@ -1,0 +1,59 @@
+package io.arimadb.coordinator.fit;
+
+import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.coordinator.catalog.CatalogFixture;
+import io.arimadb.coordinator.catalog.InMemoryCatalog;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TableRouterTest {
+    private static final Set<Integer> DRIVER_IDS = Set.of(0, 1, 2);
+
+    private final InMemoryCatalog catalog = new InMemoryCatalog(1);
+    private final CatalogFixture fixture = new CatalogFixture(catalog);
+    private long nowNanos;
+    private final TableRouter router = new TableRouter(0, Map.of(), () -> nowNanos);
+
+    @Test
+    void smallestTablesMoveUntilTheLoadsAreEvenAndASearchMovesNone() {
+        List<TableSnapshot> tables = createTablesOnLeader(6);
+        assertThat(routeTables(tables)).containsOnly(0);
+
+        IntStream.range(0, 10).forEach(_ -> router.rebalanceRoutes(tables, DRIVER_IDS));
+
+        assertThat(routeTables(tables)).containsExactly(1, 2, 1, 2, 0, 0);
+    }
+
+    @Test
+    void unusedTablesDoNotMove() {
+        List<TableSnapshot> tables = createTablesOnLeader(3);
+        nowNanos += TableRouter.ACTIVE_PERIOD.toNanos();
+
+        router.rebalanceRoutes(tables, DRIVER_IDS);
+
+        assertThat(routeTables(tables)).containsOnly(0);
+    }
+
+    /** Returns them in ascending order of size. */
+    private List<TableSnapshot> createTablesOnLeader(int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(index -> {
+                    fixture.createTable(ADMINISTRATOR, "table" + index);
+                    fixture.appendRows("table" + index, 0, 1000L * index);
+                    TableSnapshot table = catalog.read().getTable("table" + index);
+                    assertThat(router.routeTable(table, Set.of(0))).isZero();
+                    return table;
+                })
+                .toList();
+    }
+
+    private List<Integer> routeTables(List<TableSnapshot> tables) {
+        return tables.stream().map(table -> router.routeTable(table, DRIVER_IDS)).toList();
+    }
+}
