@@ -42,6 +42,19 @@ One table's searches all run on one driver. Spreading them would need the summar
   so any unfinished search of another table now counts too.
 - **Searches that were running at a crash** run one at a time. That history is each coordinator's own, so the rule moved from the queue to the driver.
 
+## Analysts while a worker and the leader are killed
+
+`benchmarks/scripts/analysts-with-faults . --scale 0.02 --window 10 --searches 80`: three coordinators and six workers on an idle 32-core machine, 40 series of up to 6e7 rows, with writes. The first window
+begins right after the cold searches. In the second, a worker is killed at 3 s and the leader at 6 s. Three runs each; no request or check failed. The later rows also have the cheaper commits of [the commit path](commit-path.md).
+
+| p50 / p95, s | First window | With the faults |
+|---|---|---|
+| All searches on the leader | 0.4 to 3.2 / 2.6 to 5.5 | 0.43 to 0.45 / 3.5 to 4.8 |
+| Drivers; a table moves when its search arrives | 1.5 to 1.8 / 5.8 to 6.1 | 0.28 to 0.31 / 1.4 to 2.4 |
+
+The first window got worse. Every table had been sorted, and so driven, by the leader, and the most popular one moved with its first search of the burst, to a follower without its plan, its summaries or compiled code.
+Tables now move in the background, the smallest first, so the preloader can prepare them and the largest keep their caches.
+
 ## Short searches
 
 The leader hands a short search to a worker itself. Passing it through a follower would add two hops and save the leader nothing, since it exchanges one message either way.

@@ -54,6 +54,8 @@ class TableRouterTest {
     }
 
     private List<Integer> routeTables(List<TableSnapshot> tables) {
-        return tables.stream().map(table -> router.routeTable(table, DRIVER_IDS)).toList();
+        return tables.stream()
+                .map(table -> router.routeTable(table, DRIVER_IDS))
+                .toList();
     }
 }
