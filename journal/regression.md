@@ -50,6 +50,14 @@ Twelve orders `(0..3,1,0..2)` on 1e7 rows, two workers on a 32-core AMD EPYC at 
 At 3e7 rows for each core, the warm figures mean about 3 s, against a goal of 2 s. They were not measured at that size. The last row is the weak point: such roots fall back to the rows, and
 beyond a memory of 2^17 rows to one thread. A reverse scan over the chunks, and cross terms in the filter energies, would remove it.
 
+## Convergence
+
+I fitted seven orders to six kinds of errors, with 150, 3,000 and 20,000 rows, with and without gaps, sequentially and in four chunks. No pair differed by over 1e-6, but 10 of the 252 did not converge, in both forms,
+although their errors alone can be fitted. Six had `d = 0` on a trend or on a twice-integrated series, and four had a level of 1e7 times the noise. Three more took thousands of passes.
+
+The likely cause is that the errors are rounded to doubles, differently at each `b`, which compensated arithmetic cannot remove. Telling the optimizer the measured mismatch as its noise level
+left ten failures, so I removed that again. Untried: subtracting a fixed level before the regressors, and filtering the regressors after their differences.
+
 ## vic_elec
 
 150 terms: `fourier => '48:12; 336:27; 17531.64:3'`, and 72 columns of a table. Those are degrees above 18 and 26 and below 16 of the **observed** temperature and of its means over 6, 24 and 72 hours, holidays on workdays

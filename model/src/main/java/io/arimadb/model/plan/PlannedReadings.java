@@ -9,7 +9,6 @@ import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.TimeGrid;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The readings of a whole series that its {@code plan} keeps: one for each grid time that has one. */
@@ -41,10 +40,7 @@ public record PlannedReadings(Readings readings, SeriesPlan plan) {
         Readings.Selection selection = readings.select(options.firstKey(), options.lastKey(), options.onDuplicate());
         selection.statistics().check(options.onDuplicate(), columns);
         Readings rows = selection.readings();
-        KeySample.Reader keyReader = windows -> windows.stream()
-                .map(window -> Arrays.copyOfRange(
-                        rows.keys(), (int) window.firstIndex(), (int) window.firstIndex() + window.length()))
-                .toList();
+        KeySample.Reader keyReader = KeySample.Reader.ofKeys(rows.keys());
         SeriesPlan plan =
                 SeriesPlan.create(selection.statistics(), keyReader, options, columns, modelGrid, (grid, fill) -> {
                     GridSelection onGrid = new GridSelection(grid, null, null);
