@@ -36,9 +36,9 @@ All versions gave the same sum of log-likelihoods for a table, to the 15 digits 
 | Idle | 0.8 | 3.4 | 6.5 |
 | The whole search | 6.9 | 13.3 | 31.4 |
 
-I had expected the bytes and the disks. It was the calls: the same rows cost twice the user time on 100 workers. And about 60% of the fetches
-used gRPC, which a sort should not. They were **second copies**. The balancer saw the chunks that were built during the sort, and had standbys build
-them again from the unsorted blocks, one at a time, each with a call to every source: 531 chunks of feeders, and 1,417 at full precision.
+I had expected the bytes and the disks. It was the calls: the same rows cost twice the user time on 100 workers. And over both sorts a worker made 700 fetches
+through gRPC, which a sort does not use. They were **second copies**. The balancer saw the chunks that were built during the sort, and had standbys build
+them again from the unsorted blocks, one at a time, each with a call to every source: 531 chunks of feeders, and 1,417 at full precision until the search ended.
 
 | Floor, measured on those machines | Seconds |
 |---|---|
