@@ -90,10 +90,17 @@ The later figures include the other changes to passes, commits and drivers of th
 | 100 workers, 30 s after a restart | 6.2 in release 0.4.0 | 2.0 |
 | 24 workers: feeders / full precision / restart | 6.9 / 20.2 / 2.3 | 4.4 / 10.2 / 1.5 |
 
+On one 32-core machine with four workers and 1e9 feeder rows, three alternating runs took 5.1, 7.1 and 7.3 s before, and 4.7, 4.8 and 5.2 s after. The goal of 2.5 s is missed.
+
+With five workers on one machine, a search whose worker was killed 0.7 s after its start, and one whose worker was paused for 6 s, gave the same sum as without a fault.
+
 ## What limits each goal
 
 **Feeders.** The sort takes 4.2 s, with workers busy for 3.5 s, of which 1.4 s are the tunnel and stolen time. The leader takes 1.0 s before it, in code that runs
 for the first time: the SQL statement, the count and the placement. In a later search that was 0.4 s. The last builds and the reads of histories take 0.55 s, the first level 0.25, the pass 0.5 and the end 0.3.
+
+**One machine.** All processes compute for 86 s, which is 2.7 s on 32 cores, and the first 0.9 s precede the sort. A worker's 18 s are building 3.1, the first level 2.8, the pass 2.7, slicing 2.1,
+concatenation 2.0, compilers 1.8 and writing 1.1. Here, unlike on a cluster, building chunks from the sorter's output or straight from a local block would pay.
 
 **Full precision.** The tunnel and stolen time are 6 s of the mean worker, and Java 7 s. But the median worker is a third idle. Each machine sends about the same
 230 MB, however slow it is, and six were saturated throughout while they sorted 6 to 16 ranges. Every batch waits for them. A reader avoids a source only after its own slow call, and forgets that after 10 s.
@@ -107,7 +114,7 @@ first part were the TLS handshake and the planning of the process's first statem
 | Idea | Why |
 |---|---|
 | Summaries on disk | They are 0.7 s of the 24 s that a worker computes in the 30 s after a restart. Compilers take 11 s, the warm-up 3.6 and class loading 2. The preload ends before the search, which would gain nothing |
-| Chunks from the sorter's output | All building, with the interleaving that would remain, is 0.25 s of a worker's sort, in either shape |
+| Chunks from the sorter's output | All building, with the interleaving that would remain, is 0.25 s of a worker's sort, in either shape. On one machine it is a sixth of the time, and the next thing to try |
 | Not waiting for `fsync` | Workers waited 0.02 to 0.13 s for their disks |
 | Direct writes of sorted blocks | Up to 0.4 s at full precision, but only with the previous idea, and not on every file system |
 | Hedging a slow batch sooner | A worker that loses a hedge is avoided, and its sorted blocks have no other replica yet. The search would sort them again |
