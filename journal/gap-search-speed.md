@@ -56,6 +56,8 @@ The last two columns were measured at twice the load of the first. A third of wh
 
 In 149 random cases with `d` up to 3, roots up to 0.999 (AR) and 0.985 (MA) and runs of up to 400, the sums and gradients of the chunks that took this path were within 4e-12 of those in compensated arithmetic.
 Larger errors, up to 6e-7, were the row filter's own. True `I(2)` and `I(3)` series fall back to it, because a straight line across a gap is then so far off that the normal equations cancel.
+The survey then found a standard error 1.1% off on an alternating series, whose check had passed at up to 8e-13: finite differences amplify errors of that size. So the chunk now also falls back if the
+corrections divide its SSE by more than 30.
 
 Two smaller changes, each timed beside its predecessor:
 

@@ -36,6 +36,9 @@ final class SparseGapSums {
     /** The sum of squares of the corrected rows must equal the one that the normal equations give this closely. */
     private static final double MAX_SSE_DISCREPANCY = 1e-12;
 
+    /** The gradient loses as many digits as the corrections remove from the sum of squares, and finite differences amplify that. */
+    private static final double MAX_FILLED_SSE_RATIO = 30;
+
     private static final double MAX_ROUNDING_ERROR_PER_ROW = 1e-13;
 
     /** Rows of the chunk. */
@@ -52,6 +55,7 @@ final class SparseGapSums {
     private final Recurrence recurrence;
 
     private LikelihoodSums sums;
+    private double filledSse;
     private double sseDiscrepancy;
     private double roundingError;
 
@@ -126,6 +130,7 @@ final class SparseGapSums {
                 || !patches.stream().allMatch(patch -> isIsolated(patch, chunk.getRowCount()))
                 || !addRange(chunk, history, 0, 1)
                 || !patches.stream().allMatch(this::replacePatch)
+                || !(filledSse <= MAX_FILLED_SSE_RATIO * sums.sse().hi())
                 || !(sseDiscrepancy <= MAX_SSE_DISCREPANCY * sums.sse().hi())
                 || !(roundingError <= MAX_ROUNDING_ERROR_PER_ROW * sums.residualCount())) {
             return Optional.empty();
@@ -228,6 +233,7 @@ final class SparseGapSums {
                 DoubleDoubles.createZeros(model.getCoefficientCount()),
                 0);
         sums = sign > 0 ? sums.add(windowSums) : sums.subtract(windowSums);
+        filledSse += filled.filledSse();
         sseDiscrepancy += Math.abs(filled.filledSse() - filter.getExplainedSse() - recurrenceSums[0].hi());
         roundingError += filter.estimateRoundingError();
         return true;

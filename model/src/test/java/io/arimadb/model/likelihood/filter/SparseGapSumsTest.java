@@ -68,6 +68,7 @@ class SparseGapSumsTest {
     void leavesDenseGapsAndIllConditionedOnesToTheRowFilter() {
         for (FilterCase testCase : List.of(
                 FilterCase.simulate("(2,1,1)", "0.5 -0.3 -0.8", ROW_COUNT).withGaps(0.1, 1),
+                FilterCase.simulate("(1,0,0)", "-0.9999", ROW_COUNT).withGaps(0.01, 1),
                 FilterCase.simulate("(1,2,0)", "0.99", ROW_COUNT).withGap(CHUNK_ROW_COUNT + 5000, 250))) {
             assertThat(evaluateChunk(testCase, CHUNK_ROW_COUNT, 2 * CHUNK_ROW_COUNT))
                     .isEmpty();
