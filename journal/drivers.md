@@ -51,9 +51,11 @@ begins right after the cold searches. In the second, a worker is killed at 3 s a
 |---|---|---|
 | All searches on the leader | 0.4 to 3.2 / 2.6 to 5.5 | 0.43 to 0.45 / 3.5 to 4.8 |
 | Drivers; a table moves when its search arrives | 1.5 to 1.8 / 5.8 to 6.1 | 0.28 to 0.31 / 1.4 to 2.4 |
+| Drivers; the smallest table moves, in the background (not alternated with the first row) | 1.9 to 2.5 / 4.6 to 5.7 | 0.29 to 0.42 / 2.3 to 3.0 |
 
-The first window got worse. Every table had been sorted, and so driven, by the leader, and the most popular one moved with its first search of the burst, to a follower without its plan, its summaries or compiled code.
-Tables now move in the background, the smallest first, so the preloader can prepare them and the largest keep their caches.
+The first window's p95 got worse with drivers. Every table had been sorted, and so driven, by the leader, and the most popular one moved with its first search of the burst, to a follower without its plan,
+its summaries or compiled code. I expected background moves of the smallest tables to cure that. They barely did, probably because three coordinators and the workers now each compile the optimizer on the same 32 cores.
+And they left the largest table on the leader, which then died with it. So a table moves when its search arrives. With the faults, no search ends for 1 to 2 s, against 3 to 4 s before.
 
 ## Short searches
 
@@ -67,6 +69,7 @@ Its twelve outcomes arrive together and share one record with those of all searc
 | On the leader, second 7 s window | 74 to 88 | 47 ms | 233 to 251 s, of about 410 on all nodes |
 | On workers, with the faster variance below, second window | 182 to 202 | | |
 | The same, fifth window | 226 to 247 | 36 to 41 ms | 109 to 138 s, of about 1,030 |
+| With [cheaper commits](commit-path.md) and one wakeup for each task, fifth 5 s window | 263 to 270 | 31 to 34 ms | |
 
 Nothing serializes them any more: the machine's cores are all busy. A search takes about 90 ms of processor time on the workers and 30 ms on the three coordinators, so 500 a second would need half of that.
 On a worker, the optimizer takes 30% of it and the recent variance 25%, and much of the rest is still JIT compilation after a minute. The coordinators' part is Raft and gRPC; the assigner, the links and the driver together take under 3 ms.

@@ -153,7 +153,7 @@ final class Leadership implements AutoCloseable {
         }
         int driverId = catalog.getLocalState()
                 .findTable(request.getSeries().getTableName())
-                .map(assigner::routeTable)
+                .map(table -> assigner.routeTable(table, /* mayMove= */ false))
                 .filter(assigner::isAvailable)
                 .orElse(catalog.getCoordinatorId());
         AssignedAnalysis analysis = AssignedAnalysis.newBuilder()

@@ -141,21 +141,20 @@ final class SearchAssigner {
     }
 
     /** Returns the driver of {@code table}. See {@link TableRouter#routeTable}. */
-    synchronized int routeTable(TableSnapshot table) {
+    synchronized int routeTable(TableSnapshot table, boolean mayMove) {
         return table.sumStoredRows() <= state.getChunkRows()
                 ? router.getRoutes().getOrDefault(table.id(), leaderId)
-                : router.routeTable(table, waitingSearchIdsByDriverId.keySet());
+                : router.routeTable(table, waitingSearchIdsByDriverId.keySet(), mayMove);
     }
 
-    /** Drops the routes of dropped tables and unavailable drivers, gives a driver to each of {@code preloadedTables}, and evens the loads. */
+    /** Drops the routes of dropped tables and unavailable drivers, and gives a driver to each of {@code preloadedTables}. */
     synchronized void refreshRoutes(Collection<TableSnapshot> preloadedTables) {
         router.retainRoutes(
                 state.getTables().stream().map(TableSnapshot::id).collect(Collectors.toSet()),
                 waitingSearchIdsByDriverId.keySet());
         preloadedTables.stream()
                 .filter(table -> !router.getRoutes().containsKey(table.id()))
-                .forEach(this::routeTable);
-        router.rebalanceRoutes(state.getTables(), waitingSearchIdsByDriverId.keySet());
+                .forEach(table -> routeTable(table, false));
     }
 
     synchronized DriverAssignment createAssignment(int driverId) {
@@ -305,7 +304,10 @@ final class SearchAssigner {
         if (earlierId != null && !inquiredIds.contains(earlierId) && entry.searchId() <= lastInheritedSearchId) {
             return earlierId;
         }
-        return routeTable(requireNonNull(state.getPinnedSnapshots().get(entry.searchId())));
+        return routeTable(
+                requireNonNull(state.getPinnedSnapshots().get(entry.searchId())),
+                /* mayMove= */ assignedSearches.values().stream()
+                        .noneMatch(other -> other.entry.tableId() == entry.tableId()));
     }
 
     private void addLoad(SearchQueue.Load load, AssignedSearch assigned) {

@@ -2,12 +2,10 @@ package io.arimadb.coordinator.fit;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.MapMaker;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,32 +47,34 @@ final class TableRouter {
     /**
      * Returns the driver of {@code table}, which is the leader or one of {@code driverIds}. The leader drives an unsorted
      * table, since its searches read the blocks that the leader's clustering has not committed yet.
+     *
+     * @param mayMove whether the table may leave an available driver for a less loaded one
      */
-    int routeTable(TableSnapshot table, Set<Integer> driverIds) {
-        Integer driverId = driverIdsByTableId.get(table.id());
-        if (driverIds.isEmpty() || !isMovable(table)) {
+    int routeTable(TableSnapshot table, Set<Integer> driverIds, boolean mayMove) {
+        Integer currentId = driverIdsByTableId.remove(table.id());
+        int driverId;
+        if (driverIds.isEmpty() || !isSortedBySnapshot.computeIfAbsent(table, TableRouter::isSorted)) {
             driverId = leaderId;
-        } else if (driverId == null || !driverIds.contains(driverId)) {
-            driverId = findLeastLoaded(driverIds, countActiveTables());
+        } else {
+            Multiset<Integer> loads = countActiveTables();
+            int leastLoadedId = Collections.min(
+                    driverIds,
+                    Comparator.<Integer>comparingInt(loads::count)
+                            .thenComparing(id -> id == leaderId)
+                            .thenComparing(Comparator.naturalOrder()));
+            driverId = currentId != null
+                            && driverIds.contains(currentId)
+                            && (!mayMove || loads.count(currentId) <= loads.count(leastLoadedId))
+                    ? currentId
+                    : leastLoadedId;
         }
-        driverIdsByTableId.put(table.id(), driverId);
-        lastUseNanosByTableId.put(table.id(), nanoClock.getAsLong());
+        setRoute(table.id(), driverId);
         return driverId;
     }
 
-    /** Moves at most one of {@code tables} to one of {@code driverIds}: the smallest, whose caches cost least, that evens the loads. */
-    void rebalanceRoutes(Collection<TableSnapshot> tables, Set<Integer> driverIds) {
-        if (driverIds.isEmpty()) {
-            return;
-        }
-        Multiset<Integer> loads = countActiveTables();
-        int targetId = findLeastLoaded(driverIds, loads);
-        tables.stream()
-                .filter(table -> isActive(table.id())
-                        && loads.count(driverIdsByTableId.get(table.id())) >= loads.count(targetId) + 2
-                        && isMovable(table))
-                .min(Comparator.comparingLong(TableSnapshot::sumStoredRows))
-                .ifPresent(table -> driverIdsByTableId.put(table.id(), targetId));
+    void setRoute(long tableId, int driverId) {
+        driverIdsByTableId.put(tableId, driverId);
+        lastUseNanosByTableId.put(tableId, nanoClock.getAsLong());
     }
 
     /** Keeps only the routes of one of {@code tableIds} to one of {@code driverIds}. */
@@ -86,26 +86,14 @@ final class TableRouter {
 
     /** Returns one element for each active table, which is its driver. */
     private Multiset<Integer> countActiveTables() {
+        long nowNanos = nanoClock.getAsLong();
         Multiset<Integer> loads = HashMultiset.create();
-        Maps.filterKeys(driverIdsByTableId, this::isActive).values().forEach(loads::add);
+        driverIdsByTableId.forEach((tableId, driverId) -> {
+            if (nowNanos - lastUseNanosByTableId.getOrDefault(tableId, nowNanos) < ACTIVE_PERIOD.toNanos()) {
+                loads.add(driverId);
+            }
+        });
         return loads;
-    }
-
-    private int findLeastLoaded(Set<Integer> driverIds, Multiset<Integer> loads) {
-        return Collections.min(
-                driverIds,
-                Comparator.<Integer>comparingInt(loads::count)
-                        .thenComparing(id -> id == leaderId)
-                        .thenComparing(Comparator.naturalOrder()));
-    }
-
-    private boolean isActive(long tableId) {
-        Long useNanos = lastUseNanosByTableId.get(tableId);
-        return useNanos != null && nanoClock.getAsLong() - useNanos < ACTIVE_PERIOD.toNanos();
-    }
-
-    private boolean isMovable(TableSnapshot table) {
-        return isSortedBySnapshot.computeIfAbsent(table, TableRouter::isSorted);
     }
 
     /** Returns whether blocks with disjoint key ranges hold two thirds of the rows, by weighted interval scheduling. */

@@ -21,41 +21,39 @@ class TableRouterTest {
     private final TableRouter router = new TableRouter(0, Map.of(), () -> nowNanos);
 
     @Test
-    void smallestTablesMoveUntilTheLoadsAreEvenAndASearchMovesNone() {
+    void idleTablesMoveUntilTheLoadsAreEvenAndThenStay() {
         List<TableSnapshot> tables = createTablesOnLeader(6);
-        assertThat(routeTables(tables)).containsOnly(0);
+        assertThat(routeTables(tables, /* mayMove= */ false)).containsOnly(0);
 
-        IntStream.range(0, 10).forEach(_ -> router.rebalanceRoutes(tables, DRIVER_IDS));
-
-        assertThat(routeTables(tables)).containsExactly(1, 2, 1, 2, 0, 0);
+        assertThat(routeTables(tables, /* mayMove= */ true)).containsExactly(1, 2, 1, 2, 0, 0);
+        assertThat(routeTables(tables, /* mayMove= */ true)).containsExactly(1, 2, 1, 2, 0, 0);
     }
 
     @Test
-    void unusedTablesDoNotMove() {
+    void unusedTablesDoNotCountTowardsTheLoad() {
         List<TableSnapshot> tables = createTablesOnLeader(3);
         nowNanos += TableRouter.ACTIVE_PERIOD.toNanos();
 
-        router.rebalanceRoutes(tables, DRIVER_IDS);
-
-        assertThat(routeTables(tables)).containsOnly(0);
+        assertThat(router.routeTable(tables.getFirst(), DRIVER_IDS, /* mayMove= */ true))
+                .isZero();
     }
 
-    /** Returns them in ascending order of size. */
     private List<TableSnapshot> createTablesOnLeader(int count) {
         return IntStream.rangeClosed(1, count)
                 .mapToObj(index -> {
                     fixture.createTable(ADMINISTRATOR, "table" + index);
                     fixture.appendRows("table" + index, 0, 1000L * index);
                     TableSnapshot table = catalog.read().getTable("table" + index);
-                    assertThat(router.routeTable(table, Set.of(0))).isZero();
+                    assertThat(router.routeTable(table, Set.of(0), /* mayMove= */ false))
+                            .isZero();
                     return table;
                 })
                 .toList();
     }
 
-    private List<Integer> routeTables(List<TableSnapshot> tables) {
+    private List<Integer> routeTables(List<TableSnapshot> tables, boolean mayMove) {
         return tables.stream()
-                .map(table -> router.routeTable(table, DRIVER_IDS))
+                .map(table -> router.routeTable(table, DRIVER_IDS, mayMove))
                 .toList();
     }
 }
