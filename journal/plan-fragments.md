@@ -75,6 +75,17 @@ Wrong guesses:
 A run after those changes, with searches beside it, is not comparable: its processors waited 1,640 s for their host, and it was stopped at its timeout. It took 6.0 to 8.1 s to clean,
 2.1 to 3.7 s for feeders, 4.9 to 6.1 s for days, 3.1 to 5.4 s for weather and 16.3 to 20.5 s for duplicates.
 
+The final code has no timing on 32 idle cores. On four cores of a heavily loaded machine, `--rows 1e7 --workers 1 --runs 2 --search-rows 1e6` gave these seconds, with equal checksums. Only
+arimadb had searches beside it, whose p95 rose from 0.41 s to 0.86 s.
+
+| | arimadb | DuckDB | PostgreSQL 15 |
+|---|---|---|---|
+| Clean into a table | 0.96 to 1.27 | 0.61 to 0.68 | 4.5 to 4.7 |
+| Meters to feeders | 0.68 to 1.11 | 0.08 | 0.96 to 1.14 |
+| Half hours to days | 0.57 to 0.66 | 0.25 to 0.30 | 6.6 to 7.0 |
+| Join weather | 0.57 to 1.54 | 0.27 to 0.33 | 6.2 to 6.3 |
+| Remove duplicates | 1.18 to 2.01 | 1.91 to 2.25 | 11.6 to 11.9 |
+
 ## Not built
 
 Joins of two large tables, ordered-set aggregates, windows without PARTITION BY, and the final sort run in DuckDB, which now spills to disk. Rows for a table with a
