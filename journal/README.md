@@ -75,6 +75,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Value filters and the list of gaps](value-filters.md)
 - [Which worker a data directory is](worker-identity.md)
 - [Restore points](undo.md)
+- [Deleting old searches](search-retention.md)
 - [Backup, restore and privileges](backup.md)
 
 ## Catalog

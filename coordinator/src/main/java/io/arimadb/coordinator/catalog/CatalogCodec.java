@@ -24,6 +24,7 @@ public final class CatalogCodec {
                 .setReplicationFactor(state.getReplicationFactor())
                 .setChunkRows(state.getChunkRows())
                 .setUndo(state.undo.toMessage())
+                .setSearchRetentionMicros(state.searchRetentionMicros)
                 .setReplicaGroups(state.groups.toMessage())
                 .setLastTransactionId(state.transactions.lastId());
         state.sessions.forEach((coordinatorId, session) -> message.putSessions(coordinatorId, encodeSession(session)));
@@ -60,6 +61,7 @@ public final class CatalogCodec {
         state.lastTableId = message.getLastTableId();
         state.undo = message.hasUndo() ? UndoRegistry.fromMessage(message.getUndo()) : UndoRegistry.EMPTY;
         state.searches = SearchRegistry.createEmpty(message.getLastSearchId(), message.getLastFitId());
+        state.searchRetentionMicros = message.getSearchRetentionMicros();
         state.sessions = TreePMap.from(Maps.transformValues(message.getSessionsMap(), CatalogCodec::decodeSession));
         for (CatalogCommand.ChangeUser user : message.getUsersList()) {
             state.users = state.users.putUser(decodeUser(user));

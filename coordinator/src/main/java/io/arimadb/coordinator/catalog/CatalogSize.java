@@ -78,7 +78,8 @@ final class CatalogSize {
             throw new ArimadbException(
                     ErrorCode.LIMIT_EXCEEDED,
                     ("the catalog would take %d MiB, and its limit is %d MiB, a third of the coordinator's heap; drop tables, delete"
-                                    + " searches with arima_delete, or give all coordinators a larger heap")
+                                    + " searches with arima_delete_searches, let them expire with arimadb_set_search_retention,"
+                                    + " or give all coordinators a larger heap")
                             .formatted(Math.ceilDiv(estimatedBytes + addedBytes, MIB), maxBytes / MIB));
         }
         estimatedBytes += addedBytes;

@@ -31,6 +31,8 @@ public final class CatalogState {
     final BlockRegistry blocks;
     final UndoRegistry undo;
     final SearchRegistry searches;
+    /** 0 if searches never expire. */
+    final long searchRetentionMicros;
 
     CatalogState(StateBuilder builder) {
         logIndex = builder.logIndex;
@@ -47,6 +49,7 @@ public final class CatalogState {
         blocks = builder.blocks;
         undo = builder.undo;
         searches = builder.searches;
+        searchRetentionMicros = builder.searchRetentionMicros;
     }
 
     /** Returns the log index of the last applied record, which orders states across coordinators. */
@@ -248,6 +251,11 @@ public final class CatalogState {
         return transactions.isClosed(blockId.transactionId())
                 && !lineage.isSkipped(blockId.transactionId())
                 && !blocks.replicas().containsKey(blockId);
+    }
+
+    /** Returns how long a finished search is kept, or 0 if searches never expire. */
+    public long getSearchRetentionMicros() {
+        return searchRetentionMicros;
     }
 
     /** Returns all searches in id order. */

@@ -74,6 +74,8 @@ final class CommandExecutor {
             case FINISH_FITS -> finishFits(command.getFinishFits());
             case CANCEL_SEARCH -> cancelSearch(command.getCancelSearch());
             case DELETE_SEARCH -> next.searches = next.searches.deleteSearch(getOwnedSearch(command.getDeleteSearch()));
+            case SEARCH_CLEANUP ->
+                result = new SearchCleanupExecutor(previous, next, command.getSearchCleanup()).executeCommand();
             case KIND_NOT_SET -> throw new IllegalArgumentException("catalog record has no command");
         }
     }

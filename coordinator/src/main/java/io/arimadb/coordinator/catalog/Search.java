@@ -57,6 +57,12 @@ public record Search(
         return outcomesByFitId.size() == getFitCount();
     }
 
+    boolean hasFinishedBefore(long timeMicros) {
+        return submittedMicros < timeMicros
+                && isFinished()
+                && outcomesByFitId.values().stream().allMatch(outcome -> outcome.getFinishedMicros() < timeMicros);
+    }
+
     Search withOutcome(FitOutcome outcome) {
         PSortedMap<Long, FitOutcome> outcomes = outcomesByFitId.plus(outcome.getFitId(), outcome);
         return new Search(

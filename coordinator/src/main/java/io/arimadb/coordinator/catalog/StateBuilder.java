@@ -19,6 +19,7 @@ final class StateBuilder {
     BlockRegistry blocks = BlockRegistry.EMPTY;
     UndoRegistry undo = UndoRegistry.EMPTY;
     SearchRegistry searches = SearchRegistry.createEmpty(0, 0);
+    long searchRetentionMicros;
 
     StateBuilder() {}
 
@@ -37,6 +38,7 @@ final class StateBuilder {
         blocks = state.blocks;
         undo = state.undo;
         searches = state.searches;
+        searchRetentionMicros = state.searchRetentionMicros;
     }
 
     /** Returns the table that a command refers to, unless it was dropped or replaced since the command was created. */

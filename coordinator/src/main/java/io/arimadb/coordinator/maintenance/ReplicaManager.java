@@ -32,6 +32,7 @@ final class ReplicaManager {
     private final long epoch;
     private final InventoryTracker tracker;
     private final RestorePointDiscarder pointDiscarder;
+    private final SearchExpirer searchExpirer;
     private final BlockReleaser releaser;
     private final FileSweeper sweeper;
     private final GroupUpdater groupUpdater;
@@ -54,6 +55,7 @@ final class ReplicaManager {
         this.epoch = epoch;
         tracker = new InventoryTracker(context);
         pointDiscarder = new RestorePointDiscarder(context, epoch);
+        searchExpirer = new SearchExpirer(context, epoch);
         releaser = new BlockReleaser(context, tracker, epoch);
         sweeper = new FileSweeper(context, tracker, epoch);
         groupUpdater = new GroupUpdater(context, epoch);
@@ -67,6 +69,7 @@ final class ReplicaManager {
     boolean runRound() {
         repairer.resolveLastCommit();
         pointDiscarder.discardPoints(Instant.now());
+        searchExpirer.expireSearches(Instant.now());
         releaser.releaseBlocks();
         sweeper.sweepFiles(tracker.refreshInventories());
         // A worker that sends heartbeats but cannot be listed is replaced like one that is down.

@@ -16,6 +16,8 @@ public final class Functions {
                     SearchFunctions.WAIT,
                     SearchFunctions.CANCEL,
                     SearchFunctions.DELETE,
+                    SearchCleanupFunctions.DELETE_SEARCHES,
+                    SearchCleanupFunctions.SET_RETENTION,
                     ForecastFunctions.FORECAST,
                     ForecastFunctions.BACKTEST,
                     FitEachFunction.FIT_EACH,

@@ -6,18 +6,15 @@ import static io.arimadb.sql.query.relation.Parameter.createRequired;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.UndoCommands;
-import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.expression.type.DateTimes;
 import io.arimadb.expression.type.PgInterval;
 import io.arimadb.expression.type.PgType;
-import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 
 /** The functions that bring back removed rows, or give them up. They commit at once, whatever the session's transaction does. */
@@ -49,8 +46,6 @@ final class UndoFunctions {
             UndoFunctions::setRetention);
 
     private static final Duration MAX_RETENTION = Duration.ofDays(366);
-    /** As PostgreSQL compares intervals. */
-    private static final long DAYS_PER_MONTH = 30;
 
     record RestoredTable(String name, Instant removedAt) {}
 
@@ -60,47 +55,33 @@ final class UndoFunctions {
         String tableName = getTableName(call);
         String outputTable = CreatedTable.checkName(
                 call.findArgument("output_table", String.class).orElse(tableName));
-        long removedMicros = executeCommand(
-                call,
+        long removedMicros = call.executeCommand(
                 UndoCommands.restoreTable(
-                        getActor(call), tableName, call.findArgument("as_of", Instant.class), outputTable),
+                        call.getActor(), tableName, call.findArgument("as_of", Instant.class), outputTable),
                 "table \"%s\" was restored".formatted(outputTable));
         return List.of(new RestoredTable(outputTable, DateTimes.toInstant(removedMicros)));
     }
 
     private static List<Long> purgeTable(FunctionCall call) {
         String tableName = getTableName(call);
-        return List.of(executeCommand(
-                call,
-                UndoCommands.purgeTable(getActor(call), tableName),
-                "table \"%s\" was purged".formatted(tableName)));
+        return List.of(call.executeCommand(
+                UndoCommands.purgeTable(call.getActor(), tableName), "table \"%s\" was purged".formatted(tableName)));
     }
 
     private static List<PgInterval> setRetention(FunctionCall call) {
         PgInterval interval = call.getArgument("retention", PgInterval.class);
-        Duration retention = Duration.ofDays(DAYS_PER_MONTH * interval.months() + interval.days())
-                .plus(interval.micros(), ChronoUnit.MICROS);
+        Duration retention = interval.toDuration();
         if (retention.isNegative() || retention.compareTo(MAX_RETENTION) > 0) {
             throw new ArimadbException(
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     "retention must be from 0 to %d days".formatted(MAX_RETENTION.toDays()));
         }
-        var _ = executeCommand(
-                call, UndoCommands.setRetention(getActor(call), retention), "the retention time was set");
+        var _ = call.executeCommand(
+                UndoCommands.setRetention(call.getActor(), retention), "the retention time was set");
         return List.of(interval);
-    }
-
-    private static long executeCommand(FunctionCall call, CatalogCommand command, String changeDescription) {
-        long result = call.scope().getCoordinator().getCatalog().execute(command);
-        call.scope().getContext().recordCommittedChange(changeDescription);
-        return result;
     }
 
     private static String getTableName(FunctionCall call) {
         return call.getArgument("table_name", String.class);
-    }
-
-    private static UserIdentity getActor(FunctionCall call) {
-        return call.scope().getContext().getUserIdentity();
     }
 }

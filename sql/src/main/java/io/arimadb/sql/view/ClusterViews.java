@@ -112,7 +112,13 @@ final class ClusterViews {
                     .withColumn(
                             "retention",
                             PgType.INTERVAL,
-                            state -> new PgInterval(0, 0, state.getUndo().retentionMicros())),
+                            state -> new PgInterval(0, 0, state.getUndo().retentionMicros()))
+                    .withColumn(
+                            "search_retention",
+                            PgType.INTERVAL,
+                            state -> state.getSearchRetentionMicros() == 0
+                                    ? null
+                                    : new PgInterval(0, 0, state.getSearchRetentionMicros())),
             scope -> Stream.of(scope.getCoordinator().getCatalog().readUnconfirmed()));
 
     private static final View<VersionRow> VERSIONS = new View<>(

@@ -36,6 +36,8 @@ class FunctionAccessTest extends SqlTestBase {
         assertRefused(
                 "25006",
                 "arima_delete(:search)",
+                "arima_delete_searches(now())",
+                "arimadb_set_search_retention('1 day')",
                 "arima_cancel(:search)",
                 "arima_fit('t', 'value', '(1,0,0)')",
                 "arima_submit('t', 'value', '(1,0,0)')",

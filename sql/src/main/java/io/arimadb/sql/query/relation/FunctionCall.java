@@ -2,7 +2,9 @@ package io.arimadb.sql.query.relation;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.option.OptionTypes;
+import io.arimadb.rpc.proto.CatalogCommand;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,5 +39,16 @@ public record FunctionCall(StatementScope scope, Map<String, Object> arguments) 
     /** Returns the constant that a text argument names, ignoring case. */
     public <E extends Enum<E>> Optional<E> findEnum(String name, Class<E> type) {
         return findArgument(name, String.class).map(text -> OptionTypes.parseEnum(name, text, type));
+    }
+
+    public UserIdentity getActor() {
+        return scope.getContext().getUserIdentity();
+    }
+
+    /** Commits {@code command} outside the session's transaction, and returns its result. A later error names {@code changeDescription}. */
+    public long executeCommand(CatalogCommand command, String changeDescription) {
+        long result = scope.getCoordinator().getCatalog().execute(command);
+        scope.getContext().recordCommittedChange(changeDescription);
+        return result;
     }
 }

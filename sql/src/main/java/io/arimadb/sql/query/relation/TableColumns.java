@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.relation;
 
 import com.google.common.collect.ImmutableSet;
+import io.arimadb.coordinator.catalog.DeletableSearches;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.storage.Column;
@@ -10,7 +11,7 @@ import java.util.List;
 /** The columns of a table as queries see them. */
 public final class TableColumns {
     /** The time column of a MADlib model or summary, which has no natural one. It is the last column, and hidden. */
-    public static final String HIDDEN_KEY = "_row_id";
+    public static final String HIDDEN_KEY = DeletableSearches.FIT_ID_COLUMN;
 
     /** The possible first columns of MADlib's output tables, after the grouping column. In any other table the name is an ordinary one. */
     private static final ImmutableSet<String> MADLIB_FIRST_COLUMNS =

@@ -1,0 +1,38 @@
+package io.arimadb.coordinator.catalog;
+
+import io.arimadb.storage.KeyRange;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Selects the searches that a bulk deletion may remove: the finished ones whose fits no MADlib model table refers to. */
+public record DeletableSearches(CatalogState state) {
+    /** The time column of MADlib's model and summary tables. Without a series column, its only value is a fit id. */
+    public static final String FIT_ID_COLUMN = "_row_id";
+
+    Stream<Search> streamFinishedBefore(long timeMicros) {
+        Set<Long> referencedFitIds = collectReferencedFitIds();
+        return state.getSearches().stream()
+                .filter(search -> search.hasFinishedBefore(timeMicros))
+                .filter(search -> search.getFitIds().noneMatch(referencedFitIds::contains));
+    }
+
+    Stream<Search> streamExpired(long nowMicros) {
+        return state.searchRetentionMicros == 0
+                ? Stream.empty()
+                : streamFinishedBefore(nowMicros - state.searchRetentionMicros);
+    }
+
+    /** Includes the restore points, so that a restored model table forecasts. */
+    private Set<Long> collectReferencedFitIds() {
+        return Stream.concat(
+                        state.getTables().stream(), state.undo.streamPoints().map(RestorePoint::table))
+                .filter(table -> table.schema().getTimeColumn().name().equals(FIT_ID_COLUMN)
+                        && !table.schema().hasSeriesColumn())
+                .flatMap(table -> table.getBlocks().stream())
+                .map(BlockEntry::keyRange)
+                .filter(keys -> keys.firstKey() == keys.lastKey())
+                .map(KeyRange::firstKey)
+                .collect(Collectors.toSet());
+    }
+}
