@@ -31,7 +31,7 @@ class CommandOutcomeTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "load a.csv --table t --series-columns mw",
+                "restore a.backup --output-table t",
                 "load a.csv --table t --serial-dates --iso-weeks",
                 "load a.csv --table t --first-period 3",
                 "forecast --fit-id 1 --value-column v",
