@@ -27,3 +27,6 @@ The price is the meaning of `as_of`: rows appended between it and the next remov
   any older pin then holds it. It also counts as needed for a recovery, since another of its tables may have compacted it; while a coordinator is down, it is therefore kept even on a full disk.
 - **Disk pressure at 75%.** Clustering and repair stop at 80%. With the same threshold they would stall just below it, beside rows that nobody needs. A threshold of 50% would leave room for any clustering,
   but a cluster that is half full would have no undo. The 10 s of grace before a file is deleted run while a point retains it, so space returns in the next round.
+- **A limit on the number of points does not bound the heap.** A dropped table shares its tombstones and series ids with nothing. After 76 drops of tables with 80,000 tombstones each, a coordinator with
+  512 MiB ran out of heap. Points now get what the catalog leaves of its limit, and the leader discards the rest. A budget of their own would discard the point of one large DROP, which adds no memory.
+  Successive versions of a list count in full although they share entries, so the estimate errs on the high side.

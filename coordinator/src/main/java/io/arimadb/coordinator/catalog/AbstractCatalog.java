@@ -36,7 +36,7 @@ public abstract class AbstractCatalog implements Catalog {
     private final ConcurrentSkipListSet<Long> pendingSequences = new ConcurrentSkipListSet<>();
     private final List<Consumer<CatalogState>> listeners = new CopyOnWriteArrayList<>();
     private final Map<CompletableFuture<CatalogState>, Predicate<CatalogState>> watches = new ConcurrentHashMap<>();
-    private final CatalogSize size = new CatalogSize(Runtime.getRuntime().maxMemory() / 3);
+    private final CatalogSize size = new CatalogSize(CatalogSize.MAX_BYTES);
     private final Object publicationLock = new Object();
     private final WitnessReports witnessReports = new WitnessReports(this::getLocalState);
     private long lastSequence;

@@ -9,6 +9,8 @@ import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.Tombstones;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -16,7 +18,9 @@ import java.util.stream.Stream;
  * Refuses new tables and searches once the catalog would take too much of the heap. The check precedes the log, so every log
  * replays as it did, and a catalog beyond the limit still starts and accepts all other commands. Thread-safe.
  */
-final class CatalogSize {
+public final class CatalogSize {
+    public static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
     private static final long MIB = 1 << 20;
     private static final long BYTES_PER_TABLE = 1024;
     private static final long BYTES_PER_COLUMN = 96;
@@ -66,6 +70,45 @@ final class CatalogSize {
         if (addedBytes > 0) {
             checkAddition(state, addedBytes);
         }
+    }
+
+    /**
+     * Returns the restore points whose tombstones and series ids do not fit in what the rest of the catalog leaves of
+     * {@code maxBytes}. Those that removed the most rows are kept first.
+     */
+    public static List<RestorePoint> listExcessPoints(CatalogState state, long maxBytes) {
+        List<RestorePoint> points = state.undo
+                .streamPoints()
+                .filter(point -> !point.table().tombstones().isEmpty()
+                        || point.table().series().size() > 0)
+                .sorted(UndoRegistry.EVICTION_ORDER.reversed())
+                .toList();
+        if (points.isEmpty()) {
+            return points;
+        }
+        CatalogSize size = new CatalogSize(maxBytes);
+        size.updateEstimate(state);
+        long freeBytes = Math.max(0, maxBytes - size.estimatedBytes);
+        Set<Object> countedParts = Sets.newIdentityHashSet();
+        state.getTables().forEach(table -> countedParts.addAll(List.of(table.tombstones(), table.series())));
+        List<RestorePoint> excessPoints = new ArrayList<>();
+        for (RestorePoint point : points) {
+            TableSnapshot table = point.table();
+            long byteCount = (countedParts.contains(table.tombstones())
+                            ? 0
+                            : Tombstones.BYTES_PER_TOMBSTONE
+                                    * table.tombstones().size())
+                    + (countedParts.contains(table.series())
+                            ? 0
+                            : table.series().getHeapBytes());
+            if (byteCount > freeBytes) {
+                excessPoints.add(point);
+            } else {
+                freeBytes -= byteCount;
+                countedParts.addAll(List.of(table.tombstones(), table.series()));
+            }
+        }
+        return excessPoints;
     }
 
     private synchronized void checkAddition(CatalogState state, long addedBytes) {

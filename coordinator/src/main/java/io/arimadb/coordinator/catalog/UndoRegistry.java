@@ -32,7 +32,7 @@ public record UndoRegistry(
     static final int MAX_POINT_COUNT = 2000;
 
     /** Routine corrections must not displace a mistaken DROP. */
-    private static final Comparator<RestorePoint> EVICTION_ORDER =
+    static final Comparator<RestorePoint> EVICTION_ORDER =
             comparingLong(RestorePoint::removedRowCount).thenComparingLong(RestorePoint::removedMicros);
 
     public Duration getRetention() {

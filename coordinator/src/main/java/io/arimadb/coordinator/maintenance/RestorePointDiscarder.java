@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.maintenance;
 
+import io.arimadb.coordinator.catalog.CatalogSize;
 import io.arimadb.coordinator.catalog.RestorePoint;
 import io.arimadb.coordinator.catalog.UndoCommands;
 import java.time.Duration;
@@ -8,7 +9,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Discards the restore points that {@link RestorePointExpiry} chooses. */
+/** Discards the restore points that {@link RestorePointExpiry} chooses, and those that exceed the limit of {@link CatalogSize}. */
 final class RestorePointDiscarder {
     /** Lets the freed space appear in the heartbeats, so that one shortage does not discard ever more points. */
     static final Duration DISPLACEMENT_INTERVAL = BlockReleaser.GRACE_PERIOD.plusSeconds(5);
@@ -17,9 +18,15 @@ final class RestorePointDiscarder {
 
     private final MaintenanceContext context;
     private final long epoch;
+    private final long maxCatalogBytes;
     private long nextDisplacementNanos = Long.MIN_VALUE;
 
     RestorePointDiscarder(MaintenanceContext context, long epoch) {
+        this(context, epoch, CatalogSize.MAX_BYTES);
+    }
+
+    RestorePointDiscarder(MaintenanceContext context, long epoch, long maxCatalogBytes) {
+        this.maxCatalogBytes = maxCatalogBytes;
         this.context = context;
         this.epoch = epoch;
     }
@@ -28,6 +35,12 @@ final class RestorePointDiscarder {
         RestorePointExpiry expiry = new RestorePointExpiry(
                 context.catalog().getLocalState(), context.membership().getWorkers());
         List<RestorePoint> points = expiry.listExpiredPoints(now);
+        if (points.isEmpty()) {
+            points = CatalogSize.listExcessPoints(context.catalog().getLocalState(), maxCatalogBytes);
+            if (!points.isEmpty()) {
+                LOGGER.warn("Discarding {} restore points before their time, to free heap memory", points.size());
+            }
+        }
         if (points.isEmpty() && context.ticker().read() >= nextDisplacementNanos) {
             points = expiry.listDisplacedPoints();
             if (!points.isEmpty()) {

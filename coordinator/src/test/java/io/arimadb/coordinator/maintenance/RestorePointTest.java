@@ -11,6 +11,7 @@ import io.arimadb.coordinator.catalog.UndoCommands;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.Tombstones;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -114,6 +115,35 @@ class RestorePointTest extends MaintenanceTestBase {
 
         assertThat(listPoints()).isEqualTo(points.subList(1, 4));
         runRoundsUntil(() -> cluster.listBlocks(1).size() <= 3);
+    }
+
+    @Test
+    void smallestRemovalsAreDiscardedWhenTheirTombstonesExceedTheCatalogLimit() throws IOException {
+        startRetainingCluster(1, 1);
+        int tombstoneCount = 1000;
+        KeyRangeSet scatteredKeys = new KeyRangeSet(LongStream.rangeClosed(1, tombstoneCount)
+                .mapToObj(index -> new KeyRange(2 * index, 2 * index))
+                .toList());
+        for (long rowCount : List.of(8000L, 4000L, 6000L)) {
+            insertKeys(1, rowCount);
+            commit(transaction -> transaction.deleteRanges(TABLE, scatteredKeys));
+            commit(transaction -> transaction.truncateTable(TABLE));
+        }
+        commit(transaction -> transaction.dropTable(TABLE));
+        List<RestorePoint> points = listPoints();
+        assertThat(points)
+                .extracting(point -> point.table().tombstones().size())
+                .containsExactly(0, 1000, 0, 1000, 0, 1000, 0);
+        long pointBytes = tombstoneCount * Tombstones.BYTES_PER_TOMBSTONE;
+
+        new RestorePointDiscarder(context, 1, 3 * pointBytes).discardPoints(Instant.now());
+        assertThat(listPoints()).isEqualTo(points);
+
+        new RestorePointDiscarder(context, 1, 2 * pointBytes).discardPoints(Instant.now());
+        assertThat(listPoints()).hasSize(6).doesNotContain(points.get(3));
+
+        new RestorePointDiscarder(context, 1, 0).discardPoints(Instant.now());
+        assertThat(listPoints()).containsExactly(points.get(0), points.get(2), points.get(4), points.get(6));
     }
 
     @Test
