@@ -43,6 +43,7 @@ The process test passed, since its tables have one block. So those rows show the
 A cycle beside the full test suite, on about 5 cores, kept its queue at about two minutes, and compared 2,112 models. In its ninth kind, clustering, a worker exited by itself after four
 others had been killed, which failed the run. The nodes' logs (`-Darimadb.logDirectory`) showed an error of the harness: the fault `OLD_DISK` had restored a copy of that worker's directory from before its decommissioning,
 and a decommissioned worker stops, as documented. The harness now deletes the copy with the worker, so the next `OLD_DISK` saves and restores one of its new identity.
+The seed's first cluster then passed, with 4,772 models compared. Its run with zones found [a mean that was 1.1e-6 off](likelihood-estimator.md#finite-differences).
 A pass over the largest table still took 2.5 s there, now without retries: the workers rebuild its 600 chunks on every pass.
 
 ## The rule of admission
