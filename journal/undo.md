@@ -28,5 +28,5 @@ The price is the meaning of `as_of`: rows appended between it and the next remov
 - **Disk pressure at 75%.** Clustering and repair stop at 80%. With the same threshold they would stall just below it, beside rows that nobody needs. A threshold of 50% would leave room for any clustering,
   but a cluster that is half full would have no undo. The 10 s of grace before a file is deleted run while a point retains it, so space returns in the next round.
 - **A limit on the number of points does not bound the heap.** A dropped table shares its tombstones and series ids with nothing. After 76 drops of tables with 80,000 tombstones each, a coordinator with
-  512 MiB ran out of heap. Points now get what the catalog leaves of its limit, and the leader discards the rest. A budget of their own would discard the point of one large DROP, which adds no memory.
+  512 MiB ran out of heap. Points now get half of what the catalog leaves of its limit, and the leader discards the rest. With all of it, the live heap stayed at 200 MiB without any table. The price is that a table whose tombstones and ids exceed that half has no undo.
   Successive versions of a list count in full although they share entries, so the estimate errs on the high side.

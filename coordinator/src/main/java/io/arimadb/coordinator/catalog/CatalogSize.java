@@ -73,8 +73,8 @@ public final class CatalogSize {
     }
 
     /**
-     * Returns the restore points whose tombstones and series ids do not fit in what the rest of the catalog leaves of
-     * {@code maxBytes}. Those that removed the most rows are kept first.
+     * Returns the restore points whose tombstones and series ids do not fit in half of what the rest of the catalog leaves of
+     * {@code maxBytes}. The other half is for the points that arrive before the next call. Those that removed the most rows are kept first.
      */
     public static List<RestorePoint> listExcessPoints(CatalogState state, long maxBytes) {
         List<RestorePoint> points = state.undo
@@ -88,7 +88,7 @@ public final class CatalogSize {
         }
         CatalogSize size = new CatalogSize(maxBytes);
         size.updateEstimate(state);
-        long freeBytes = Math.max(0, maxBytes - size.estimatedBytes);
+        long freeBytes = Math.max(0, maxBytes - size.estimatedBytes) / 2;
         Set<Object> countedParts = Sets.newIdentityHashSet();
         state.getTables().forEach(table -> countedParts.addAll(List.of(table.tombstones(), table.series())));
         List<RestorePoint> excessPoints = new ArrayList<>();

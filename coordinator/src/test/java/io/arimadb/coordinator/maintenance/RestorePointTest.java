@@ -136,10 +136,10 @@ class RestorePointTest extends MaintenanceTestBase {
                 .containsExactly(0, 1000, 0, 1000, 0, 1000, 0);
         long pointBytes = tombstoneCount * Tombstones.BYTES_PER_TOMBSTONE;
 
-        new RestorePointDiscarder(context, 1, 3 * pointBytes).discardPoints(Instant.now());
+        new RestorePointDiscarder(context, 1, 6 * pointBytes).discardPoints(Instant.now());
         assertThat(listPoints()).isEqualTo(points);
 
-        new RestorePointDiscarder(context, 1, 2 * pointBytes).discardPoints(Instant.now());
+        new RestorePointDiscarder(context, 1, 4 * pointBytes).discardPoints(Instant.now());
         assertThat(listPoints()).hasSize(6).doesNotContain(points.get(3));
 
         new RestorePointDiscarder(context, 1, 0).discardPoints(Instant.now());
