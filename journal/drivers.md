@@ -89,6 +89,9 @@ I expected the estimator to dominate. But `Forecaster.computeEndState` took 41 o
 The Kalman filter of seasonal orders with gaps is unchanged. It now runs on the table's driver, or on the worker for a short series. Its two sweeps over a factor of 100 columns and 386 rows
 take 7.7 µs a reading, or 0.1 ns an element. Four columns in each loop gave 6.8 µs, and the Vector API 12. So only fewer readings, or running the twelve filters on twelve workers, would shorten it much.
 
+Orders of over 32 coefficients stay on a driver. With `(57..64,0,61..64)` on 100,000 rows and a resident limit of 700 MiB, the one task got its worker killed six times in a row, since only a
+coordinator counts the crashes that a search causes. Counting on workers too would be the complete rule, and would also cover `arima_fit_each`; it is not built.
+
 ## Priorities
 
 The priority is a prefix of the queue key, which every task already carries, so no message changed. A weight for each key would not do, since a nightly job on a hundred tables has a hundred keys.

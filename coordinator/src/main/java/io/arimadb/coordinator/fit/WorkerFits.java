@@ -9,6 +9,7 @@ import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.coordinator.series.ShortSearchRunner;
 import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.search.SearchSpec;
 import io.arimadb.rpc.proto.FitOutcome;
@@ -23,6 +24,8 @@ import java.util.stream.IntStream;
 final class WorkerFits extends FitExecution {
     /** One task holds several copies of the regressors. */
     private static final long MAX_REGRESSOR_VALUE_COUNT = 1 << 19;
+    /** Larger orders take enough memory to get a process killed, and only a driver stops a search that does so repeatedly. */
+    private static final int MAX_COEFFICIENT_COUNT = 32;
 
     private final Search search;
     private final SearchRequest request;
@@ -38,6 +41,8 @@ final class WorkerFits extends FitExecution {
     static boolean isOneTask(SearchRequest request, TableSnapshot table, ShortSearchRunner runner) {
         // A regressor table needs the memory that an open series reserves.
         return runner.isShort(table)
+                && OrderList.parse(request.orders()).stream()
+                        .allMatch(order -> order.getCoefficientCount() <= MAX_COEFFICIENT_COUNT)
                 && (!(request.regression() instanceof RegressionSpec spec)
                         || (spec.tableName() == null
                                 && table.sumStoredRows() * spec.columnNames().size() <= MAX_REGRESSOR_VALUE_COUNT));

@@ -56,6 +56,19 @@ class OrderSearchTest {
     }
 
     @Test
+    void largeOrderOnAShortSeriesRunsOnChunks() throws Exception {
+        Readings readings = SearchSession.generateReadings(5000);
+        try (var cluster = ProcessCluster.start(1, 1);
+                var session = new SearchSession(cluster.connect(), "readings")) {
+            session.loadShuffled(readings, 1);
+
+            session.runSearch("(33,1,0)").getFirst().assertMatchesSequentialFit(readings.values(), FitOptions.DEFAULT);
+
+            assertThat(countBuiltRows(cluster)).isEqualTo(5000);
+        }
+    }
+
+    @Test
     void writesRebuildOnlyTheChunksThatTheyChange() throws Exception {
         Readings readings = SearchSession.generateReadings(100_000);
         try (var cluster = ProcessCluster.start(1, 3);
