@@ -27,7 +27,8 @@ A coordinator that was down during the raise and returns with the earlier releas
 the highest version that any coordinator has applied, and peers exchange it before any Raft message. That is only a lower bound, so a release that is too new is
 refused later, after its first linearizable read.
 
-A catalog without a version counts as version 1. The first upgrade needs a full stop anyway, so a version 0 with an automatic raise would have gated nothing.
+A catalog without a version gets the latest version of the release that first opens it. That upgrade needs a full stop and cannot be undone, so staying at version 1 would
+protect nothing and would refuse new statements. The format of the first `StartSession` record with a range decides, so a log in which a release of version 1 wrote that record replays to version 1.
 
 ## Adding a version
 

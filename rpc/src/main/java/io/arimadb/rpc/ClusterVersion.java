@@ -12,8 +12,10 @@ import io.arimadb.common.ErrorCode;
  * learns of a raise at another time. See journal/cluster-version.md.
  */
 public record ClusterVersion(int number) {
-    /** Also the version of a cluster that release 0.5.2 or earlier created. */
+    /** Also stands for the formats of release 0.5.2 and earlier, which had no cluster version. */
     public static final ClusterVersion FIRST = new ClusterVersion(1);
+
+    public static final ClusterVersion SECOND = new ClusterVersion(2);
 
     /** The format of release 0.5.2, the last without a cluster version. */
     private static final int LAST_UNVERSIONED_CATALOG_FORMAT = 7;
@@ -21,6 +23,11 @@ public record ClusterVersion(int number) {
     /** Converts a field of a message, which is 0 if it predates the cluster version. */
     public static ClusterVersion fromMessage(int number) {
         return number == 0 ? FIRST : new ClusterVersion(number);
+    }
+
+    /** Returns the version that a catalog record of format {@code catalogFormat} was written for. */
+    public static ClusterVersion fromCatalogFormat(int catalogFormat) {
+        return new ClusterVersion(Math.max(FIRST.number, catalogFormat - LAST_UNVERSIONED_CATALOG_FORMAT));
     }
 
     public boolean isAtLeast(ClusterVersion required) {

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogRecord;
@@ -197,8 +198,13 @@ public abstract class AbstractCatalog implements Catalog {
 
     private synchronized CatalogRecord createRecord(long epoch, CatalogCommand command) {
         pendingSequences.add(++lastSequence);
+        // An unversioned cluster is upgraded by a full stop and cannot go back, so its first session sets the latest
+        // version.
+        CatalogState current = state;
+        ClusterVersion version =
+                current.isUnversioned() ? VersionRange.SUPPORTED.getLatestVersion() : current.getClusterVersion();
         return CatalogRecord.newBuilder()
-                .setFormatVersion(state.getClusterVersion().getCatalogFormat())
+                .setFormatVersion(version.getCatalogFormat())
                 .setCoordinatorId(coordinatorId)
                 .setBootId(bootId)
                 .setSequence(lastSequence)

@@ -79,6 +79,11 @@ public final class CatalogState {
         return versions.clusterVersion();
     }
 
+    /** Returns whether only releases without a cluster version have run this cluster. */
+    boolean isUnversioned() {
+        return !getClusterId().isEmpty() && versions.coordinatorRanges().isEmpty();
+    }
+
     /** Returns the coordinators that have ever joined, and then the workers that are not removed. */
     public List<NodeVersions> getNodeVersions() {
         return Stream.concat(

@@ -93,6 +93,10 @@ final class CommandExecutor {
     private void startSession(CatalogCommand.StartSession command) {
         next.transactions = next.transactions.closeTransactionsOf(record.getCoordinatorId());
         if (command.hasSupportedVersions()) {
+            if (previous.isUnversioned()) {
+                next.versions =
+                        next.versions.withClusterVersion(ClusterVersion.fromCatalogFormat(record.getFormatVersion()));
+            }
             next.versions = next.versions.putCoordinatorRange(
                     record.getCoordinatorId(), VersionRange.fromMessage(command.getSupportedVersions()));
         }

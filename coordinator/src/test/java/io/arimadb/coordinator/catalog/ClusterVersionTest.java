@@ -11,6 +11,8 @@ import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nodes report ranges that reach the version after this release's latest. */
 class ClusterVersionTest {
@@ -84,6 +86,22 @@ class ClusterVersionTest {
                 .containsExactly(new NodeVersions(NodeVersions.NodeType.COORDINATOR, 0, null));
     }
 
+    @ParameterizedTest
+    @CsvSource({"8, 1", "9, 2"})
+    void firstSessionOfAnUnversionedClusterSetsTheVersionOfItsRecord(int formatVersion, int expectedVersion) {
+        CatalogState unversioned = CatalogCodec.decodeState(CatalogCodec.encodeState(catalog.read()).toBuilder()
+                .clearVersions()
+                .build());
+
+        CatalogState upgraded = startSession(unversioned, 1, formatVersion);
+
+        assertThat(upgraded.getClusterVersion().number()).isEqualTo(expectedVersion);
+        assertThat(startSession(upgraded, 2, CURRENT.getCatalogFormat())
+                        .getClusterVersion()
+                        .number())
+                .isEqualTo(expectedVersion);
+    }
+
     @Test
     void onlyAnAdministratorRaisesTheVersionAndNobodyLowersIt() {
         UserIdentity analyst = new CatalogFixture(catalog).createUser("analyst");
@@ -104,6 +122,14 @@ class ClusterVersionTest {
                 ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "arimadb_raise_cluster_version(%d)".formatted(NEXT.number()),
                 () -> catalog.read().getClusterVersion().checkAtLeast(NEXT, "a feature"));
+    }
+
+    private CatalogState startSession(CatalogState state, int coordinatorId, int formatVersion) {
+        CatalogRecord record = catalog.getRecords().getFirst().toBuilder()
+                .setCoordinatorId(coordinatorId)
+                .setFormatVersion(formatVersion)
+                .build();
+        return CatalogStateMachine.applyRecord(state, record, 1, state.getLogIndex() + 1);
     }
 
     private void registerWorker(int port) {

@@ -118,7 +118,7 @@ class UpgradeTest {
         assertUsers(cluster);
         try (Client client = new Client(cluster.connect())) {
             assertThat(copyRows(client, "SELECT count(max_version), max(cluster_version) FROM arimadb_versions"))
-                    .containsExactly("6\t1");
+                    .containsExactly("6\t2");
         }
         assertThat(cluster.getWorkers().getFirst().getDataDirectory().resolve("segment-0"))
                 .isDirectoryNotContaining("glob:**/chunks");
