@@ -40,3 +40,9 @@ learn of a raise at different times. A change of numerical results on workers ne
 
 `ClusterVersionTest` covers the state machine. `RollingUpgradeTest` restarts real processes with injected ranges, back and forth. Both run one build, so
 no two real releases have been mixed yet. A recovery from a log before the raise lowers the catalog's version, although workers may have written later files: raise it again.
+
+## The estimator version
+
+A search copies an `EstimatorVersion` from the cluster version when it is submitted, and keeps it in its stored definition, so a replay after a raise gives the same bits.
+`arima_fit_each` does so when it starts. The estimator reads it from `FitOptions`. Only a driver has those options: a chunk task whose arithmetic changes needs a
+field of its own, which is then part of its cache key too. `arimadb fit --sequential` always uses the latest version.

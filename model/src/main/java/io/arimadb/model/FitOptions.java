@@ -13,9 +13,10 @@ public record FitOptions(
         @Nullable Boolean includeMean,
         InitialValues initialValues,
         Lagging lagging,
-        boolean seedStates) {
+        boolean seedStates,
+        EstimatorVersion version) {
     public static final FitOptions DEFAULT =
-            new FitOptions(Method.CSS, null, InitialValues.SUMMARY, Lagging.CORRECTED, true);
+            new FitOptions(Method.CSS, null, InitialValues.SUMMARY, Lagging.CORRECTED, true, EstimatorVersion.LATEST);
 
     /** How the likelihood treats the first rows. The names are those of R's {@code arima}. */
     public enum Method {
@@ -61,22 +62,26 @@ public record FitOptions(
     }
 
     public FitOptions withMethod(Method value) {
-        return new FitOptions(value, includeMean, initialValues, lagging, seedStates);
+        return new FitOptions(value, includeMean, initialValues, lagging, seedStates, version);
     }
 
     public FitOptions withIncludeMean(@Nullable Boolean value) {
-        return new FitOptions(method, value, initialValues, lagging, seedStates);
+        return new FitOptions(method, value, initialValues, lagging, seedStates, version);
     }
 
     public FitOptions withInitialValues(InitialValues value) {
-        return new FitOptions(method, includeMean, value, lagging, seedStates);
+        return new FitOptions(method, includeMean, value, lagging, seedStates, version);
     }
 
     public FitOptions withLagging(Lagging value) {
-        return new FitOptions(method, includeMean, initialValues, value, seedStates);
+        return new FitOptions(method, includeMean, initialValues, value, seedStates, version);
     }
 
     public FitOptions withSeedStates(boolean value) {
-        return new FitOptions(method, includeMean, initialValues, lagging, value);
+        return new FitOptions(method, includeMean, initialValues, lagging, value, version);
+    }
+
+    public FitOptions withVersion(EstimatorVersion value) {
+        return new FitOptions(method, includeMean, initialValues, lagging, seedStates, value);
     }
 }

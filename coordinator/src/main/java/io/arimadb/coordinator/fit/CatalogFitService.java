@@ -123,8 +123,9 @@ public final class CatalogFitService implements FitService {
                 .orElseGet(() -> {
                     SearchDefinitions.checkRegressorTable(request, state);
                     request.series().selection().checkSingleSequence(state.getTable(request.tableName()));
-                    long searchId = catalog.execute(CatalogCommands.submitSearch(
-                            SearchDefinitions.createDefinition(request, state.getTable(request.tableName()))));
+                    long searchId = catalog.execute(CatalogCommands.submitSearch(SearchDefinitions.createDefinition(
+                            request.withClusterVersion(state.getClusterVersion()),
+                            state.getTable(request.tableName()))));
                     return catalog.getLocalState().getSearch(searchId);
                 });
         if (request.requestId() != null && !SearchDefinitions.matchesRequest(search.definition(), request)) {
@@ -343,11 +344,16 @@ public final class CatalogFitService implements FitService {
         return response.getResult();
     }
 
+    /** For work that the catalog does not store. */
+    SearchRequest pinEstimatorVersion(SearchRequest request) {
+        return request.withClusterVersion(catalog.getLocalState().getClusterVersion());
+    }
+
     private AnalysisRequest.Builder buildSeriesAnalysis(SearchRequest series) {
         TableSnapshot table = tableReader.apply(series.tableName());
         return AnalysisRequest.newBuilder()
                 .setTable(new TableCodec().encodeTable(table))
-                .setSeries(SearchDefinitions.createDefinition(series, table));
+                .setSeries(SearchDefinitions.createDefinition(pinEstimatorVersion(series), table));
     }
 
     private AnalysisRequest.Builder buildResidualAnalysis(UserIdentity user, FitRow fit) {

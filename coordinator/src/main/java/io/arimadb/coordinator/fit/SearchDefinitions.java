@@ -14,6 +14,7 @@ import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.coordinator.option.OptionValues;
 import io.arimadb.coordinator.option.SearchOptions;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions.InitialValues;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
@@ -80,7 +81,8 @@ final class SearchDefinitions {
                 String.join("; ", definition.getOrdersList()),
                 definition.getRequestId().isEmpty()
                         ? options
-                        : options.withArgument(SearchOptions.REQUEST_ID, definition.getRequestId()));
+                        : options.withArgument(SearchOptions.REQUEST_ID, definition.getRequestId()),
+                EstimatorVersion.fromMessage(definition.getEstimatorVersion()));
     }
 
     static SeriesRequest toSeriesRequest(
@@ -143,6 +145,7 @@ final class SearchDefinitions {
                 .addAllOrders(Lists.transform(OrderList.parse(request.orders()), Order::toString))
                 .putAllArguments(request.options().arguments())
                 .removeArguments(SearchOptions.REQUEST_ID.name())
+                .setEstimatorVersion(request.estimatorVersion().toMessage())
                 .putAllDefaults(request.options().defaults());
     }
 

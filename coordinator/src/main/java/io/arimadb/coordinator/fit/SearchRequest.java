@@ -6,11 +6,13 @@ import io.arimadb.coordinator.layout.SeriesSelection;
 import io.arimadb.coordinator.option.OptionValues;
 import io.arimadb.coordinator.option.SearchOption;
 import io.arimadb.coordinator.option.SearchOptions;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.grid.GridOptions;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.search.OrderFitter;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.storage.TimeRange;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,17 @@ import org.jspecify.annotations.Nullable;
  * @param orders an order list, such as {@code (0..3,1,0..2); (2,0,1)}
  */
 public record SearchRequest(
-        UserIdentity owner, String tableName, String valueColumn, String orders, OptionValues options) {
+        UserIdentity owner,
+        String tableName,
+        String valueColumn,
+        String orders,
+        OptionValues options,
+        EstimatorVersion estimatorVersion) {
+    /** Has the latest estimator version, which a cluster replaces with its own at the submission. */
+    public SearchRequest(
+            UserIdentity owner, String tableName, String valueColumn, String orders, OptionValues options) {
+        this(owner, tableName, valueColumn, orders, options, EstimatorVersion.LATEST);
+    }
 
     public SeriesDescriptor series() {
         return new SeriesDescriptor(
@@ -45,6 +57,7 @@ public record SearchRequest(
 
     public FitOptions fitOptions() {
         return CrossCheckSwitches.applyTo(FitOptions.DEFAULT
+                .withVersion(estimatorVersion)
                 .withMethod(options.getValue(SearchOptions.METHOD))
                 .withIncludeMean(options.findValue(SearchOptions.INCLUDE_MEAN).orElse(null))
                 .withInitialValues(options.getValue(SearchOptions.INITIAL_VALUES)));
@@ -60,11 +73,24 @@ public record SearchRequest(
     }
 
     public SearchRequest withoutDefault(SearchOption<?> option) {
-        return new SearchRequest(owner, tableName, valueColumn, orders, options.withoutDefault(option));
+        return new SearchRequest(
+                owner, tableName, valueColumn, orders, options.withoutDefault(option), estimatorVersion);
     }
 
     public <T> SearchRequest withArgument(SearchOption<T> option, T value) {
-        return new SearchRequest(owner, tableName, valueColumn, orders, options.withArgument(option, value));
+        return new SearchRequest(
+                owner, tableName, valueColumn, orders, options.withArgument(option, value), estimatorVersion);
+    }
+
+    /** Pins the latest estimator version that all nodes of a cluster of {@code version} have. */
+    SearchRequest withClusterVersion(ClusterVersion version) {
+        return new SearchRequest(
+                owner,
+                tableName,
+                valueColumn,
+                orders,
+                options,
+                version.isAtLeast(ClusterVersion.SECOND) ? EstimatorVersion.SECOND : EstimatorVersion.FIRST);
     }
 
     SearchRequest withSelection(SeriesSelection selection) {
@@ -72,7 +98,7 @@ public record SearchRequest(
                 options.withoutArgument(SearchOptions.SERIES_IDS).withoutArgument(SearchOptions.SERIES_MODE);
         values = selection.ids() == null ? values : values.withArgument(SearchOptions.SERIES_IDS, selection.ids());
         values = selection.mode() == null ? values : values.withArgument(SearchOptions.SERIES_MODE, selection.mode());
-        return new SearchRequest(owner, tableName, valueColumn, orders, values);
+        return new SearchRequest(owner, tableName, valueColumn, orders, values, estimatorVersion);
     }
 
     private GridOptions getGridOptions() {

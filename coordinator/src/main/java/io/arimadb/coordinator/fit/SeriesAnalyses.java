@@ -221,7 +221,7 @@ public final class SeriesAnalyses {
         Iterator<Target> targets = Arrays.stream(series.selection().listOrdinalsById(table))
                 .<Target>mapToObj(ordinal -> new Series(
                         SeriesSelection.getId(table, ordinal),
-                        request,
+                        fits.pinEstimatorVersion(request),
                         SeriesItem.newBuilder().setOrdinal(ordinal).build()))
                 .iterator();
         return analyzeSeries(
@@ -366,7 +366,12 @@ public final class SeriesAnalyses {
         long rangeEnd = timeTo == Long.MAX_VALUE && !isMerged ? fit.getLastKey() : timeTo;
         // A fit's gap policy is for its estimation.
         SearchRequest request = new SearchRequest(
-                        source.user, fitted.tableName(), fitted.valueColumn(), fitted.orders(), fitted.options())
+                        source.user,
+                        fitted.tableName(),
+                        fitted.valueColumn(),
+                        fitted.orders(),
+                        fitted.options(),
+                        fitted.estimatorVersion())
                 .withArgument(SearchOptions.TIME_TO, readsNewestRows ? Long.MAX_VALUE : rangeEnd)
                 .withArgument(
                         SearchOptions.ON_GAP, series.onGap() == OnGap.CONSECUTIVE ? OnGap.CONSECUTIVE : OnGap.DEFAULT);

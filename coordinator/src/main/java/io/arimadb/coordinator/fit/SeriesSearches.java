@@ -71,7 +71,7 @@ public final class SeriesSearches {
             TableSnapshot table,
             BatchRegressors regressors,
             Function<List<SeriesFits>, T> mapper) {
-        Run run = new Run(request, table, regressors);
+        Run run = new Run(fits.pinEstimatorVersion(request), table, regressors);
         List<Integer> ordinals = Ints.asList(request.series().selection().listOrdinals(table));
         return batches.mapSeries(
                 run.operation,

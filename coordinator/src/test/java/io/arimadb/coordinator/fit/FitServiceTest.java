@@ -19,6 +19,7 @@ import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.option.OptionContext;
 import io.arimadb.coordinator.option.OptionValues;
 import io.arimadb.coordinator.option.SearchOptions;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -32,6 +33,7 @@ import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
@@ -109,6 +111,21 @@ class FitServiceTest {
         assertThat(fits.readListing(new FitFilter(3L, 1L), true).getIterations())
                 .hasSize(rows.get(2).result().model().passCount())
                 .allMatch(pass -> pass.rowCount() == 1000);
+    }
+
+    @Test
+    void searchPinsTheEstimatorVersionOfItsCluster() {
+        SearchDefinition stored = getDefinition("(1,0,0)");
+        SearchRequest request = SearchDefinitions.toRequest(stored);
+
+        assertThat(request.fitOptions().version()).isEqualTo(EstimatorVersion.LATEST);
+        assertThat(request.withClusterVersion(ClusterVersion.FIRST).fitOptions().version())
+                .isEqualTo(EstimatorVersion.FIRST);
+        assertThat(SearchDefinitions.toRequest(
+                                stored.toBuilder().clearEstimatorVersion().build())
+                        .fitOptions()
+                        .version())
+                .isEqualTo(EstimatorVersion.FIRST);
     }
 
     @Test

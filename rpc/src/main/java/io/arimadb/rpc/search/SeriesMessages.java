@@ -1,6 +1,7 @@
 package io.arimadb.rpc.search;
 
 import com.google.common.collect.Lists;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.gaps.GapFill;
@@ -50,7 +51,8 @@ public final class SeriesMessages {
                 .setMethod(options.method().name())
                 .setInitialValues(options.initialValues().name())
                 .setLagging(options.lagging().name())
-                .setSeedStates(options.seedStates());
+                .setSeedStates(options.seedStates())
+                .setEstimatorVersion(options.version().toMessage());
         Optional.ofNullable(spec.regression())
                 .map(RegressionMessages::toMessage)
                 .ifPresent(message::setRegression);
@@ -70,7 +72,8 @@ public final class SeriesMessages {
                         message.hasIncludeMean() ? message.getIncludeMean() : null,
                         FitOptions.InitialValues.valueOf(message.getInitialValues()),
                         FitOptions.Lagging.valueOf(message.getLagging()),
-                        message.getSeedStates()),
+                        message.getSeedStates(),
+                        EstimatorVersion.fromMessage(message.getEstimatorVersion())),
                 message.hasRegression() ? RegressionMessages.toSpec(message.getRegression()) : null);
     }
 

@@ -1,0 +1,31 @@
+package io.arimadb.model;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * Selects the arithmetic of a fit. A search pins it at its submission, so that nodes of different releases compute the same bits during a
+ * rolling upgrade. Code that changes the bits of any result runs only if {@link #isAtLeast} holds (journal/cluster-version.md).
+ */
+public enum EstimatorVersion {
+    /** That of cluster version 1. */
+    FIRST,
+    /** That of cluster version 2. */
+    SECOND;
+
+    public static final EstimatorVersion LATEST = SECOND;
+
+    /** Converts a field of a message. A message that predates the field has 0, which is {@link #FIRST}. */
+    public static EstimatorVersion fromMessage(int number) {
+        checkArgument(
+                number >= 0 && number <= LATEST.ordinal(), "estimator_version %s is from a later release", number);
+        return values()[number];
+    }
+
+    public int toMessage() {
+        return ordinal();
+    }
+
+    public boolean isAtLeast(EstimatorVersion required) {
+        return compareTo(required) >= 0;
+    }
+}
