@@ -22,18 +22,41 @@ final class ErrorSample {
     /** For each of {@link #errors}, the index of its reading in the window. */
     private final int[] readingIndexes;
 
-    private final int[] steps;
+    private final int firstStep;
+
+    /** For each step of the bin, the index in {@link #errors} after its last one. */
+    private final int[] endIndexes;
+
     private int errorCount;
     private double minDeviation;
+    private double meanSquare;
 
-    ErrorSample(int capacity) {
+    /** The errors of every step from {@code firstStep} to {@code lastStep} must be added, in that order. */
+    ErrorSample(int firstStep, int lastStep, int capacity) {
+ this.firstStep = firstStep;
         errors = new double[capacity];
         readingIndexes = new int[capacity];
-        steps = new int[capacity];
+        endIndexes = new int[lastStep - firstStep + 1];
     }
 
-    void addError(int readingIndex, int step, double error) {
-        steps[errorCount] = step;
+    /** Adds the error at {@code step}, plus {@code bias} and times {@code scale}, of each of the ascending {@code origins} that has one. */
+    void addOrigins(WindowErrors source, int[] origins, int step, double bias, double scale) {
+        for (int i = 0; i < origins.length && origins[i] + step <= source.getReadingCount(); i++) {
+            int index = origins[i] + step - 1;
+            addError(index, (source.computeError(index, step) + bias) * scale);
+        }
+        endIndexes[step - firstStep] = errorCount;
+    }
+
+    /** Like {@link #addOrigins}, for every {@code stride}-th reading from {@code startIndex} on. */
+    void addReadings(WindowErrors source, int startIndex, int stride, int step, double bias, double scale) {
+        for (int index = startIndex; index < source.getReadingCount(); index += stride) {
+            addError(index, (source.computeError(index, step) + bias) * scale);
+        }
+        endIndexes[step - firstStep] = errorCount;
+    }
+
+    private void addError(int readingIndex, double error) {
         readingIndexes[errorCount] = readingIndex;
         errors[errorCount++] = Math.abs(error);
     }
@@ -70,9 +93,15 @@ final class ErrorSample {
                         StrictMath.exp(shrinkage * slope * (squares.length - batchLength / 2.0 - readingIndexes[i]));
             }
         }
+        meanSquare = computeMeanSquare();
     }
 
-    double computeMeanSquare() {
+    /** Valid after {@link #removeTrend}. */
+    double getMeanSquare() {
+        return meanSquare;
+    }
+
+    private double computeMeanSquare() {
         double sum = 0;
         for (int i = 0; i < errorCount; i++) {
             sum += errors[i] * errors[i];
@@ -88,14 +117,14 @@ final class ErrorSample {
      */
     DoubleStream computeQuantiles(RecentVariance variance) {
         double[] standardized = new double[errorCount];
-        double deviation = 0;
-        for (int i = 0; i < errorCount; i++) {
-            if (i == 0 || steps[i] != steps[i - 1]) {
-                deviation = Math.sqrt(variance.getRatio(steps[i]));
+        for (int i = 0, startIndex = 0; i < endIndexes.length; startIndex = endIndexes[i++]) {
+            double deviation = Math.sqrt(variance.getRatio(firstStep + i));
+            int endIndex = endIndexes[i];
+            for (int index = startIndex; index < endIndex; index++) {
+                standardized[index] = errors[index] / deviation;
             }
-            standardized[i] = errors[i] / deviation;
         }
-        double minRelativeDeviation = minDeviation / Math.sqrt(computeMeanSquare());
+        double minRelativeDeviation = minDeviation / Math.sqrt(meanSquare);
         double maxLevel = errorCount / (errorCount + 1.0);
         double maxNormalQuantile = Forecaster.computeQuantile(maxLevel);
         int[] indexes = RecentVariance.QUANTILE_LEVELS.stream()

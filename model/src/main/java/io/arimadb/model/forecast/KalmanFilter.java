@@ -340,7 +340,7 @@ final class KalmanFilter {
 
     private void advanceState(double value, double residual) {
         state[head] = 0;
-        head = (head + 1) % state.length;
+        head = head + 1 == state.length ? 0 : head + 1;
         addTerms(state, value, residual);
     }
 

@@ -1,5 +1,7 @@
 package io.arimadb.model.forecast;
 
+import jdk.incubator.vector.VectorSpecies;
+import jdk.incubator.vector.DoubleVector;
 import java.util.Arrays;
 import org.hipparchus.util.MathArrays;
 
@@ -13,6 +15,8 @@ final class PeriodDetector {
 
     /** A multiple is tested on the sums of this many blocks of each short season, since forecast errors add up slow changes. */
     private static final int BLOCK_COUNT = 4;
+
+    private static final VectorSpecies<Double> SPECIES = DoubleVector.SPECIES_PREFERRED;
 
     private PeriodDetector() {}
 
@@ -32,10 +36,11 @@ final class PeriodDetector {
                 sumOfSquares += (residuals[i] - mean) * (residuals[i] - mean);
             }
         }
+        double[] paddedDeviations = padValues(deviationsByAge);
         int bestPeriod = 1;
         double bestScore = CRITICAL_VALUE;
         for (int period = 2; period <= maxPeriod; period++) {
-            double chiSquared = period * sumSquaredPhaseTotals(deviationsByAge, period) / sumOfSquares;
+            double chiSquared = period * sumSquaredPhaseTotals(paddedDeviations, period) / sumOfSquares;
             double score = (chiSquared - (period - 1)) / Math.sqrt(2.0 * (period - 1));
             if (score > bestScore) {
                 bestScore = score;
@@ -66,7 +71,7 @@ final class PeriodDetector {
             int length = multiple * blockCount;
             // Whole seasons give each phase the same number of blocks.
             double[] sample = Arrays.copyOf(innovations, innovations.length / length * length);
-            double explained = sumSquaredPhaseTotals(sample, length) * length / sample.length;
+            double explained = sumSquaredPhaseTotals(padValues(sample), length) * length / sample.length;
             double remaining = Math.max(0, MathArrays.linearCombination(sample, sample) - explained);
             double explainedDegrees = length - blockCount;
             double remainingDegrees = sample.length - length;
@@ -89,17 +94,25 @@ final class PeriodDetector {
         return first;
     }
 
+    /** Returns {@code values} followed by a vector of zeros. */
+    private static double[] padValues(double[] values) {
+        return Arrays.copyOf(values, values.length + SPECIES.length());
+    }
+
+    /** @param values the result of {@link #padValues} */
     private static double sumSquaredPhaseTotals(double[] values, int period) {
-        double[] totals = new double[period];
-        for (int start = 0; start < values.length; start += period) {
-            int length = Math.min(period, values.length - start);
-            for (int phase = 0; phase < length; phase++) {
-                totals[phase] += values[start + phase];
+        int valueCount = values.length - SPECIES.length();
+        double[] totals = new double[period + SPECIES.length()];
+        for (int phase = 0; phase < period; phase += SPECIES.length()) {
+            DoubleVector total = DoubleVector.zero(SPECIES);
+            for (int index = phase; index < valueCount; index += period) {
+                total = total.add(DoubleVector.fromArray(SPECIES, values, index));
             }
+            total.intoArray(totals, phase);
         }
         double sum = 0;
-        for (double total : totals) {
-            sum += total * total;
+        for (int phase = 0; phase < period; phase++) {
+            sum += totals[phase] * totals[phase];
         }
         return sum;
     }

@@ -1,5 +1,7 @@
 package io.arimadb.model.forecast;
 
+import com.google.common.collect.ImmutableSet;
+import java.util.Set;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.FittedModel;
 import java.util.ArrayList;
@@ -72,7 +74,9 @@ final class ResidualWindow {
         period = model.order().isSeasonal() ? model.order().factors().get(1).period() : 1;
         seasonalTransient = SeasonalTransient.of(model);
         impulseResponse = ModelEquation.of(model).computeImpulseResponse(residuals.length / MIN_DISJOINT_ORIGIN_COUNT);
-        Arrays.stream(values, 0, startRow).forEach(this::countEqualValue);
+        for (int row = 0; row < startRow; row++) {
+            countEqualValue(values[row]);
+        }
     }
 
     /** Returns the length of the longest window. */
@@ -127,53 +131,46 @@ final class ResidualWindow {
                 () -> SeasonalBias.estimateBias(window, ages, shortPeriod, window.length / MIN_DISJOINT_ORIGIN_COUNT));
         List<ErrorSample> samples = new ArrayList<>();
         boolean isSignificant = false;
-        // Element i is the error of the forecast of reading i at the current step.
-        double[] errors = new double[window.length];
-        double[] unbiasedErrors = bias.isZero() ? errors : new double[window.length];
-        double[] lagged = new double[window.length];
+        WindowErrors errors = new WindowErrors(window, impulseResponse);
+        WindowErrors unbiasedErrors = bias.isZero() ? errors : new WindowErrors(bias.unbiasedResiduals(), impulseResponse);
+        Set<WindowErrors> distinctErrors = ImmutableSet.of(errors, unbiasedErrors);
+        double[] forecastBiases = bias.computeForecastBiases(impulseResponse, window.length / MIN_DISJOINT_ORIGIN_COUNT);
         double modelVariance = 0;
         for (int bin = 0; RecentVariance.getLastStep(bin) <= window.length / MIN_DISJOINT_ORIGIN_COUNT; bin++) {
             int firstStep = RecentVariance.getLastStep(bin - 1) + 1;
             int lastStep = RecentVariance.getLastStep(bin);
             int binWidth = lastStep - firstStep + 1;
             boolean usesMatchingOrigins = firstStep > MAX_ALL_PHASES_STEP && matchingOrigins.length > 0;
-            double[] sums = new double[window.length];
-            double[] unbiasedSums = bias.isZero() ? sums : new double[window.length];
+            distinctErrors.forEach(WindowErrors::clearSquares);
             ErrorSample sample =
-                    new ErrorSample(usesMatchingOrigins ? binWidth * matchingOrigins.length : window.length);
+                    new ErrorSample(firstStep, lastStep, usesMatchingOrigins ? binWidth * matchingOrigins.length : window.length);
+            double[] weights = new double[Math.min(binWidth, WindowErrors.FUSED_STEP_COUNT)];
             for (int step = firstStep; step <= lastStep; step++) {
-                double response = impulseResponse[step - 1];
-                modelVariance += response * response;
-                double weight = 1 / (modelVariance * binWidth);
-                addStep(errors, sums, shiftValues(window, lagged, step), step, response, weight);
-                if (!bias.isZero()) {
-                    addStep(
-                            unbiasedErrors,
-                            unbiasedSums,
-                            shiftValues(bias.unbiasedResiduals(), lagged, step),
-                            step,
-                            response,
-                            weight);
-                }
+                modelVariance += impulseResponse[step - 1] * impulseResponse[step - 1];
                 double scale = 1 / Math.sqrt(modelVariance);
-                double forecastBias = bias.computeForecastBias(impulseResponse, step);
+                double forecastBias = forecastBiases[step - 1];
                 if (usesMatchingOrigins) {
-                    for (int i = 0; i < matchingOrigins.length && matchingOrigins[i] + step <= errors.length; i++) {
-                        int index = matchingOrigins[i] + step - 1;
-                        sample.addError(index, step, (unbiasedErrors[index] + forecastBias) * scale);
-                    }
+                    sample.addOrigins(unbiasedErrors, matchingOrigins, step, forecastBias, scale);
                 } else {
                     // Each origin contributes one step of the bin, since its errors at adjacent steps are nearly equal.
-                    for (int index = 2 * step - firstStep - 1; index < errors.length; index += binWidth) {
-                        double error = transientBias.isPresent() ? unbiasedErrors[index] + forecastBias : errors[index];
-                        sample.addError(index, step, error * scale);
-                    }
+                    sample.addReadings(
+                            transientBias.isPresent() ? unbiasedErrors : errors,
+                            2 * step - firstStep - 1,
+                            binWidth,
+                            step,
+                            transientBias.isPresent() ? forecastBias : 0,
+                            scale);
+                }
+                weights[(step - firstStep) % weights.length] = 1 / (modelVariance * binWidth);
+                if ((step - firstStep + 1) % weights.length == 0) {
+                    distinctErrors.forEach(extended -> extended.extendErrors(weights));
                 }
             }
+            double[] sums = errors.getSquares();
             if (!endsWithErrors(sums)) {
                 return RecentVariance.POOLED;
             }
-            sample.removeTrend(transientBias.isPresent() ? unbiasedSums : sums, lastStep - 1);
+            sample.removeTrend(transientBias.isPresent() ? unbiasedErrors.getSquares() : sums, lastStep - 1);
             samples.add(sample);
             isSignificant |= lastStep <= MAX_TESTED_STEP
                     && differsSignificantly(Arrays.copyOfRange(sums, lastStep - 1, sums.length), lastStep, 1);
@@ -186,7 +183,7 @@ final class ResidualWindow {
             return RecentVariance.POOLED;
         }
         ImmutableDoubleArray ratios =
-                ImmutableDoubleArray.copyOf(samples.stream().mapToDouble(ErrorSample::computeMeanSquare));
+                ImmutableDoubleArray.copyOf(samples.stream().mapToDouble(ErrorSample::getMeanSquare));
         RecentVariance normalVariance = new RecentVariance(ratios, ImmutableDoubleArray.of(), window.length);
         return new RecentVariance(
                 ratios,
@@ -198,7 +195,9 @@ final class ResidualWindow {
     /** Returns, for each of the last {@code count} residuals, the number of grid times from it to the next reading. */
     private long[] computeAges(int count) {
         long[] ages = new long[count];
-        Arrays.setAll(ages, i -> nextGridIndex - gridIndexes[(int) ((residualCount - count + i) % gridIndexes.length)]);
+        for (int i = 0; i < count; i++) {
+            ages[i] = nextGridIndex - gridIndexes[(int) ((residualCount - count + i) % gridIndexes.length)];
+        }
         return ages;
     }
 
@@ -218,22 +217,6 @@ final class ResidualWindow {
                 .filter(origin -> origin < ages.length - ages.length / MIN_DISJOINT_ORIGIN_COUNT)
                 .count();
         return matchedPeriod == 1 || completeCount < MIN_SEASON_COUNT / 2 ? new int[0] : origins;
-    }
-
-    /** Returns {@code lagged} with the residuals that {@code step} adds to each error. Equal indexes let {@link #addStep} be vectorized. */
-    private static double[] shiftValues(double[] window, double[] lagged, int step) {
-        System.arraycopy(window, 0, lagged, step - 1, window.length - step + 1);
-        return lagged;
-    }
-
-    /** Extends each error to {@code step}, and adds its square to {@code sums}. */
-    private static void addStep(
-            double[] errors, double[] sums, double[] lagged, int step, double response, double weight) {
-        for (int i = step - 1; i < errors.length; i++) {
-            double error = errors[i] + response * lagged[i];
-            errors[i] = error;
-            sums[i] += weight * error * error;
-        }
     }
 
     /** Returns the residuals of the chosen window, oldest first; none if there are too few for the shortest. */

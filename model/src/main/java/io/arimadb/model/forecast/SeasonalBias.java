@@ -33,19 +33,20 @@ record SeasonalBias(double[] unbiasedResiduals, double[] meansByAge) {
         return meansByAge.length == 1;
     }
 
-    /** Returns the expected error at {@code step}, which counts from 1, of a forecast that starts at the next reading. */
-    double computeForecastBias(double[] impulseResponse, int step) {
-        double bias = 0;
-        for (int i = 0, age = 0; i < step && !isZero(); i++) {
-            bias += impulseResponse[step - 1 - i] * meansByAge[age];
-            age = (age == 0 ? meansByAge.length : age) - 1;
+    /** Returns, by step minus one, the expected error of a forecast that starts at the next reading. */
+    double[] computeForecastBiases(double[] impulseResponse, int stepCount) {
+        double[] biases = new double[stepCount];
+        for (int i = 0; i < stepCount && !isZero(); i++) {
+            WindowErrors.addShifted(biases, impulseResponse, i, meansByAge[Math.floorMod(-i, meansByAge.length)]);
         }
-        return bias;
+        return biases;
     }
 
     private static double[] subtractMeans(double[] values, long[] ages, double[] means) {
         double[] differences = new double[values.length];
-        Arrays.setAll(differences, i -> values[i] - means[(int) (ages[i] % means.length)]);
+        for (int i = 0; i < values.length; i++) {
+            differences[i] = values[i] - means[(int) (ages[i] % means.length)];
+        }
         return differences;
     }
 
