@@ -57,6 +57,9 @@ public final class AnalystsBenchmark implements Callable<Integer> {
             description = "The earliest start of each run, so that a fault can be scheduled from outside.")
     private long[] startEpochSeconds = {};
 
+    @Option(names = "--timeline", description = "Print the wait of every search.")
+    private boolean printsTimeline;
+
     private final List<SettledSeries> settledSeries = new CopyOnWriteArrayList<>();
     private int failureCount;
 
@@ -73,7 +76,7 @@ public final class AnalystsBenchmark implements Callable<Integer> {
                 SETUP_CONCURRENCY,
                 index -> Analyst.createUser(cluster.getEndpoint(), index));
         AnswerChecker checker = new AnswerChecker();
-        SearchReport report = new SearchReport(traffic);
+        SearchReport report = new SearchReport(traffic, printsTimeline || isSettlement());
         for (int runIndex = 0; runIndex < runCount; runIndex++) {
             List<CompletedSearch> searches = executeRun(runIndex, analysts, reloadColdSeries(series));
             report.printRun(searches);

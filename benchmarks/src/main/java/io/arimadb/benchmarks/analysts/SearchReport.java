@@ -14,9 +14,11 @@ final class SearchReport {
 
     private final Measurements totalWaits = new Measurements();
     private final Traffic traffic;
+    private final boolean printsTimeline;
 
-    SearchReport(Traffic traffic) {
+    SearchReport(Traffic traffic, boolean printsTimeline) {
         this.traffic = traffic;
+        this.printsTimeline = printsTimeline;
     }
 
     void printRun(List<CompletedSearch> searches) {
@@ -26,7 +28,7 @@ final class SearchReport {
         waits.printSummary();
         printThroughput(searches);
         printRedistribution(selectLargestSeries(searches));
-        if (traffic.scenario == Scenario.SETTLEMENT) {
+        if (printsTimeline) {
             printTimeline(searches);
         }
         searches.stream()
@@ -82,11 +84,12 @@ final class SearchReport {
         searches.stream()
                 .sorted(Comparator.comparingDouble(CompletedSearch::scheduledSeconds))
                 .forEach(search -> System.out.printf(
-                        "at %6.1f s on %s: %8.3f s, %,15d bytes moved%n",
+                        "at %6.1f s on %s: %8.3f s, %,15d bytes moved, passes %s%n",
                         search.scheduledSeconds(),
                         search.series().getDefinition().getTableName(),
                         search.getWaitSeconds(),
-                        search.result().bytesRedistributed()));
+                        search.result().bytesRedistributed(),
+                        search.result().passCounts()));
     }
 
     private static void printRedistribution(List<CompletedSearch> searches) {

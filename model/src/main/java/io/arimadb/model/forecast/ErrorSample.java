@@ -33,7 +33,7 @@ final class ErrorSample {
 
     /** The errors of every step from {@code firstStep} to {@code lastStep} must be added, in that order. */
     ErrorSample(int firstStep, int lastStep, int capacity) {
- this.firstStep = firstStep;
+        this.firstStep = firstStep;
         errors = new double[capacity];
         readingIndexes = new int[capacity];
         endIndexes = new int[lastStep - firstStep + 1];

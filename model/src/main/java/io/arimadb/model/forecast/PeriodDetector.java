@@ -1,8 +1,8 @@
 package io.arimadb.model.forecast;
 
-import jdk.incubator.vector.VectorSpecies;
-import jdk.incubator.vector.DoubleVector;
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorSpecies;
 import org.hipparchus.util.MathArrays;
 
 /** Finds a season that a model has left in its residuals, by an analysis of variance of their phases. */

@@ -1,13 +1,13 @@
 package io.arimadb.model.forecast;
 
 import com.google.common.collect.ImmutableSet;
-import java.util.Set;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.FittedModel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -132,9 +132,11 @@ final class ResidualWindow {
         List<ErrorSample> samples = new ArrayList<>();
         boolean isSignificant = false;
         WindowErrors errors = new WindowErrors(window, impulseResponse);
-        WindowErrors unbiasedErrors = bias.isZero() ? errors : new WindowErrors(bias.unbiasedResiduals(), impulseResponse);
+        WindowErrors unbiasedErrors =
+                bias.isZero() ? errors : new WindowErrors(bias.unbiasedResiduals(), impulseResponse);
         Set<WindowErrors> distinctErrors = ImmutableSet.of(errors, unbiasedErrors);
-        double[] forecastBiases = bias.computeForecastBiases(impulseResponse, window.length / MIN_DISJOINT_ORIGIN_COUNT);
+        double[] forecastBiases =
+                bias.computeForecastBiases(impulseResponse, window.length / MIN_DISJOINT_ORIGIN_COUNT);
         double modelVariance = 0;
         for (int bin = 0; RecentVariance.getLastStep(bin) <= window.length / MIN_DISJOINT_ORIGIN_COUNT; bin++) {
             int firstStep = RecentVariance.getLastStep(bin - 1) + 1;
@@ -142,8 +144,8 @@ final class ResidualWindow {
             int binWidth = lastStep - firstStep + 1;
             boolean usesMatchingOrigins = firstStep > MAX_ALL_PHASES_STEP && matchingOrigins.length > 0;
             distinctErrors.forEach(WindowErrors::clearSquares);
-            ErrorSample sample =
-                    new ErrorSample(firstStep, lastStep, usesMatchingOrigins ? binWidth * matchingOrigins.length : window.length);
+            ErrorSample sample = new ErrorSample(
+                    firstStep, lastStep, usesMatchingOrigins ? binWidth * matchingOrigins.length : window.length);
             double[] weights = new double[Math.min(binWidth, WindowErrors.FUSED_STEP_COUNT)];
             for (int step = firstStep; step <= lastStep; step++) {
                 modelVariance += impulseResponse[step - 1] * impulseResponse[step - 1];
