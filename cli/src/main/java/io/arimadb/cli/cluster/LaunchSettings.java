@@ -33,8 +33,8 @@ public interface LaunchSettings {
         return true;
     }
 
-    /** Returns the class path of the processes, which may be that of another installation. */
-    default String getClassPath() {
+    /** Returns the class path of the next launch of {@code node}, which may be that of another installation. */
+    default String getClassPath(NodeSpec node) {
         return System.getProperty("java.class.path");
     }
 

@@ -90,7 +90,7 @@ public final class LocalNode {
                     .redirectOutput(
                             ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
             // As an argument, the class path would exceed the 4 KiB of a command line that findProcess can read.
-            builder.environment().put("CLASSPATH", commands.settings().getClassPath());
+            builder.environment().put("CLASSPATH", commands.settings().getClassPath(spec));
             Process process = builder.start();
             child = process;
             writePidFile(process);

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -141,11 +142,11 @@ public final class FaultRun {
     }
 
     private class InstallationSettings extends TestLaunchSettings {
-        private final String classPath = faults.findClassPath().orElseGet(super::getClassPath);
+        private final Optional<String> classPath = faults.findClassPath();
 
         @Override
-        public String getClassPath() {
-            return classPath;
+        public String getClassPath(NodeSpec node) {
+            return classPath.orElseGet(() -> super.getClassPath(node));
         }
 
         @Override

@@ -120,8 +120,8 @@ record WorkerIdentityFaults(FaultTarget target, ScriptedClient client, RandomGen
     private LaunchSettings createCopySettings() {
         return new TestLaunchSettings() {
             @Override
-            public String getClassPath() {
-                return target.plainSettings().getClassPath();
+            public String getClassPath(NodeSpec node) {
+                return target.plainSettings().getClassPath(node);
             }
 
             @Override

@@ -12,16 +12,22 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Statements on one chosen coordinator, each in a connection of its own. */
+/** Statements on one chosen coordinator. */
 public final class Queries {
     private Queries() {}
 
     /** Returns the cells of the first result as text, row by row. */
     @CanIgnoreReturnValue
     public static List<String> runSql(ProcessCluster cluster, int coordinatorId, String sql) throws SQLException {
+        try (Connection connection = cluster.connect(coordinatorId)) {
+            return runSql(connection, sql);
+        }
+    }
+
+    @CanIgnoreReturnValue
+    public static List<String> runSql(Connection connection, String sql) throws SQLException {
         List<String> cells = new ArrayList<>();
-        try (Connection connection = cluster.connect(coordinatorId);
-                Statement statement = connection.createStatement()) {
+        try (Statement statement = connection.createStatement()) {
             ResultSet rows = statement.execute(sql) ? statement.getResultSet() : null;
             while (rows != null && rows.next()) {
                 for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
