@@ -1,7 +1,5 @@
 package io.arimadb.common;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -38,6 +36,12 @@ public final class BudgetedCache implements AutoCloseable {
         findEntry(key, byteCount + ENTRY_BYTES).value.setValue(value);
     }
 
+    /** As {@link #putValue}, in place of any value that {@code key} has. */
+    public synchronized void replaceValue(Object key, long byteCount, Object value) {
+        removeValue(key);
+        putValue(key, byteCount, value);
+    }
+
     /** Returns the value of {@code key} if it has been computed and is still kept. */
     public synchronized Optional<Object> findValue(Object key) {
         return Optional.ofNullable(entries.get(key)).flatMap(entry -> entry.value.findValue());
@@ -45,15 +49,19 @@ public final class BudgetedCache implements AutoCloseable {
 
     /** Evicts the values whose keys match {@code filter}. A computation that is running still serves its callers. */
     public synchronized void removeValues(Predicate<Object> filter) {
-        for (Object key : entries.keySet().stream().filter(filter).toList()) {
-            reservation.tryResize(reservation.getByteCount() - requireNonNull(entries.remove(key)).byteCount);
-        }
+        entries.keySet().stream().filter(filter).toList().forEach(this::removeValue);
     }
 
     @Override
     public synchronized void close() {
         entries.clear();
         reservation.close();
+    }
+
+    private synchronized void removeValue(Object key) {
+        if (entries.remove(key) instanceof Entry entry) {
+            reservation.tryResize(reservation.getByteCount() - entry.byteCount);
+        }
     }
 
     private synchronized Entry findEntry(Object key, long byteCount) {

@@ -91,6 +91,16 @@ public record KeyCodec(long timeStep, int offsetBitCount, int ordinalBitCount) {
                 .toList());
     }
 
+    /** Returns ascending ranges of whole partitions that cover {@code ranges}. */
+    public List<KeyRange> coverPartitions(List<KeyRange> ranges) {
+        return new KeyRangeSet(ranges.stream()
+                        .map(keys -> getPartitionKeys(getPartition(keys.firstKey()), 0, 0)
+                                .span(getPartitionKeys(getPartition(keys.lastKey()), 0, getMaxSeriesCount() - 1)))
+                        .distinct()
+                        .toList())
+                .ranges();
+    }
+
     /** Returns the keys of the partitions that one of {@code ranges} encloses. */
     public KeyRangeSet findWholePartitions(List<TimeRange> ranges) {
         List<KeyRange> keys = new ArrayList<>();

@@ -73,6 +73,20 @@ public final class KeyValueBuffer {
         size = newSize;
     }
 
+    /** Removes the pairs whose value is NULL, and keeps the order of the others. */
+    public void removeNulls() {
+        int count = 0;
+        while (count < size && !Double.isNaN(values[count])) {
+            count++;
+        }
+        for (int index = count; index < size; index++) {
+            keys[count] = keys[index];
+            values[count] = values[index];
+            count += isNull(values[index]) ? 0 : 1;
+        }
+        size = count;
+    }
+
     /** Removes all pairs and keeps the capacity. */
     public void clear() {
         size = 0;

@@ -13,6 +13,7 @@ import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesResult;
+import io.arimadb.rpc.scheduler.Attempt;
 import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
@@ -112,6 +113,11 @@ public final class SeriesBatches {
 
     /** Waits for a result for each of {@code items}. Interruption cancels the task. */
     public List<SeriesResult> runBatch(Operation operation, List<SeriesItem> items) {
+        return runBatch(operation, items, Attempt.NO_WORKER);
+    }
+
+    /** As {@link #runBatch(Operation, List)}, on the worker {@code ownerId} unless it is slow or down. */
+    public List<SeriesResult> runBatch(Operation operation, List<SeriesItem> items, int ownerId) {
         if (items.isEmpty()) {
             return List.of();
         }
@@ -129,6 +135,7 @@ public final class SeriesBatches {
         return workers.runTask(
                         operation.context,
                         keys,
+                        ownerId,
                         (stub, rows) ->
                                 stub.runBatch(request.toBuilder().setRows(rows).build()))
                 .getResultsList();

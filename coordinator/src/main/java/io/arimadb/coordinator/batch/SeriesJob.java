@@ -30,11 +30,18 @@ final class SeriesJob<R> implements Job {
     private final SeriesWorkers workers;
     private final SeriesContext context;
     private final List<KeyRange> keys;
+    private final int ownerId;
     private final SeriesWorkers.Call<R> call;
     private final Set<Integer> runningWorkerIds = new HashSet<>();
     private @Nullable R result;
 
-    SeriesJob(SeriesWorkers workers, SeriesContext context, List<KeyRange> keys, SeriesWorkers.Call<R> call) {
+    SeriesJob(
+            SeriesWorkers workers,
+            SeriesContext context,
+            List<KeyRange> keys,
+            int ownerId,
+            SeriesWorkers.Call<R> call) {
+        this.ownerId = ownerId;
         this.workers = workers;
         this.context = context;
         this.keys = keys;
@@ -65,7 +72,7 @@ final class SeriesJob<R> implements Job {
         try {
             // Without another worker, the task is offered again when a straggler ends.
             return workers
-                    .assignWorker(context, keys, runningWorkerIds, state.getAvoidedWorkerIds())
+                    .assignWorker(context, keys, ownerId, runningWorkerIds, state.getAvoidedWorkerIds())
                     .map(SeriesAttempt::new)
                     .stream()
                     .toList();

@@ -21,6 +21,7 @@ import io.arimadb.rpc.proto.ActivityRequest;
 import io.arimadb.rpc.proto.ActivityResponse;
 import io.arimadb.rpc.proto.RowSource;
 import io.arimadb.rpc.proto.SeriesServiceGrpc;
+import io.arimadb.rpc.scheduler.Attempt;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.time.Duration;
@@ -48,14 +49,23 @@ public final class SeriesWorkers {
 
     /** Waits for a task that reads {@code keys}. Interruption cancels it. */
     public <R> R runTask(SeriesContext context, List<KeyRange> keys, Call<R> call) {
-        SeriesJob<R> job = new SeriesJob<>(this, context, keys, call);
+        return runTask(context, keys, Attempt.NO_WORKER, call);
+    }
+
+    /** As {@link #runTask(SeriesContext, List, Call)}, on {@code ownerId} however busy it is, unless it is slow or down. */
+    <R> R runTask(SeriesContext context, List<KeyRange> keys, int ownerId, Call<R> call) {
+        SeriesJob<R> job = new SeriesJob<>(this, context, keys, ownerId, call);
         cluster.getScheduler().runJob(job, context.getRetryPolicy());
         return job.getResult();
     }
 
     /** Returns nothing if all live workers are in {@code runningIds}. Throws {@code UNAVAILABLE} if the rows are unreachable. */
     Optional<RowSource> assignWorker(
-            SeriesContext context, List<KeyRange> ranges, Set<Integer> runningIds, Set<Integer> avoidedIds) {
+            SeriesContext context,
+            List<KeyRange> ranges,
+            int ownerId,
+            Set<Integer> runningIds,
+            Set<Integer> avoidedIds) {
         KeyRangeSet keys = new KeyRangeSet(ranges);
         WorkerSet workers = cluster.getWorkers();
         if (workers.getLiveWorkers().isEmpty()) {
@@ -72,6 +82,7 @@ public final class SeriesWorkers {
                 .filter(worker -> !runningIds.contains(worker.id()))
                 .min(Comparator.<WorkerStatus, Boolean>comparing(worker -> avoidedIds.contains(worker.id()))
                         .thenComparing(worker -> !workers.isPreferred(worker.id()))
+                        .thenComparing(worker -> worker.id() != ownerId)
                         .thenComparingInt(worker -> (int) getLoad(worker))
                         .thenComparingInt(worker -> -replicaIds.count(worker.id()))
                         .thenComparingDouble(this::getLoad))

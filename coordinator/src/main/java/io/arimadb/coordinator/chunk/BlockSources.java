@@ -22,6 +22,8 @@ import java.util.Map;
 
 /** The blocks of a snapshot that can have visible rows with some keys, grouped by their live replicas. Immutable. */
 public final class BlockSources {
+    private static final int MAX_KEY_RANGE_COUNT = 16;
+
     private final TableSnapshot snapshot;
     private final KeyRangeSet keys;
     private final WorkerSet workers;
@@ -130,7 +132,7 @@ public final class BlockSources {
                 Comparator.comparing(workerId -> !preferences.isPreferred(workerId)), rotated);
     }
 
-    private static BlockSource toMessage(List<Integer> workerIds, List<BlockEntry> blocks) {
+    private BlockSource toMessage(List<Integer> workerIds, List<BlockEntry> blocks) {
         BlockSource.Builder source = BlockSource.newBuilder().addAllWorkerIds(workerIds);
         for (int index = 0; index < blocks.size(); ) {
             BlockEntry first = blocks.get(index);
@@ -141,6 +143,14 @@ public final class BlockSources {
                 run.addSequences(blocks.get(index++).id().sequence());
             }
             source.addBlocks(run);
+        }
+        if (snapshot.schema().hasSeriesColumn()) {
+            // A request for many series may find most partitions in the worker's cache.
+            source.addAllKeyRanges(Lists.transform(
+                    new KeyRangeSet(Lists.transform(blocks, BlockEntry::keyRange))
+                            .coarsen(MAX_KEY_RANGE_COUNT)
+                            .ranges(),
+                    BlockMessages::toMessage));
         }
         return source.build();
     }

@@ -1,16 +1,16 @@
 package io.arimadb.coordinator.chunk;
 
+import com.google.common.collect.RangeMap;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.proto.DerivedChunk;
 import io.arimadb.rpc.search.SeriesRanges;
-import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TimeRange;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -19,11 +19,12 @@ import java.util.stream.Collectors;
  * @param digest with the interval and the table's version, it determines the chunk's rows
  */
 public record ChunkDerivation(DerivedChunk message, ByteString digest) {
-    private static final int BYTES_PER_PIECE = 48;
+    private static final int BYTES_PER_PIECE = 56;
 
     public static ChunkDerivation of(DerivedChunk message) {
         // A commit can change the extents without changing the chunk's rows.
-        byte[] identity = message.toBuilder().clearExtents().build().toByteArray();
+        byte[] identity =
+                message.toBuilder().clearExtents().clearCopies().build().toByteArray();
         return new ChunkDerivation(
                 message,
                 ByteString.copyFrom(Hashing.sha256().hashBytes(identity).asBytes(), 0, 16));
@@ -31,15 +32,10 @@ public record ChunkDerivation(DerivedChunk message, ByteString digest) {
 
     /** Returns ranges of whole partitions that hold all blocks of {@code table}. */
     public static List<KeyRange> listExtents(TableSnapshot table) {
-        KeyCodec codec = table.schema().getKeyCodec();
-        return new KeyRangeSet(table.getBlocks().stream()
-                        .map(BlockEntry::keyRange)
-                        .map(keys -> codec.getPartitionKeys(codec.getPartition(keys.firstKey()), 0, 0)
-                                .span(codec.getPartitionKeys(
-                                        codec.getPartition(keys.lastKey()), 0, codec.getMaxSeriesCount() - 1)))
-                        .distinct()
-                        .toList())
-                .ranges();
+        return table.schema()
+                .getKeyCodec()
+                .coverPartitions(
+                        table.getBlocks().stream().map(BlockEntry::keyRange).toList());
     }
 
     /** Returns the storage keys that all of {@code derivations} read. */
@@ -53,12 +49,17 @@ public record ChunkDerivation(DerivedChunk message, ByteString digest) {
                 .toList();
     }
 
+    /** Returns the worker that probably has a copy of the chunk's series. */
+    Optional<Integer> findOwnerId() {
+        return message.hasCopies() ? Optional.of(message.getCopies().getOwnerWorkerId()) : Optional.empty();
+    }
+
     TimeRange getTimes() {
         return SeriesRanges.getTimes(message);
     }
 
-    boolean readsAny(KeyRangeSet ordinals) {
-        return message.getPiecesList().stream().anyMatch(piece -> ordinals.contains(piece.getOrdinal()));
+    boolean readsAny(RangeMap<Integer, ?> ordinals) {
+        return message.getPiecesList().stream().anyMatch(piece -> ordinals.get(piece.getOrdinal()) != null);
     }
 
     long estimateBytes() {

@@ -5,6 +5,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.RangeMap;
 import com.google.common.collect.Table;
 import com.google.protobuf.ByteString;
 import io.arimadb.common.MemoryBudget;
@@ -85,6 +86,9 @@ public final class ChunkRegistry implements AutoCloseable {
                     .findFirst()
                     .orElseGet(() -> addChunk(position, createChunkId(position, snapshot.version())));
             chunk.derivation = interval.derivation();
+            if (interval.derivation() != null && chunk.bootIdsByHolder.isEmpty()) {
+                interval.derivation().findOwnerId().ifPresent(workerId -> chunk.primaryWorkerId = workerId);
+            }
             chunk.storedRowCount = Math.toIntExact(interval.rowCount());
             chunk.useCount++;
             chunk.isRecentlyAcquired = true;
@@ -250,7 +254,7 @@ public final class ChunkRegistry implements AutoCloseable {
     private record Changes(
             TableSnapshot table,
             Map<Long, KeyRangeSet> rangesByVersion,
-            Table<Long, TimeRange, KeyRangeSet> ordinalsByVersion) {
+            Table<Long, TimeRange, RangeMap<Integer, Long>> ordinalsByVersion) {
         Changes(TableSnapshot table) {
             this(table, new HashMap<>(), HashBasedTable.create());
         }
@@ -260,17 +264,20 @@ public final class ChunkRegistry implements AutoCloseable {
             if (version >= table.version()) {
                 return true;
             }
-            KeyRangeSet keys = rangesByVersion.computeIfAbsent(version, table::getRangesChangedSince);
             if (!chunk.isDerived()) {
-                return !keys.overlaps(chunk.interval);
+                return !rangesByVersion
+                        .computeIfAbsent(version, table::getRangesChangedSince)
+                        .overlaps(chunk.interval);
             }
             return chunk.derivation instanceof ChunkDerivation derivation
                     && !derivation.readsAny(ordinalsByVersion
                             .row(version)
                             .computeIfAbsent(
                                     derivation.getTimes(),
-                                    times -> SeriesRanges.findOrdinals(
-                                            table.schema().getKeyCodec(), keys, times)));
+                                    times -> SeriesRanges.findFirstPartitions(
+                                            table.schema().getKeyCodec(),
+                                            table.getRangesChangedSince(version, times),
+                                            times)));
         }
     }
 }

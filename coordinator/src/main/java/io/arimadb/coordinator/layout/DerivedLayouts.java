@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Plans the chunks of searches on tables that are keyed by series, and caches the plan of each version and selection. Thread-safe. */
 final class DerivedLayouts {
     /** A series' piece of a chunk, and a chunk's interval and derivation. */
-    private static final long BYTES_PER_SERIES = 48;
+    private static final long BYTES_PER_SERIES = 56;
 
     private static final long BYTES_PER_CHUNK = 512;
 
@@ -83,6 +83,7 @@ final class DerivedLayouts {
                 .setTimes(BlockMessages.toMessage(new KeyRange(options.getFirstTime(), options.getLastTime())))
                 .setColumns(SeriesSchemas.toMessage(table.schema(), request.valueColumnIndex()))
                 .setRowOptions(options)
+                .setCopies(DerivedChunk.Copies.newBuilder().setSnapshot(extents.createSnapshotId(table)))
                 .build();
         return MergedPlanner.createLayout(
                 table,

@@ -52,13 +52,17 @@ final class MergedPlanner {
         MergedRows rows = merged.describeRows();
         ChunkBoundaries defaultBoundaries = merged.findDefaultChunks();
         return new DerivedLayout(
-                listIntervals(merged.getPieces(), merged.listLastPositions(chunkRows), template, ordinals),
+                listIntervals(merged.getPieces(), merged.listLastPositions(chunkRows), template, ordinals, extents),
                 _ -> defaultBoundaries,
                 rows);
     }
 
     private static List<CountedInterval> listIntervals(
-            List<MergedSeries.Piece> pieces, long[] lastPositions, DerivedChunk template, int[] ordinals) {
+            List<MergedSeries.Piece> pieces,
+            long[] lastPositions,
+            DerivedChunk template,
+            int[] ordinals,
+            List<SeriesExtents.Extent> extents) {
         List<CountedInterval> intervals = new ArrayList<>();
         for (int chunkIndex = 0, firstIndex = 0; chunkIndex < lastPositions.length; chunkIndex++) {
             KeyRange range =
@@ -77,6 +81,12 @@ final class MergedPlanner {
                         .setOrdinal(ordinals[piece.index()])
                         .setFirstPosition(piece.firstPosition())
                         .setRowCount(piece.span().readingCount());
+                SeriesExtents.Extent extent = extents.get(piece.index());
+                chunk.getCopiesBuilder().addMinVersions(extent.version());
+                if (index == firstIndex
+                        || piece.firstPosition() - range.firstKey() <= range.lastKey() - piece.firstPosition()) {
+                    chunk.getCopiesBuilder().setOwnerWorkerId(extent.ownerId());
+                }
                 readingCount += piece.span().readingCount();
                 positionCount += Math.min(range.lastKey(), piece.getLastPosition())
                         - Math.max(range.firstKey(), piece.firstPosition())

@@ -2,29 +2,39 @@ package io.arimadb.coordinator.layout;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.RangeMap;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.batch.SeriesBatches;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.chunk.ChunkDerivation;
 import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.model.Order;
 import io.arimadb.model.plan.SeriesSpan;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesExtent;
+import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesResult;
+import io.arimadb.rpc.proto.SeriesSnapshotId;
 import io.arimadb.rpc.search.SeriesRanges;
-import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.TimeRange;
+import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,80 +44,171 @@ import org.jspecify.annotations.Nullable;
  */
 final class SeriesExtents {
     /** A description, with an error or a warning in some. */
-    static final long BYTES_PER_SERIES = 192;
+    static final long BYTES_PER_SERIES = 208;
 
     /** A task reads a series as a whole, and its rows must fit in one message. */
     private static final int MAX_ROW_COUNT = 1 << 22;
 
+    /** A task has a range of keys for each series and partition, unless its ordinals are consecutive. */
+    private static final int MAX_TASK_RANGE_COUNT = 1 << 16;
+
+    private static final int MIN_TASK_SERIES_COUNT = 64;
+    private static final int MAX_TASK_SERIES_COUNT = 4096;
+
     private final SeriesBatches batches;
     private final BudgetedCache cache;
 
-    /** {@code error} is null unless the row options refuse the series. */
-    record Extent(SeriesSpan span, @Nullable AnalysisResponse error) {}
+    private final long nonce = new SecureRandom().nextLong();
+
+    /**
+     * @param error null unless the row options refuse the series
+     * @param version that at which the series was described
+     * @param ownerId see {@link SeriesOwners}
+     */
+    record Extent(SeriesSpan span, @Nullable AnalysisResponse error, long version, int ownerId) {
+        Extent withOwner(int workerId) {
+            return workerId == ownerId ? this : new Extent(span, error, version, workerId);
+        }
+    }
 
     private record Key(long tableId, int columnIndex, RowOptionsMessage options) {}
 
     /** {@code extents} is by ordinal, and null for a series that no search has selected. */
-    private record Entry(long version, List<@Nullable Extent> extents) {}
+    private record Entry(long version, List<@Nullable Extent> extents) {
+        @Nullable
+        Extent findExtent(int ordinal) {
+            return ordinal < extents.size() ? extents.get(ordinal) : null;
+        }
+
+        long sumBytes() {
+            long byteCount = (long) Long.BYTES * extents.size();
+            for (Extent extent : extents) {
+                byteCount += extent == null
+                        ? 0
+                        : BYTES_PER_SERIES + extent.span.warning().length();
+            }
+            return byteCount;
+        }
+    }
 
     SeriesExtents(SeriesBatches batches, BudgetedCache cache) {
         this.batches = batches;
         this.cache = cache;
     }
 
-    /** Returns an extent for each of {@code ordinals}. */
+    SeriesSnapshotId createSnapshotId(TableSnapshot table) {
+        return SeriesSnapshotId.newBuilder()
+                .setDriverNonce(nonce)
+                .setTableId(table.id())
+                .setVersion(table.version())
+                .build();
+    }
+
+    /** Returns an extent for each of {@code ordinals}, which are in the order of the merged series. */
     List<Extent> describeSeries(SeriesContext context, int columnIndex, RowOptionsMessage options, int[] ordinals) {
         TableSnapshot table = context.getSnapshot();
         Key key = new Key(table.id(), columnIndex, options);
         Entry earlier = (Entry) cache.findValue(key).orElse(new Entry(0, List.of()));
-        KeyRangeSet changed = SeriesRanges.findOrdinals(
-                table.schema().getKeyCodec(),
-                table.getRangesChangedSince(earlier.version),
-                new TimeRange(options.getFirstTime(), options.getLastTime()));
+        TimeRange times = new TimeRange(options.getFirstTime(), options.getLastTime());
+        RangeMap<Integer, Long> changedPartitions = SeriesRanges.findFirstPartitions(
+                table.schema().getKeyCodec(), table.getRangesChangedSince(earlier.version, times), times);
+        int[] ownerIds = assignOwners(table, ordinals, earlier);
         List<@Nullable Extent> extents = new ArrayList<>();
         for (int ordinal = 0; ordinal < table.series().size(); ordinal++) {
-            extents.add(
-                    ordinal < earlier.extents.size() && !changed.contains(ordinal)
-                            ? earlier.extents.get(ordinal)
-                            : null);
+            extents.add(changedPartitions.get(ordinal) == null ? earlier.findExtent(ordinal) : null);
+        }
+        ListMultimap<Integer, SeriesItem> itemsByOwner = ArrayListMultimap.create();
+        for (int index = 0; index < ordinals.length; index++) {
+            int ordinal = ordinals[index];
+            if (extents.get(ordinal) == null) {
+                itemsByOwner.put(ownerIds[index], createItem(table, ordinal, earlier, changedPartitions));
+            }
         }
         SeriesBatchRequest.Builder template = SeriesBatchRequest.newBuilder()
                 .setDescribeExtent(true)
+                .setSnapshot(createSnapshotId(table))
                 .setColumns(SeriesSchemas.toMessage(table.schema(), columnIndex))
                 .setMaxRowCount(MAX_ROW_COUNT);
         template.getModelBuilder().setOrder(Order.of(0, 0, 0).toString()).setRowOptions(options);
-        List<Integer> unknown = Arrays.stream(ordinals)
-                .filter(ordinal -> extents.get(ordinal) == null)
-                .sorted()
-                .boxed()
-                .toList();
-        try (Stream<List<SeriesResult>> results = batches.mapSeries(
-                new SeriesBatches.Operation(context, template.build(), BYTES_PER_SERIES),
-                unknown,
-                Function.identity())) {
-            Interner<String> intervals = Interners.newStrongInterner();
-            results.flatMap(List::stream)
-                    .forEach(result -> extents.set(result.getOrdinal(), toExtent(table, result, intervals)));
+        describeItems(new SeriesBatches.Operation(context, template.build(), BYTES_PER_SERIES), itemsByOwner, extents);
+        Entry entry = new Entry(table.version(), extents);
+        int[] finalOwnerIds = assignOwners(table, ordinals, entry);
+        List<Extent> selected = new ArrayList<>();
+        for (int index = 0; index < ordinals.length; index++) {
+            selected.add(requireNonNull(extents.get(ordinals[index])).withOwner(finalOwnerIds[index]));
+            extents.set(ordinals[index], selected.getLast());
         }
         if (table.version() >= earlier.version) {
-            // The cache keeps the size that an entry had at first.
-            cache.removeValues(key::equals);
-            cache.putValue(
-                    key,
-                    extents.stream()
-                                    .filter(Objects::nonNull)
-                                    .mapToLong(extent -> BYTES_PER_SERIES
-                                            + extent.span.warning().length())
-                                    .sum()
-                            + (long) Long.BYTES * extents.size(),
-                    new Entry(table.version(), extents));
+            cache.replaceValue(key, entry.sumBytes(), entry);
         }
-        return Arrays.stream(ordinals)
-                .mapToObj(ordinal -> requireNonNull(extents.get(ordinal)))
-                .toList();
+        return selected;
     }
 
-    private static Extent toExtent(TableSnapshot table, SeriesResult result, Interner<String> intervals) {
+    /** A series that {@code entry} has not described counts as an average one. */
+    private int[] assignOwners(TableSnapshot table, int[] ordinals, Entry entry) {
+        long meanRowCount =
+                1 + table.sumStoredRows() / Math.max(1, table.series().size());
+        int[] earlierIds = new int[ordinals.length];
+        long[] rowCounts = new long[ordinals.length];
+        for (int index = 0; index < ordinals.length; index++) {
+            Extent extent = entry.findExtent(ordinals[index]);
+            earlierIds[index] = extent == null ? SeriesOwners.NO_OWNER : extent.ownerId;
+            rowCounts[index] = extent == null ? meanRowCount : extent.span.readingCount();
+        }
+        List<Integer> workerIds = batches.getCluster().getWorkers().getLiveWorkers().stream()
+                .filter(worker -> !worker.draining())
+                .map(WorkerStatus::id)
+                .collect(Collectors.toCollection(ArrayList::new));
+        // Short tables then differ in their owners.
+        Collections.rotate(workerIds, (int) table.id());
+        return SeriesOwners.assignOwners(
+                earlierIds,
+                rowCounts,
+                workerIds.isEmpty() ? List.of(SeriesOwners.NO_OWNER) : workerIds,
+                batches.getMaxChunkRowCount() / 2 + 1);
+    }
+
+    private static SeriesItem createItem(
+            TableSnapshot table, int ordinal, Entry earlier, RangeMap<Integer, Long> changedPartitions) {
+        SeriesItem.Builder item = SeriesItem.newBuilder().setOrdinal(ordinal).setMinCopyVersion(table.version());
+        if (earlier.version <= table.version() && earlier.findExtent(ordinal) instanceof Extent extent) {
+            item.setMinCopyVersion(extent.version)
+                    .setFirstChangedPartition(requireNonNull(changedPartitions.get(ordinal)));
+        }
+        return item.build();
+    }
+
+    /** Sets the element of {@code extents} at the ordinal of each item. */
+    private void describeItems(
+            SeriesBatches.Operation operation,
+            ListMultimap<Integer, SeriesItem> itemsByOwner,
+            List<@Nullable Extent> extents) {
+        TableSnapshot table = operation.context().getSnapshot();
+        KeyCodec codec = table.schema().getKeyCodec();
+        long partitionCount = ChunkDerivation.listExtents(table).stream()
+                .mapToLong(keys -> codec.getPartition(keys.lastKey()) - codec.getPartition(keys.firstKey()) + 1)
+                .sum();
+        int taskSize =
+                Math.clamp(MAX_TASK_RANGE_COUNT / (partitionCount + 1), MIN_TASK_SERIES_COUNT, MAX_TASK_SERIES_COUNT);
+        List<Map.Entry<Integer, List<SeriesItem>>> tasks = new ArrayList<>();
+        for (int ownerId : itemsByOwner.keySet()) {
+            Lists.partition(itemsByOwner.get(ownerId), taskSize).forEach(items -> tasks.add(Map.entry(ownerId, items)));
+        }
+        // The running tasks would otherwise have few owners.
+        Collections.shuffle(tasks, new Random(0));
+        Interner<String> intervals = Interners.newStrongInterner();
+        try (Stream<Map.Entry<Integer, List<SeriesResult>>> results = batches.mapBatches(
+                operation,
+                tasks.iterator(),
+                false,
+                task -> Map.entry(task.getKey(), batches.runBatch(operation, task.getValue(), task.getKey())))) {
+            results.forEach(task -> task.getValue()
+                    .forEach(result ->
+                            extents.set(result.getOrdinal(), toExtent(table, result, task.getKey(), intervals))));
+        }
+    }
+
+    private static Extent toExtent(TableSnapshot table, SeriesResult result, int ownerId, Interner<String> intervals) {
         if (result.getIsTooLong()) {
             throw new ArimadbException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -125,6 +226,8 @@ final class SeriesExtents {
                         extent.getGapCount(),
                         intervals.intern(extent.getInterval()),
                         extent.getWarning()),
-                result.hasAnalysis() ? result.getAnalysis() : null);
+                result.hasAnalysis() ? result.getAnalysis() : null,
+                table.version(),
+                ownerId);
     }
 }

@@ -139,7 +139,7 @@ public final class SeriesProvider implements SeriesSource {
             SeriesRequest request, SeriesContext context, SeriesMemory memory, Demand unmetDemand) {
         context.startPhase(SeriesPhase.Step.PLANNING);
         DerivedLayout derived =
-                request.snapshot().schema().hasSeriesColumn() ? derivedLayouts.getLayout(context, request) : null;
+                request.snapshot().schema().hasSeriesColumn() ? getDerivedLayout(context, request) : null;
         List<CountedInterval> intervals = planIntervals(context, request, derived);
         long rowCount = ChunkPlanner.sumRowCounts(intervals);
         memory.waitForAdmission(rowCount, intervals.size(), unmetDemand);
@@ -188,6 +188,16 @@ public final class SeriesProvider implements SeriesSource {
             registry.releaseChunks(chunks);
             closeAction.run();
             throw e;
+        }
+    }
+
+    /** Describing many series is an exchange, to which clustering yields as to passes. */
+    private DerivedLayout getDerivedLayout(SeriesContext context, SeriesRequest request) {
+        Runnable closeAction = sortedRanges.openSeries();
+        try {
+            return derivedLayouts.getLayout(context, request);
+        } finally {
+            closeAction.run();
         }
     }
 

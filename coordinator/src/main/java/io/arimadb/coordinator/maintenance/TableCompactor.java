@@ -51,7 +51,7 @@ final class TableCompactor implements AutoCloseable {
     /** A search waits this long for the table's clustering to start, as a merge may have to end first. */
     private static final Duration START_TIMEOUT = Duration.ofSeconds(3);
 
-    /** The clustering of a load in time order, which no search needs, waits this long for the running searches. */
+    /** The clustering of a load in time order or of many series, which no search needs, waits this long for the running searches. */
     static final Duration MAX_YIELD = Duration.ofMinutes(1);
 
     private final MaintenanceContext context;
@@ -254,7 +254,8 @@ final class TableCompactor implements AutoCloseable {
     }
 
     private boolean yieldsToSearches(TableSnapshot table, ClusteringPlanner planner) {
-        if (!clusterer.sortedRanges().hasOpenSeries() || !planner.isLoadedInOrder()) {
+        if (!clusterer.sortedRanges().hasOpenSeries()
+                || !(table.schema().hasSeriesColumn() || planner.isLoadedInOrder())) {
             return false;
         }
         long nowNanos = context.ticker().read();

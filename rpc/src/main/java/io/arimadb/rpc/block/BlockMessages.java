@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.arimadb.model.generator.SeriesCollection;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.rpc.proto.BlockIdMessage;
+import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.ColumnFilterMessage;
 import io.arimadb.rpc.proto.CommitOrderMessage;
 import io.arimadb.rpc.proto.KeyCodecMessage;
@@ -189,5 +190,14 @@ public final class BlockMessages {
 
     private static RankRange toRankRange(KeyRangeMessage message) {
         return new RankRange(message.getFirstKey(), message.getLastKey());
+    }
+
+    /** Returns those of {@code sources} that can have one of {@code keys}. */
+    public static List<BlockSource> selectSources(List<BlockSource> sources, KeyRangeSet keys) {
+        return sources.stream()
+                .filter(source -> source.getKeyRangesCount() == 0
+                        ? !keys.isEmpty()
+                        : source.getKeyRangesList().stream().anyMatch(range -> keys.overlaps(fromMessage(range))))
+                .toList();
     }
 }

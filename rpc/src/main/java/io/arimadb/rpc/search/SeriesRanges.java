@@ -1,6 +1,9 @@
 package io.arimadb.rpc.search;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.DerivedChunk;
 import io.arimadb.storage.KeyCodec;
@@ -48,19 +51,20 @@ public final class SeriesRanges {
         return new TimeRange(chunk.getTimes().getFirstKey(), chunk.getTimes().getLastKey());
     }
 
-    /** Returns a superset of the ordinals that have one of {@code keys} at {@code times}. */
-    public static KeyRangeSet findOrdinals(KeyCodec codec, KeyRangeSet keys, TimeRange times) {
-        List<KeyRange> ordinals = new ArrayList<>();
-        for (KeyRange range : keys.ranges()) {
-            TimeRange rangeTimes = codec.decodeRange(range);
-            if (rangeTimes.firstTime() <= times.lastTime() && times.firstTime() <= rangeTimes.lastTime()) {
-                ordinals.add(
-                        codec.getPartition(range.firstKey()) == codec.getPartition(range.lastKey())
-                                ? new KeyRange(
+    /** Returns a superset of the ordinals that have one of {@code keys} at {@code times}, each with a lower bound of those keys' partitions. */
+    public static RangeMap<Integer, Long> findFirstPartitions(KeyCodec codec, KeyRangeSet keys, TimeRange times) {
+        RangeMap<Integer, Long> partitions = TreeRangeMap.create();
+        for (KeyRange range : keys.ranges().reversed()) {
+            if (codec.decodeRange(range).overlaps(times)) {
+                long partition = codec.getPartition(range.firstKey());
+                partitions.put(
+                        partition == codec.getPartition(range.lastKey())
+                                ? Range.closed(
                                         codec.decodeOrdinal(range.firstKey()), codec.decodeOrdinal(range.lastKey()))
-                                : KeyRange.ALL);
+                                : Range.all(),
+                        partition);
             }
         }
-        return new KeyRangeSet(ordinals);
+        return partitions;
     }
 }

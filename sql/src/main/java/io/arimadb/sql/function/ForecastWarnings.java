@@ -1,5 +1,6 @@
 package io.arimadb.sql.function;
 
+import com.google.common.collect.RangeMap;
 import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -13,7 +14,6 @@ import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TimeRange;
 import java.util.Arrays;
 import java.util.List;
@@ -75,11 +75,11 @@ final class ForecastWarnings {
         if (!table.schema().hasSeriesColumn()) {
             return table.hasChangedRowsSince(fit.snapshotVersion(), series.timeRange());
         }
-        KeyRangeSet changed = SeriesRanges.findOrdinals(
+        RangeMap<Integer, Long> changed = SeriesRanges.findFirstPartitions(
                 table.schema().getKeyCodec(),
                 table.getRowRangesChangedSince(fit.snapshotVersion()),
                 series.timeRange());
-        return Arrays.stream(series.selection().listOrdinals(table)).anyMatch(changed::contains);
+        return Arrays.stream(series.selection().listOrdinals(table)).anyMatch(ordinal -> changed.get(ordinal) != null);
     }
 
     private static long countNulls(ReadView tables, TableSnapshot table, FitRow fit, TimeRange times) {

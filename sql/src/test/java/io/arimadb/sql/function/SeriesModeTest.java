@@ -61,6 +61,31 @@ class SeriesModeTest extends KeyedTableTestBase {
         }
     }
 
+    /** The series have three partitions, of which the workers fetch only those from the first changed one. */
+    @Test
+    void followsSeveralWritesToDifferentPartitions() throws SQLException {
+        insertMeters("true");
+        String consecutive = ", on_gap => 'consecutive'";
+        assertMatchesNumberedRows(consecutive, "true");
+
+        for (List<String> writes : List.of(
+                List.of(
+                        "INSERT INTO t SELECT meter_id, max(ts) + interval '1 hour', 12 FROM t GROUP BY 1",
+                        "UPDATE t SET value = NULL WHERE meter_id = 'b' AND ts = '2024-01-02'"),
+                List.of("DELETE FROM t WHERE ts > '2024-01-25'", "INSERT INTO t VALUES ('c', '2023-06-01', 9)"),
+                List.of("UPDATE t SET value = 3 WHERE ts = '2024-01-24'"),
+                List.of("DELETE FROM t WHERE ts < '2024-01-03'"))) {
+            for (String write : writes) {
+                execute(write);
+                // This search advances the cached descriptions, but not the copy of series b.
+                assertMatchesNumberedRows(
+                        consecutive + ", series_ids => ARRAY['a', 'c']",
+                        "meter_id IN ('a', 'c') AND value IS NOT NULL");
+            }
+            assertMatchesNumberedRows(consecutive, "value IS NOT NULL");
+        }
+    }
+
     @Test
     void keepsTheGapsInsideASeries() throws SQLException {
         insertMeters("i % 400 <> 33");

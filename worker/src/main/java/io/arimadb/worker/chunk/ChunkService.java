@@ -248,7 +248,9 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
             // Unlike an evicted chunk, a dropped one is not built here again.
             Set<ChunkId> ids = Set.copyOf(request.getIdsList());
             statistics.removeValues(key -> listSourceChunks(key).stream().anyMatch(ids::contains));
-            overlayCache.removeTables(Set.copyOf(request.getDroppedTableIdsList()));
+            Set<Long> tableIds = Set.copyOf(request.getDroppedTableIdsList());
+            overlayCache.removeTables(tableIds);
+            readingsReader.getCopies().removeTables(tableIds);
             return Acknowledgement.getDefaultInstance();
         });
     }

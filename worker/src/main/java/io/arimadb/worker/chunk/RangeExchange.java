@@ -13,11 +13,13 @@ import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.FetchRowsResponse;
 import io.arimadb.storage.codec.ByteReader;
 import io.arimadb.storage.codec.ByteWriter;
+import io.arimadb.storage.codec.PageCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
@@ -36,25 +38,40 @@ record RangeExchange(
     /** A tombstone as a message and in an index. Slices cut at its ends have headers of about the same size. */
     private static final long BYTES_PER_TOMBSTONE = 256;
 
+    /** A short series uses gRPC, so that it does not queue behind a long one. */
+    private static final int MIN_BULK_ROW_COUNT = 1 << 18;
+
     /** The slices of one range, of which {@code remoteByteCount} came from other workers. */
     record Slices(int rangeIndex, List<ByteString> parts, long remoteByteCount) {
-        /** Passes a reader of each part to {@code decoder}, which returns its row count, and checks the total. */
-        void decodeParts(ByteWriter buffer, int expectedRowCount, ToIntFunction<ByteReader> decoder) {
-            long rowCount = 0;
+        /** Copies each part to {@code buffer}, and has {@code sliceReader} consume its slices one at a time. */
+        void readParts(ByteWriter buffer, Consumer<ByteReader> sliceReader) {
             for (ByteString part : parts) {
-                buffer.reserve(part.size());
-                part.copyTo(buffer.getBytes(), 0);
-                ByteReader input = new ByteReader(buffer.getBytes(), 0, part.size());
-                while (input.hasRemaining()) {
-                    rowCount += decoder.applyAsInt(input);
+                if (!part.isEmpty()) {
+                    buffer.reserve(part.size() + PageCodec.PADDING_BYTES);
+                    part.copyTo(buffer.getBytes(), 0);
+                    ByteReader input = new ByteReader(buffer.getBytes(), 0, part.size());
+                    while (input.hasRemaining()) {
+                        sliceReader.accept(input);
+                    }
                 }
             }
+        }
+
+        /** As {@link #readParts}, where {@code decoder} returns each slice's row count, and checks the total. */
+        void decodeParts(ByteWriter buffer, int expectedRowCount, ToIntFunction<ByteReader> decoder) {
+            long[] rowCount = {0};
+            readParts(buffer, input -> rowCount[0] += decoder.applyAsInt(input));
             checkState(
-                    rowCount == expectedRowCount,
+                    rowCount[0] == expectedRowCount,
                     "fetched %s rows for a range, expected %s",
-                    rowCount,
+                    rowCount[0],
                     expectedRowCount);
         }
+    }
+
+    /** Returns whether a fetch of {@code rowCount} rows uses the bulk transport. */
+    static boolean isBulk(List<BlockSource> sources, long rowCount) {
+        return rowCount >= MIN_BULK_ROW_COUNT && sources.stream().noneMatch(BlockSource::hasRelayWorkerId);
     }
 
     /** Waits for {@code byteCount} bytes for the rows of {@code template}, and for those that its tombstones need. */

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.block.BlockMessages;
-import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.FetchRowsRequest;
 import io.arimadb.rpc.proto.SortRangesRequest;
 import io.arimadb.rpc.proto.SortRangesResponse;
@@ -32,9 +31,6 @@ import java.util.stream.IntStream;
  * @param blockSink makes an encoded block durable on this worker
  */
 record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
-    /** The sort of a short series uses gRPC, so that it does not queue behind a long one. */
-    private static final int MIN_BULK_ROW_COUNT = 1 << 18;
-
     /** Short slices are larger than the pages that they become. */
     private static final long MAX_RANGE_SLICE_BYTES = 2L * BlockEncoder.MAX_FILE_SIZE;
 
@@ -97,11 +93,11 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
                         .toList())
                 .addAllRanges(Lists.transform(ranges, SortRangesRequest.Range::getKeys))
                 .setTombstones(request.getTombstones())
-                .setIsBulk(request.getSourcesList().stream().noneMatch(BlockSource::hasRelayWorkerId)
-                        && ranges.stream()
-                                        .mapToLong(SortRangesRequest.Range::getRowCount)
-                                        .sum()
-                                >= MIN_BULK_ROW_COUNT)
+                .setIsBulk(RangeExchange.isBulk(
+                        request.getSourcesList(),
+                        ranges.stream()
+                                .mapToLong(SortRangesRequest.Range::getRowCount)
+                                .sum()))
                 .build();
         long sorterBytes = ChunkBuilder.BYTES_PER_SORTED_ROW
                 * ranges.stream()

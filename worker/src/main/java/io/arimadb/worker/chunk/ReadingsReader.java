@@ -3,7 +3,6 @@ package io.arimadb.worker.chunk;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.block.BlockMessages;
@@ -13,7 +12,6 @@ import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.KeyValueSorter;
-import io.arimadb.storage.codec.ByteReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +22,7 @@ public final class ReadingsReader {
     public static final long BYTES_PER_ROW = 48;
 
     private final RangeExchange exchange;
+    private final SeriesCopies copies;
 
     /** The non-NULL readings of each series by time, and the bytes that came from other workers. */
     public record Result(Map<Integer, Readings> readingsByOrdinal, long fetchedByteCount) {
@@ -34,6 +33,11 @@ public final class ReadingsReader {
 
     ReadingsReader(RangeExchange exchange) {
         this.exchange = exchange;
+        copies = new SeriesCopies(exchange);
+    }
+
+    public SeriesCopies getCopies() {
+        return copies;
     }
 
     /** Waits for {@code byteCount} bytes for the rows of {@code source}, and for those that its tombstones need. */
@@ -54,14 +58,14 @@ public final class ReadingsReader {
                 .build();
         return exchange.callWithSlices(
                 template,
-                keys.isEmpty() ? List.of() : source.getSourcesList(),
+                BlockMessages.selectSources(source.getSourcesList(), keys),
                 source.getWorkerId(),
                 _ -> {},
                 ranges -> exchange.executor()
                         .call(source.getQueueKey(), () -> decodeSeries(ranges, codec, expectedRowCounts)));
     }
 
-    private static FetchRowsRequest.Builder createTemplate(RowSource source) {
+    static FetchRowsRequest.Builder createTemplate(RowSource source) {
         return FetchRowsRequest.newBuilder().setQueueKey(source.getQueueKey()).setTombstones(source.getTombstones());
     }
 
@@ -72,19 +76,17 @@ public final class ReadingsReader {
                 buffers.computeIfAbsent(ordinal, _ -> new KeyValueBuffer()).reserve(Math.toIntExact(rowCount)));
         try (Scratch scratch = Scratch.acquireForReading()) {
             for (RangeExchange.Slices slices : ranges) {
-                for (ByteString part : slices.parts()) {
-                    for (ByteReader input = new ByteReader(part.toByteArray(), 0, part.size());
-                            input.hasRemaining(); ) {
-                        distributeSlice(scratch.decoder().decodeSlice(input), codec, buffers);
-                    }
-                }
+                slices.readParts(
+                        scratch.output(),
+                        input -> distributeSlice(scratch.decoder().decodeSlice(input), codec, buffers));
             }
         }
         KeyValueSorter sorter = new KeyValueSorter();
         Map<Integer, Readings> series = new HashMap<>();
         buffers.forEach((ordinal, pairs) -> {
             sorter.sort(pairs);
-            series.put(ordinal, dropNulls(pairs));
+            pairs.removeNulls();
+            series.put(ordinal, new Readings(pairs.getKeys(), pairs.getValues(), pairs.size()));
         });
         return new Result(
                 series,
@@ -116,20 +118,5 @@ public final class ReadingsReader {
                 times[offset + index] = firstTime + (keys[start + index] - firstKey) * timeStep;
             }
         }
-    }
-
-    private static Readings dropNulls(KeyValueBuffer pairs) {
-        long[] keys = pairs.getKeys();
-        double[] values = pairs.getValues();
-        int count = 0;
-        while (count < pairs.size() && !Double.isNaN(values[count])) {
-            count++;
-        }
-        for (int index = count; index < pairs.size(); index++) {
-            keys[count] = keys[index];
-            values[count] = values[index];
-            count += KeyValueBuffer.isNull(values[index]) ? 0 : 1;
-        }
-        return new Readings(keys, values, count);
     }
 }

@@ -12,7 +12,6 @@ import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.plan.PlannedReadings;
 import io.arimadb.model.plan.ScheduleCache;
 import io.arimadb.model.plan.SeriesPlan;
-import io.arimadb.model.plan.SeriesSpan;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
@@ -30,7 +29,6 @@ import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
-import io.arimadb.rpc.proto.SeriesExtent;
 import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesModel;
 import io.arimadb.rpc.proto.SeriesResiduals;
@@ -83,7 +81,6 @@ final class SeriesOperation {
         try {
             SeriesResult.Builder result = SeriesResult.newBuilder();
             return switch (request.getOperationCase()) {
-                case DESCRIBE_EXTENT -> result.setExtent(describeExtent(readings));
                 case COMPUTE_RESIDUALS -> result.setResiduals(computeResiduals(getModel(item), readings, resources));
                 default -> result.setAnalysis(runAnalysis(getModel(item), readings, resources));
             };
@@ -105,19 +102,6 @@ final class SeriesOperation {
         return SeriesResiduals.newBuilder()
                 .addAllTimes(Longs.asList(planned.readings().keys()).subList(0, count))
                 .addAllValues(Doubles.asList(residuals))
-                .build();
-    }
-
-    private SeriesExtent describeExtent(Readings readings) {
-        PlannedReadings planned = PlannedReadings.create(
-                readings, SeriesMessages.toRowOptions(request.getModel().getRowOptions(), Order.of(0, 0, 0)), columns);
-        SeriesSpan span = SeriesSpan.of(planned);
-        return SeriesExtent.newBuilder()
-                .setReadingCount(span.readingCount())
-                .setPositionCount(span.positionCount())
-                .setGapCount(span.gapCount())
-                .setInterval(span.interval())
-                .setWarning(span.warning())
                 .build();
     }
 

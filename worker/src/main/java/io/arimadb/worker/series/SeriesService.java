@@ -61,7 +61,10 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
     @Override
     public void runBatch(SeriesBatchRequest request, StreamObserver<SeriesBatchResponse> observer) {
         RpcCalls.respondInterruptibly(
-                observer, () -> new SeriesBatch(request, reader, slicer, budget).computeResponse(peers));
+                observer,
+                () -> request.hasDescribeExtent()
+                        ? new ExtentBatch(request, reader.getCopies(), budget).computeResponse(peers)
+                        : new SeriesBatch(request, reader, slicer, budget).computeResponse(peers));
     }
 
     @Override

@@ -1,0 +1,80 @@
+package io.arimadb.worker.chunk;
+
+import io.arimadb.model.readings.Readings;
+import io.arimadb.storage.KeyValueBuffer;
+import io.arimadb.storage.codec.ByteReader;
+import io.arimadb.storage.codec.ByteWriter;
+import io.arimadb.storage.codec.DoubleCodec;
+import io.arimadb.storage.codec.LongCodec;
+import io.arimadb.storage.codec.PageCodec;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The non-NULL readings of one series at a table version, compressed like a block.
+ *
+ * @param segments in time order. Copies of different versions share the segments of unchanged partitions
+ */
+public record SeriesCopy(long version, List<Segment> segments) {
+    /** The record and the header of its array. */
+    private static final long BYTES_PER_SEGMENT = 56;
+
+    /** The readings of one partition: {@link LongCodec} frames of the times, then {@link DoubleCodec} frames of the values. */
+    @SuppressWarnings("ArrayRecordComponent") // Segments are never compared.
+    record Segment(long partition, int rowCount, byte[] bytes) {}
+
+    /** Converts between readings and segments. It reuses its memory and is not thread-safe. */
+    public static final class Codec {
+        private final LongCodec timeCodec = new LongCodec();
+        private final DoubleCodec valueCodec = new DoubleCodec();
+        private final KeyValueBuffer pairs = new KeyValueBuffer();
+        private final ByteWriter output = new ByteWriter();
+
+        Segment encodeSegment(long partition, long[] times, double[] values, int offset, int count) {
+            output.clear();
+            timeCodec.encode(times, offset, count, output);
+            valueCodec.encode(values, offset, count, output);
+            output.reserve(PageCodec.PADDING_BYTES);
+            return new Segment(
+                    partition, count, Arrays.copyOf(output.getBytes(), output.size() + PageCodec.PADDING_BYTES));
+        }
+
+        /** The next call overwrites the result. */
+        public Readings decodeReadings(SeriesCopy copy) {
+            pairs.clear();
+            pairs.resize(Math.toIntExact(copy.countRows()));
+            int offset = 0;
+            for (Segment segment : copy.segments) {
+                ByteReader input = new ByteReader(segment.bytes);
+                timeCodec.decode(input, pairs.getKeys(), offset, segment.rowCount);
+                valueCodec.decode(input, pairs.getValues(), offset, segment.rowCount);
+                offset += segment.rowCount;
+            }
+            return new Readings(pairs.getKeys(), pairs.getValues(), offset);
+        }
+    }
+
+    public long countRows() {
+        long rowCount = 0;
+        for (Segment segment : segments) {
+            rowCount += segment.rowCount;
+        }
+        return rowCount;
+    }
+
+    long sumBytes() {
+        long byteCount = 0;
+        for (Segment segment : segments) {
+            byteCount += BYTES_PER_SEGMENT + segment.bytes.length;
+        }
+        return byteCount;
+    }
+
+    SeriesCopy removeSegmentsFrom(long partition) {
+        int count = segments.size();
+        while (count > 0 && segments.get(count - 1).partition >= partition) {
+            count--;
+        }
+        return new SeriesCopy(version, segments.subList(0, count));
+    }
+}
