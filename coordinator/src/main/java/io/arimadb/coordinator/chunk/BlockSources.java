@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.chunk;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
@@ -11,14 +12,18 @@ import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.TombstonesMessage;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.Tombstones;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The blocks of a snapshot that can have visible rows with some keys, grouped by their live replicas. Immutable. */
 public final class BlockSources {
@@ -28,7 +33,25 @@ public final class BlockSources {
     private final KeyRangeSet keys;
     private final WorkerSet workers;
     private final WorkerSet preferences;
-    private final Map<List<Integer>, List<BlockEntry>> blocksByReplicas = new LinkedHashMap<>();
+    private final Map<List<Integer>, Group> blocksByReplicas = new LinkedHashMap<>();
+
+    /** The blocks that have the same live replicas. */
+    private final class Group {
+        final List<BlockEntry> blocks = new ArrayList<>();
+        final Supplier<BlockSource> message =
+                Suppliers.memoize(() -> toMessage(blocks).build());
+
+        /** The keys that all blocks span, which in a shuffled load are most. Null if there are none. */
+        @Nullable
+        KeyRange commonKeys = KeyRange.ALL;
+
+        void addBlock(BlockEntry block) {
+            blocks.add(block);
+            commonKeys = commonKeys == null
+                    ? null
+                    : commonKeys.intersect(block.keyRange()).orElse(null);
+        }
+    }
 
     /** The blocks that one request reads, and the tombstones that apply to them. */
     public record Selection(List<BlockSource> sources, TombstonesMessage tombstones) {}
@@ -44,9 +67,13 @@ public final class BlockSources {
         this.keys = keys;
         this.workers = cluster.getWorkers();
 
+        Map<List<Integer>, Group> groupsByAllReplicas = new HashMap<>();
         for (BlockEntry block : snapshot.getBlocks()) {
-            if (snapshot.canHaveRows(block, keys)) {
-                addBlock(block, layout.replicaFinder().apply(block.id()));
+            if (snapshot.tombstones().isEmpty() ? keys.overlaps(block.keyRange()) : snapshot.canHaveRows(block, keys)) {
+                groupsByAllReplicas
+                        .computeIfAbsent(
+                                layout.replicaFinder().apply(block.id()), replicas -> getGroup(block, replicas))
+                        .addBlock(block);
             }
         }
     }
@@ -60,10 +87,13 @@ public final class BlockSources {
     public List<Selection> splitBetweenReplicas() {
         TombstoneSelector tombstones = new TombstoneSelector(snapshot, keys);
         List<Selection> selections = new ArrayList<>();
-        blocksByReplicas.forEach((replicas, blocks) -> {
-            for (List<BlockEntry> share : Lists.partition(blocks, Math.ceilDiv(blocks.size(), replicas.size()))) {
+        blocksByReplicas.forEach((replicas, group) -> {
+            for (List<BlockEntry> share :
+                    Lists.partition(group.blocks, Math.ceilDiv(group.blocks.size(), replicas.size()))) {
                 selections.add(new Selection(
-                        List.of(toMessage(orderReplicas(replicas, selections.size()), share)),
+                        List.of(toMessage(share)
+                                .addAllWorkerIds(orderReplicas(replicas, selections.size()))
+                                .build()),
                         tombstones.selectTombstones(share)));
             }
         });
@@ -80,17 +110,23 @@ public final class BlockSources {
         List<BlockEntry> selected = new ArrayList<>();
         // This runs for every batch of a sort, over all blocks of a load, which mostly has no tombstone.
         boolean hasTombstones = !snapshot.tombstones().isEmpty();
-        blocksByReplicas.forEach((replicas, blocks) -> {
-            List<BlockEntry> overlapping = blocks.stream()
-                    .filter(block ->
-                            hasTombstones ? snapshot.canHaveRows(block, ranges) : ranges.overlaps(block.keyRange()))
-                    .toList();
+        blocksByReplicas.forEach((replicas, group) -> {
+            boolean selectsAll = !hasTombstones && group.commonKeys != null && ranges.overlaps(group.commonKeys);
+            List<BlockEntry> overlapping = selectsAll
+                    ? group.blocks
+                    : group.blocks.stream()
+                            .filter(block -> hasTombstones
+                                    ? snapshot.canHaveRows(block, ranges)
+                                    : ranges.overlaps(block.keyRange()))
+                            .toList();
             if (!overlapping.isEmpty()) {
                 int firstIndex = replicas.contains(readerId)
                         ? replicas.indexOf(readerId)
                         : readerId * replicas.size() / workers.getLiveWorkers().size();
-                sources.add(addRelay(toMessage(orderReplicas(replicas, firstIndex), overlapping), readerId));
-                selected.addAll(overlapping);
+                BlockSource.Builder source = selectsAll ? group.message.get().toBuilder() : toMessage(overlapping);
+                sources.add(addRelay(source.addAllWorkerIds(orderReplicas(replicas, firstIndex)), readerId)
+                        .build());
+                selected.addAll(hasTombstones ? overlapping : List.of());
             }
         });
         Collections.rotate(
@@ -102,7 +138,7 @@ public final class BlockSources {
                         hasTombstones ? snapshot.selectTombstones(selected, ranges) : Tombstones.EMPTY));
     }
 
-    private BlockSource addRelay(BlockSource source, int readerId) {
+    private BlockSource.Builder addRelay(BlockSource.Builder source, int readerId) {
         int workerCount = workers.getLiveWorkers().size();
         int sourceId = source.getWorkerIds(0);
         int relayId = Relays.findRowRelay(readerId, sourceId, workerCount);
@@ -110,10 +146,10 @@ public final class BlockSources {
                 && relayId != readerId
                 && relayId != sourceId
                 && preferences.isPreferred(relayId);
-        return usesRelay ? source.toBuilder().setRelayWorkerId(relayId).build() : source;
+        return usesRelay ? source.setRelayWorkerId(relayId) : source;
     }
 
-    private void addBlock(BlockEntry block, List<Integer> replicas) {
+    private Group getGroup(BlockEntry block, List<Integer> replicas) {
         List<Integer> liveReplicas =
                 replicas.stream().filter(workers::isLive).sorted().toList();
         if (liveReplicas.isEmpty()) {
@@ -122,7 +158,7 @@ public final class BlockSources {
                     "block %s of table \"%s\" is unreachable: workers %s are down"
                             .formatted(block.id(), snapshot.name(), replicas));
         }
-        blocksByReplicas.computeIfAbsent(liveReplicas, _ -> new ArrayList<>()).add(block);
+        return blocksByReplicas.computeIfAbsent(liveReplicas, _ -> new Group());
     }
 
     private List<Integer> orderReplicas(List<Integer> replicas, int firstIndex) {
@@ -132,8 +168,8 @@ public final class BlockSources {
                 Comparator.comparing(workerId -> !preferences.isPreferred(workerId)), rotated);
     }
 
-    private BlockSource toMessage(List<Integer> workerIds, List<BlockEntry> blocks) {
-        BlockSource.Builder source = BlockSource.newBuilder().addAllWorkerIds(workerIds);
+    private BlockSource.Builder toMessage(List<BlockEntry> blocks) {
+        BlockSource.Builder source = BlockSource.newBuilder();
         for (int index = 0; index < blocks.size(); ) {
             BlockEntry first = blocks.get(index);
             BlockRun.Builder run = BlockRun.newBuilder()
@@ -152,7 +188,7 @@ public final class BlockSources {
                             .ranges(),
                     BlockMessages::toMessage));
         }
-        return source.build();
+        return source;
     }
 
     private static boolean areInOneRun(BlockEntry first, BlockEntry second) {

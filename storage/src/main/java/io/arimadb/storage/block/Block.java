@@ -12,6 +12,7 @@ import io.arimadb.storage.codec.ByteReader;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 
 /**
@@ -25,6 +26,13 @@ public final class Block {
     private final int byteCount;
     private final BlockHeader header;
     private final int headerSize;
+
+    /**
+     * For each page, its last key once a reader has decoded it, and until then the largest long. A sort asks every block about
+     * every range, and a block of a load that is shuffled in runs has no row in most.
+     */
+    private final AtomicLongArray pageKeyBounds;
+
     private final Consumer<CorruptDataException> corruptionListener;
 
     /** The bytes of a block file. */
@@ -49,6 +57,9 @@ public final class Block {
         this.byteCount = (int) file.byteSize();
         this.headerSize = byteCount - header.getPagesByteCount();
         this.corruptionListener = corruptionListener;
+        long[] bounds = new long[header.pageFirstKeys().length];
+        Arrays.fill(bounds, Long.MAX_VALUE);
+        pageKeyBounds = new AtomicLongArray(bounds);
     }
 
     public static Block wrap(byte[] bytes) {
@@ -121,13 +132,6 @@ public final class Block {
         return totalBytes[0];
     }
 
-    /** Returns whether a page starts within {@code keys}, which proves without any read that a row has such a key. */
-    public boolean hasPageStartIn(KeyRange keys) {
-        long[] firstKeys = getPageFirstKeys();
-        int index = BlockReader.countKeysBelow(firstKeys, firstKeys.length, keys.firstKey());
-        return index < firstKeys.length && firstKeys[index] <= keys.lastKey();
-    }
-
     private interface PageRunVisitor {
         void visitRun(int offset, int count);
     }
@@ -136,9 +140,13 @@ public final class Block {
         if (keys.overlaps(getKeyRange())) {
             long[] firstKeys = getPageFirstKeys();
             int startPage = Math.max(0, BlockReader.countKeysBelow(firstKeys, firstKeys.length, keys.firstKey()) - 1);
+            startPage += getPageKeyBound(startPage) < keys.firstKey() ? 1 : 0;
             int endPage = keys.lastKey() == Long.MAX_VALUE
                     ? firstKeys.length
                     : BlockReader.countKeysBelow(firstKeys, firstKeys.length, keys.lastKey() + 1);
+            if (startPage == endPage) {
+                return;
+            }
             for (int columnIndex : Ints.concat(new int[] {getKeyColumnIndex()}, columnIndexes)) {
                 int offset = getPageOffset(columnIndex, startPage);
                 visitor.visitRun(offset, getPageOffset(columnIndex, endPage) - offset);
@@ -158,6 +166,15 @@ public final class Block {
 
     long[] getPageFirstKeys() {
         return header.pageFirstKeys();
+    }
+
+    /** Returns an upper bound of a page's keys. */
+    long getPageKeyBound(int pageIndex) {
+        return pageKeyBounds.getOpaque(pageIndex);
+    }
+
+    void setPageLastKey(int pageIndex, long key) {
+        pageKeyBounds.setOpaque(pageIndex, key);
     }
 
     int getPageRowCount(int pageIndex) {

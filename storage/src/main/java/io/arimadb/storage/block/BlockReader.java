@@ -145,6 +145,9 @@ public final class BlockReader {
         if (pageIndex < 0) {
             return 0;
         }
+        if (key > block.getPageKeyBound(pageIndex)) {
+            return block.getPageStartRow(pageIndex + 1);
+        }
         return block.getPageStartRow(pageIndex)
                 + countKeysBelow(getPageKeys(block, pageIndex), block.getPageRowCount(pageIndex), key);
     }
@@ -162,6 +165,7 @@ public final class BlockReader {
         if (!page.hasKeys) {
             pageCodec.decodeKeys(page.getPayload(), block.getPageRowCount(pageIndex), page.keys);
             page.hasKeys = true;
+            block.setPageLastKey(pageIndex, page.keys[block.getPageRowCount(pageIndex) - 1]);
         }
         return page.keys;
     }
@@ -176,7 +180,8 @@ public final class BlockReader {
 
     private long getKey(Block block, int row) {
         int pageIndex = block.findPage(row);
-        return getPageKeys(block, pageIndex)[row - block.getPageStartRow(pageIndex)];
+        int offset = row - block.getPageStartRow(pageIndex);
+        return offset == 0 ? block.getPageFirstKeys()[pageIndex] : getPageKeys(block, pageIndex)[offset];
     }
 
     private static void forEachPage(Block block, List<RowRange> rowRanges, PageConsumer consumer) {

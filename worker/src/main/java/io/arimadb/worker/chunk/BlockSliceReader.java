@@ -115,35 +115,24 @@ final class BlockSliceReader {
         });
     }
 
-    /** Returns the blocks that have a row in the ranges. Of a load that is shuffled in runs, most have none. */
+    /** Returns the blocks that may have a row in the ranges. Of a load that is shuffled in runs, most have none. */
     private Selection selectBlocks(FetchRowsRequest request) {
         KeyRangeSet keys = new KeyRangeSet(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
         int[] columnIndexes = Ints.toArray(request.getColumnIndexesList());
         List<SourceBlock> blocks = new ArrayList<>();
         long byteCount = 0;
-        try (Scratch scratch = Scratch.acquireForReading()) {
-            for (SourceBlock source : listBlocks(request.getBlocksList())) {
-                Block block = blockOpener.apply(source.id);
-                long blockBytes = 0;
-                for (KeyRange range : listOverlappingRanges(block, keys)) {
-                    blockBytes += hasRows(block, range, scratch) ? block.sumPageBytes(range, columnIndexes) : 0;
-                }
-                if (blockBytes > 0) {
-                    blocks.add(source);
-                    byteCount += blockBytes;
-                }
+        for (SourceBlock source : listBlocks(request.getBlocksList())) {
+            Block block = blockOpener.apply(source.id);
+            long blockBytes = 0;
+            for (KeyRange range : listOverlappingRanges(block, keys)) {
+                blockBytes += block.sumPageBytes(range, columnIndexes);
+            }
+            if (blockBytes > 0) {
+                blocks.add(source);
+                byteCount += blockBytes;
             }
         }
         return new Selection(blocks, byteCount);
-    }
-
-    /** Counts deleted rows too, and reads at most one page of keys. */
-    private static boolean hasRows(Block block, KeyRange range, Scratch scratch) {
-        if (block.hasPageStartIn(range)) {
-            return true;
-        }
-        block.prefetchPages(range);
-        return scratch.reader().countRows(block, range, KeyRangeSet.EMPTY) > 0;
     }
 
     /** Reads all ranges of a block together, so that a page that two of them share is verified and searched once. */
