@@ -1,0 +1,136 @@
+package io.arimadb.worker.chunk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.common.FairExecutor;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.proto.BlockRun;
+import io.arimadb.rpc.proto.BlockSource;
+import io.arimadb.rpc.proto.RowSource;
+import io.arimadb.rpc.proto.SeriesSnapshotId;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyCodec;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TimeRange;
+import io.arimadb.storage.block.Block;
+import io.arimadb.storage.block.BlockEncoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A cached row shows by its value, since each block has another for the same keys. */
+class SeriesCopiesTest {
+    private static final KeyCodec CODEC = new KeyCodec(1, 2, 8);
+    private static final int PARTITION_COUNT = 3;
+    private static final int TIME_COUNT = 4 * PARTITION_COUNT;
+    private static final long TABLE_ID = 5;
+    private static final long UNCHANGED = Long.MAX_VALUE;
+
+    private final FairExecutor executor = new FairExecutor("compute", 2);
+    private final RpcChannels channels = new RpcChannels(null);
+    private final ChunkStore store = new ChunkStore(1 << 20);
+    private final SeriesCopies copies = new ChunkService(
+                    store,
+                    SeriesCopiesTest::createBlock,
+                    _ -> {},
+                    new WorkerDirectory(channels),
+                    executor,
+                    new MemoryBudget(1 << 26))
+            .getReadingsReader()
+            .getCopies();
+
+    @AfterEach
+    void stopWorker() {
+        executor.close();
+        channels.close();
+        store.close();
+    }
+
+    /** Series 0 to 2 have the block's sequence number as every value, except for a NULL at time 0. */
+    private static Block createBlock(BlockId id) {
+        RowBatch.Builder rows = RowBatch.builder(List.of(ColumnType.BIGINT, ColumnType.DOUBLE_PRECISION));
+        for (int index = 0; index < 3 * TIME_COUNT; index++) {
+            rows.appendLong(0, CODEC.encodeKey(index % 3, index / 3));
+            if (index < 3) {
+                rows.appendNull(1);
+            } else {
+                rows.appendDouble(1, id.sequence());
+            }
+            rows.endRow();
+        }
+        return Block.wrap(BlockEncoder.encode(id, rows.build(), 0).bytes());
+    }
+
+    /** Reads series 1 from the block {@code version}, and returns the value of each partition. */
+    private List<Integer> readSeries(long nonce, int version, long minVersion, long firstChangedPartition) {
+        RowSource source = RowSource.newBuilder()
+                .addSources(BlockSource.newBuilder()
+                        .addWorkerIds(0)
+                        .addBlocks(BlockRun.newBuilder().addSequences(version)))
+                .build();
+        SeriesCopies.Selection selection = new SeriesCopies.Selection(
+                source,
+                CODEC,
+                CODEC.coverPartitions(List.of(new KeyRange(0, CODEC.encodeKey(0, TIME_COUNT - 1)))),
+                TimeRange.ALL,
+                1,
+                SeriesSnapshotId.newBuilder()
+                        .setDriverNonce(nonce)
+                        .setTableId(TABLE_ID)
+                        .setVersion(version)
+                        .build());
+        Readings readings = copies.readSeries(
+                selection,
+                List.of(new SeriesCopies.Item(1, TIME_COUNT, minVersion, firstChangedPartition)),
+                true,
+                rows -> new SeriesCopy.Codec().decodeReadings(rows.getCopy(1)));
+        assertThat(Arrays.copyOf(readings.keys(), readings.count()))
+                .containsExactly(LongStream.range(1, TIME_COUNT).toArray());
+        return IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(partition -> (int) readings.values()[4 * partition])
+                .toList();
+    }
+
+    @Test
+    void fetchesOnlyFromTheFirstChangedPartition() {
+        assertThat(readSeries(1, 1, 1, 0)).containsExactly(1, 1, 1);
+        assertThat(readSeries(1, 2, 1, 2)).containsExactly(1, 1, 2);
+        assertThat(readSeries(1, 3, 2, 1)).containsExactly(1, 3, 3);
+        assertThat(readSeries(1, 4, 3, UNCHANGED)).containsExactly(1, 3, 3);
+    }
+
+    @Test
+    void usesTheCopyOfASearchThatWasCanceled() {
+        readSeries(1, 1, 1, 0);
+        readSeries(1, 2, 1, 1);
+
+        assertThat(readSeries(1, 3, 1, 1)).containsExactly(1, 3, 3);
+    }
+
+    @Test
+    void ignoresACopyOutsideTheVersionsAndKeepsTheLaterOne() {
+        readSeries(1, 2, 2, 0);
+
+        assertThat(readSeries(1, 4, 3, 2)).containsExactly(4, 4, 4);
+        assertThat(readSeries(1, 3, 1, UNCHANGED)).containsExactly(3, 3, 3);
+        assertThat(readSeries(1, 5, 4, UNCHANGED)).containsExactly(4, 4, 4);
+    }
+
+    @Test
+    void ignoresTheCopiesOfAnotherDriverOrOfADroppedTable() {
+        readSeries(1, 1, 1, 0);
+
+        assertThat(readSeries(2, 2, 1, UNCHANGED)).containsExactly(2, 2, 2);
+        copies.removeTables(Set.of(TABLE_ID));
+        assertThat(readSeries(1, 3, 1, UNCHANGED)).containsExactly(3, 3, 3);
+    }
+}
