@@ -108,6 +108,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Plan fragments on the workers](plan-fragments.md)
 - [DuckDB in child processes](query-processes.md)
 - [Savepoints and REPEATABLE READ](savepoints.md)
+- [Lookup tables, views, temporary tables and ALTER TABLE](tables-and-views.md)
 - [COPY throughput](copy.md)
 - [Loading files](file-loading.md). **Superseded in part** by [rules](loader-rules.md)
 - [Rules instead of guesses in the loader](loader-rules.md)

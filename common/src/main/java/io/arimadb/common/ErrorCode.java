@@ -42,6 +42,7 @@ public enum ErrorCode {
     UNDEFINED_COLUMN("42703", Category.USER),
     UNDEFINED_OBJECT("42704", Category.USER),
     DUPLICATE_OBJECT("42710", Category.USER),
+    WRONG_OBJECT_TYPE("42809", Category.USER),
     GROUPING_ERROR("42803", Category.USER),
     DATATYPE_MISMATCH("42804", Category.USER),
     UNDEFINED_FUNCTION("42883", Category.USER),

@@ -1,5 +1,6 @@
 package io.arimadb.storage;
 
+import com.google.common.collect.ImmutableList;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import java.util.HashSet;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public record TableSchema(
         List<Column> columns, int timeColumnIndex, @Nullable PrimaryKey primaryKey) {
     public static final int MAX_COLUMN_COUNT = 1600;
+
+    /** The last column of a lookup table, in place of a time column. Its value is always 0, and no identifier can name it. */
+    public static final Column HIDDEN_KEY = new Column("", ColumnType.BIGINT);
 
     public TableSchema {
         columns = List.copyOf(columns);
@@ -53,11 +57,42 @@ public record TableSchema(
 
     /**
      * Creates a schema whose time column is {@code timeColumnName}. If that is null, the time column is the first
-     * timestamp column, else the first date column, else the first integer column.
+     * timestamp column, else the first date column, else the first integer column. If there is none, or the name is empty, the
+     * result is a lookup table.
      */
     public static TableSchema of(List<Column> columns, @Nullable String timeColumnName) {
+        if (timeColumnName == null) {
+            OptionalInt index = chooseTimeColumn(columns);
+            return index.isPresent() ? new TableSchema(columns, index.getAsInt()) : createLookup(columns, null);
+        }
+        return timeColumnName.isEmpty()
+                ? createLookup(columns, null)
+                : new TableSchema(columns, getColumnIndex(columns, timeColumnName));
+    }
+
+    /** Creates the schema of a table without a time column. The series column of {@code primaryKey} is then unique by itself. */
+    public static TableSchema createLookup(List<Column> columns, @Nullable PrimaryKey primaryKey) {
         return new TableSchema(
-                columns, timeColumnName == null ? chooseTimeColumn(columns) : getColumnIndex(columns, timeColumnName));
+                ImmutableList.<Column>builder().addAll(columns).add(HIDDEN_KEY).build(), columns.size(), primaryKey);
+    }
+
+    /** Returns false for a lookup table, whose {@link #getTimeColumn} is {@link #HIDDEN_KEY}. */
+    public boolean hasTimeColumn() {
+        return !getTimeColumn().equals(HIDDEN_KEY);
+    }
+
+    /** Returns all columns but {@link #HIDDEN_KEY}. */
+    public List<Column> getNamedColumns() {
+        return hasTimeColumn() ? columns : columns.subList(0, timeColumnIndex);
+    }
+
+    /** Returns the schema with {@code addedColumns} after the named ones. */
+    public TableSchema plusColumns(List<Column> addedColumns) {
+        List<Column> named = ImmutableList.<Column>builder()
+                .addAll(getNamedColumns())
+                .addAll(addedColumns)
+                .build();
+        return hasTimeColumn() ? new TableSchema(named, timeColumnIndex, primaryKey) : createLookup(named, primaryKey);
     }
 
     public Column getTimeColumn() {
@@ -86,6 +121,7 @@ public record TableSchema(
     public List<String> listPrimaryKeyNames() {
         return hasPrimaryKey()
                 ? getKeyColumnIndexes().stream()
+                        .filter(index -> index < getNamedColumns().size())
                         .map(index -> columns.get(index).name())
                         .toList()
                 : List.of();
@@ -112,7 +148,7 @@ public record TableSchema(
 
     /** Returns the index of the column {@code name}, or throws {@link ErrorCode#UNDEFINED_COLUMN}. */
     public int getColumnIndex(String name) {
-        return getColumnIndex(columns, name);
+        return getColumnIndex(getNamedColumns(), name);
     }
 
     private static int getColumnIndex(List<Column> columns, String name) {
@@ -124,15 +160,13 @@ public record TableSchema(
                                         name, columns.stream().map(Column::name).toList())));
     }
 
-    private static int chooseTimeColumn(List<Column> columns) {
+    private static OptionalInt chooseTimeColumn(List<Column> columns) {
         return Stream.<Predicate<ColumnType>>of(
                         type -> type == ColumnType.TIMESTAMP || type == ColumnType.TIMESTAMPTZ,
                         type -> type == ColumnType.DATE,
                         ColumnType::isInteger)
                 .flatMapToInt(matcher -> findColumn(columns, column -> matcher.test(column.type())).stream())
-                .findFirst()
-                .orElseThrow(() ->
-                        createDefinitionError("a table needs a time column of a timestamp, date or integer type"));
+                .findFirst();
     }
 
     private static OptionalInt findColumn(List<Column> columns, Predicate<Column> predicate) {

@@ -22,7 +22,7 @@ class TableSchemaTest {
 
     @Test
     void rejectsInvalidDefinitions() {
-        assertThatThrownBy(() -> TableSchema.of(List.of(VALUE), null)).hasMessageContaining("needs a time column");
+        assertThat(TableSchema.of(List.of(VALUE), null).columns()).containsExactly(VALUE, TableSchema.HIDDEN_KEY);
         assertThatThrownBy(() -> TableSchema.of(List.of(ID, ID), null))
                 .hasMessageContaining("\"id\" specified more than once");
         assertThatThrownBy(() -> TableSchema.of(List.of(ID, VALUE), "value"))

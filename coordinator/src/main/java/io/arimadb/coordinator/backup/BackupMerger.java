@@ -68,7 +68,7 @@ public final class BackupMerger {
         for (BackupReader reader : readers) {
             sources.add(new Source(reader));
         }
-        writer = new BackupWriter(output);
+        writer = new BackupWriter(output, readers.getFirst().getFormatVersion());
     }
 
     /**

@@ -17,6 +17,7 @@ public final class BackupReader {
     private final CRC32C checksum = new CRC32C();
     private final BackupRecord.Header header;
     private final List<String> tableNames = new ArrayList<>();
+    private final int formatVersion;
     private long offset;
 
     /** Reads the header, or throws if {@code input} is not a backup that this release can read. */
@@ -32,9 +33,14 @@ public final class BackupReader {
                     "the backup has format version %d; this release reads up to version %d"
                             .formatted(version, BackupWriter.FORMAT_VERSION));
         }
+        formatVersion = version;
         BackupRecord first = readRecord();
         checkIntact(first.hasHeader(), "the first record is not a header");
         header = first.getHeader();
+    }
+
+    int getFormatVersion() {
+        return formatVersion;
     }
 
     public BackupRecord.Header getHeader() {

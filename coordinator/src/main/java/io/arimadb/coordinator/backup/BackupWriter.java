@@ -2,6 +2,7 @@ package io.arimadb.coordinator.backup;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.BackupRecord;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -19,7 +20,10 @@ final class BackupWriter {
     static final int MAGIC = 0x4144424B;
 
     /** Also covers the encodings of {@code RowBatchCodec} and {@code StoredFit}, which the records contain. A later format needs a new cluster version. */
-    static final int FORMAT_VERSION = 7;
+    static final int FORMAT_VERSION = 8;
+
+    /** The last format without views and lookup tables. */
+    private static final int FIRST_CLUSTER_FORMAT_VERSION = 7;
 
     /** The rows of a record come from one block, so they are well below this limit. */
     static final int MAX_RECORD_BYTES = 256 << 20;
@@ -28,11 +32,16 @@ final class BackupWriter {
     private final DataOutputStream uncheckedOutput;
     private final DataOutputStream output;
 
-    BackupWriter(OutputStream target) throws IOException {
+    BackupWriter(OutputStream target, int formatVersion) throws IOException {
         uncheckedOutput = new DataOutputStream(target);
         output = new DataOutputStream(new CheckedOutputStream(target, checksum));
         output.writeInt(MAGIC);
-        output.writeInt(FORMAT_VERSION);
+        output.writeInt(formatVersion);
+    }
+
+    /** Returns the latest format that all nodes of a cluster can read. */
+    static int getFormatVersion(ClusterVersion version) {
+        return version.isAtLeast(ClusterVersion.SECOND) ? FORMAT_VERSION : FIRST_CLUSTER_FORMAT_VERSION;
     }
 
     void writeRecord(BackupRecord.Builder builder) throws IOException {

@@ -10,6 +10,7 @@ import io.arimadb.coordinator.catalog.CatalogBackup;
 import io.arimadb.coordinator.catalog.CatalogMessages;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.TemporaryNames;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
@@ -55,7 +56,9 @@ public final class ClusterBackup {
         catalog = new CatalogBackup(state);
         catalog.checkAdministrator(actor);
         hasOnlyTables = !tableNames.isEmpty();
-        tables = (hasOnlyTables ? tableNames.stream().distinct().map(state::getTable) : state.getTables().stream())
+        tables = (hasOnlyTables
+                        ? tableNames.stream().distinct().map(state::getTable)
+                        : state.getTables().stream().filter(table -> !TemporaryNames.isTemporary(table.name())))
                 .sorted(comparingLong(TableSnapshot::id))
                 .toList();
         checkBase(state, base);
@@ -64,7 +67,8 @@ public final class ClusterBackup {
 
     /** Returns the number of rows. A failure leaves {@code output} without a trailer, unless only a table's rows are unreadable. */
     public long writeBackup(OutputStream output) throws IOException {
-        BackupWriter writer = new BackupWriter(output);
+        BackupWriter writer = new BackupWriter(
+                output, BackupWriter.getFormatVersion(catalog.state().getClusterVersion()));
         writer.writeRecord(BackupRecord.newBuilder().setHeader(createHeader()));
         for (StoredCatalog.Search search : hasOnlyTables
                 ? List.<StoredCatalog.Search>of()

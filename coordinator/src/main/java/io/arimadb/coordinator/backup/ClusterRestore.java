@@ -10,6 +10,7 @@ import io.arimadb.coordinator.catalog.CatalogRestore;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.BackupRecord;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StoredCatalog;
@@ -80,6 +81,13 @@ public final class ClusterRestore {
     }
 
     private void checkHeader(boolean hasOnlyTables) {
+        if (reader.getFormatVersion() > BackupWriter.getFormatVersion(ClusterVersion.FIRST)) {
+            try (ReadView view = transaction.openView()) {
+                view.getCatalogState()
+                        .getClusterVersion()
+                        .checkAtLeast(ClusterVersion.SECOND, "a backup of format version " + reader.getFormatVersion());
+            }
+        }
         if (!reader.getHeader().getBaseBackupId().isEmpty()) {
             throw createUnmergedError("is an increment");
         }

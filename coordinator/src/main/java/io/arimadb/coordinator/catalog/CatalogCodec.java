@@ -82,6 +82,7 @@ public final class CatalogCodec {
         message.getBlockLocationsList().forEach(location -> state.blocks = addLocation(state.blocks, location));
         message.getSearchesList().forEach(search -> state.searches = state.searches.addSearch(decodeSearch(search)));
         addTables(state, message.getTablesList());
+        message.getViewsList().forEach(state::putView);
         return new CatalogState(state);
     }
 
@@ -90,6 +91,7 @@ public final class CatalogCodec {
         StoredCatalog.Builder message = StoredCatalog.newBuilder()
                 .setClusterId(state.getClusterId())
                 .setLastTableId(state.lastTableId)
+                .addAllViews(state.getViews())
                 .setLastSearchId(state.searches.lastSearchId())
                 .setLastFitId(state.searches.lastFitId());
         for (User user : state.getUsers()) {

@@ -29,11 +29,11 @@ public final class CatalogRestore {
     public static void checkRestorable(CatalogState state, UserIdentity actor) {
         state.users.checkAdministrator(actor, "restore a backup");
         // Searches keep their ids, and a cluster never gives one id to two searches.
-        if (!state.tables.isEmpty() || state.searches.lastSearchId() > 0) {
+        if (!state.tables.isEmpty() || !state.views.isEmpty() || state.searches.lastSearchId() > 0) {
             throw new ArimadbException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "a restore needs a cluster that has no table and has never run a search; this one has table count %d and last search_id %d (recover advances it, because the lost commits may have had searches); restore into a new cluster"
-                            .formatted(state.tables.size(), state.searches.lastSearchId()));
+                    "a restore needs a cluster that has no table or view and has never run a search; this one has table count %d and last search_id %d (recover advances it, because the lost commits may have had searches); restore into a new cluster"
+                            .formatted(state.tables.size() + state.views.size(), state.searches.lastSearchId()));
         }
     }
 
@@ -115,6 +115,7 @@ public final class CatalogRestore {
         next.lastTableId = tableIdOffset + backup.getLastTableId();
         backup.getTablesList().forEach(definition -> restoreDefinition(next, definition, tableIdOffset));
 
+        backup.getViewsList().forEach(next::putView);
         next.searches = SearchRegistry.createEmpty(backup.getLastSearchId(), backup.getLastFitId());
         for (StoredCatalog.Search message : backup.getSearchesList()) {
             long endFitId = message.getFirstFitId() + message.getDefinition().getOrdersCount();

@@ -6,6 +6,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
+import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.Tombstones;
@@ -61,6 +62,11 @@ public final class CatalogSize {
                         .mapToLong(
                                 statement -> statement.getAddSeries().getIds().size())
                         .sum();
+        addedBytes += command.getCommitTransaction().getStatementsList().stream()
+                .filter(statement -> statement.hasCreateView() || statement.hasReplaceView())
+                .mapToLong(statement -> estimateViewBytes(
+                        statement.hasCreateView() ? statement.getCreateView() : statement.getReplaceView()))
+                .sum();
         SearchDefinition search = command.getSubmitSearch();
         if (command.hasSubmitSearch()
                 && state.findSearchOfRequest(UserIdentity.ofOwner(search), search.getRequestId())
@@ -140,6 +146,9 @@ public final class CatalogSize {
                     + Tombstones.BYTES_PER_TOMBSTONE * table.tombstones().size();
             elementCount += table.schema().columns().size();
         }
+        estimatedBytes += state.getViews().stream()
+                .mapToLong(CatalogSize::estimateViewBytes)
+                .sum();
         // Each version with a deletion has its own list of the tombstones, which a queued search keeps.
         Set<Tombstones> pinnedLists = Sets.newIdentityHashSet();
         state.getPinnedSnapshots().values().forEach(table -> pinnedLists.add(table.tombstones()));
@@ -155,6 +164,10 @@ public final class CatalogSize {
                             .sum();
             elementCount += search.getFitCount();
         }
+    }
+
+    private static long estimateViewBytes(StoredView view) {
+        return BYTES_PER_TABLE + BYTES_PER_COLUMN * view.getColumnsCount() + 2L * view.getSerializedSize();
     }
 
     private static long estimateSchemaBytes(TableSchema schema) {

@@ -4,6 +4,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.VersionRange;
+import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.BlockId;
 import java.util.Collection;
@@ -27,6 +28,7 @@ public final class CatalogState {
     final GroupAssignment groups;
     final TransactionRegistry transactions;
     final PSortedMap<String, TableSnapshot> tables;
+    final PSortedMap<String, StoredView> views;
     final long lastTableId;
     final BlockRegistry blocks;
     final UndoRegistry undo;
@@ -45,6 +47,7 @@ public final class CatalogState {
         groups = builder.groups;
         transactions = builder.transactions;
         tables = builder.tables;
+        views = builder.views;
         lastTableId = builder.lastTableId;
         blocks = builder.blocks;
         undo = builder.undo;
@@ -196,8 +199,37 @@ public final class CatalogState {
         return findTable(name).orElseThrow(() -> createUndefinedTableException(name));
     }
 
+    /** Returns the committed table {@code tableId}, which is called {@code name} unless it has been renamed. */
+    public Optional<TableSnapshot> findTable(String name, long tableId) {
+        return findTable(name)
+                .filter(table -> table.id() == tableId)
+                .or(() -> getTables().stream()
+                        .filter(table -> table.id() == tableId)
+                        .findFirst());
+    }
+
+    /** As {@link #findTable(String, long)}, and throws {@code SERIALIZATION_FAILURE} if the table has been dropped. */
+    public TableSnapshot getTable(String name, long tableId) {
+        return findTable(name, tableId).orElseThrow(() -> TableStatements.createDropError(name));
+    }
+
+    /** Returns the views that users have created, in name order. */
+    public Collection<StoredView> getViews() {
+        return views.values();
+    }
+
+    public Optional<StoredView> findView(String name) {
+        return Optional.ofNullable(views.get(name));
+    }
+
     /** A table that was named after a file often has capitals, which an unquoted identifier loses. */
     private ArimadbException createUndefinedTableException(String name) {
+        if (views.containsKey(name)) {
+            return new ArimadbException(
+                    ErrorCode.WRONG_OBJECT_TYPE,
+                    "\"%s\" is a view, not a table; CREATE TABLE AS stores its rows, and DROP VIEW removes it"
+                            .formatted(name));
+        }
         String hint = tables.keySet().stream()
                 .filter(name::equalsIgnoreCase)
                 .findFirst()

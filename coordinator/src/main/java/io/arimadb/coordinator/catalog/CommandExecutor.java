@@ -56,7 +56,7 @@ final class CommandExecutor {
             case BEGIN_TRANSACTION -> beginTransaction(command.getBeginTransaction());
             case UNDO ->
                 result = new UndoExecutor(previous, next, command.getUndo(), record.getTimeMicros()).executeCommand();
-            case ADD_SERIES -> new TableEditor(previous, next).addSeries(command.getAddSeries());
+            case ADD_SERIES -> new TableEditor(previous, next).addSharedSeries(command.getAddSeries());
             case COMMIT_TRANSACTION -> commitTransaction(command.getCommitTransaction());
             case COMMIT_STAGED ->
                 commitTransaction(
@@ -92,6 +92,7 @@ final class CommandExecutor {
 
     private void startSession(CatalogCommand.StartSession command) {
         next.transactions = next.transactions.closeTransactionsOf(record.getCoordinatorId());
+        new TableEditor(previous, next).dropTemporaryTables(record.getCoordinatorId());
         if (command.hasSupportedVersions()) {
             if (previous.isUnversioned()) {
                 next.versions =
@@ -115,7 +116,7 @@ final class CommandExecutor {
     }
 
     private void dropUser(CatalogCommand.ChangeUser change) {
-        next.users = next.users.dropUser(change, previous.getTables());
+        next.users = next.users.dropUser(change, previous.getTables(), previous.getViews());
         List<Grant> grants = Arrays.stream(Privilege.values())
                 .map(privilege -> new Grant(change.getName(), privilege))
                 .toList();

@@ -23,17 +23,15 @@ record RemovalRecorder(CatalogState previous, StateBuilder next, CatalogRecord r
         if (next.undo.startMicros() == 0) {
             next.undo = next.undo.withStart(record.getTimeMicros() - 1);
         }
-        Multimaps.index(statements, TableStatement::getTableName).asMap().forEach(this::recordTable);
+        Multimaps.index(statements, TableStatement::getTableId).asMap().forEach(this::recordTable);
+        for (long tableId = previous.lastTableId + 1; tableId <= next.lastTableId; tableId++) {
+            next.undo = next.undo.withSince(tableId, record.getTimeMicros());
+        }
     }
 
-    private void recordTable(String name, Collection<TableStatement> statements) {
-        TableSnapshot before = previous.tables.get(name);
-        TableSnapshot after = next.tables.get(name);
-        if (before != null) {
-            recordRemoval(before, statements);
-        }
-        if (after != null && (before == null || before.id() != after.id())) {
-            next.undo = next.undo.withSince(after.id(), record.getTimeMicros());
+    private void recordTable(long tableId, Collection<TableStatement> statements) {
+        if (tableId != TableSnapshot.UNCOMMITTED_ID) {
+            recordRemoval(previous.getTable(statements.iterator().next().getTableName(), tableId), statements);
         }
     }
 
@@ -41,9 +39,7 @@ record RemovalRecorder(CatalogState previous, StateBuilder next, CatalogRecord r
         Operation operation = Operation.DELETE;
         List<Tombstone> tombstones = new ArrayList<>();
         for (TableStatement statement : statements) {
-            if (statement.getTableId() != table.id()) {
-                continue;
-            }
+
             if (statement.hasDelete()) {
                 TableStatements.listChangedRanges(statement)
                         .forEach(range -> tombstones.add(new Tombstone(range, CommitOrder.LAST)));
@@ -65,7 +61,7 @@ record RemovalRecorder(CatalogState previous, StateBuilder next, CatalogRecord r
         next.undo = operation == Operation.DROP
                 ? next.undo.withoutSince(table.id())
                 : next.undo.withSince(table.id(), removedMicros);
-        if (next.undo.retentionMicros() > 0) {
+        if (next.undo.retentionMicros() > 0 && !TemporaryNames.isTemporary(table.name())) {
             UserIdentity owner = previous.users.getUser(table.owner()).identity();
             next.undo = next.undo.addPoint(new RestorePoint(
                     table.copyRows(table.id(), table.name(), table.owner()),

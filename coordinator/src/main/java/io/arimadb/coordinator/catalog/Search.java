@@ -63,6 +63,20 @@ public record Search(
                 && outcomesByFitId.values().stream().allMatch(outcome -> outcome.getFinishedMicros() < timeMicros);
     }
 
+    Search withTable(TableSnapshot table) {
+        return new Search(
+                id,
+                firstFitId,
+                definition.toBuilder()
+                        .setTableName(table.name())
+                        .setTableId(table.id())
+                        .build(),
+                snapshotVersion,
+                submittedMicros,
+                outcomesByFitId,
+                regressorTable);
+    }
+
     Search withOutcome(FitOutcome outcome) {
         PSortedMap<Long, FitOutcome> outcomes = outcomesByFitId.plus(outcome.getFitId(), outcome);
         return new Search(

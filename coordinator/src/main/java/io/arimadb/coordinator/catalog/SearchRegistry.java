@@ -106,6 +106,17 @@ record SearchRegistry(
                 Math.max(lastFitId, search.firstFitId() + search.getFitCount() - 1));
     }
 
+    /** Makes the searches of table {@code tableId} refer to {@code table}, which is that table with another name or more columns. */
+    SearchRegistry moveSearches(long tableId, TableSnapshot table) {
+        SearchRegistry registry = this;
+        for (Search search : searchesById.values()) {
+            if (search.definition().getTableId() == tableId) {
+                registry = registry.addSearch(search.withTable(table));
+            }
+        }
+        return registry;
+    }
+
     SearchRegistry pinSnapshot(long searchId, TableSnapshot snapshot) {
         return withSearches(searchesById, pinnedSnapshots.plus(searchId, snapshot));
     }

@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.StoredView;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
@@ -15,6 +18,7 @@ final class StateBuilder {
     GroupAssignment groups = GroupAssignment.EMPTY;
     TransactionRegistry transactions = TransactionRegistry.EMPTY;
     PSortedMap<String, TableSnapshot> tables = TreePMap.empty();
+    PSortedMap<String, StoredView> views = TreePMap.empty();
     long lastTableId;
     BlockRegistry blocks = BlockRegistry.EMPTY;
     UndoRegistry undo = UndoRegistry.EMPTY;
@@ -34,6 +38,7 @@ final class StateBuilder {
         groups = state.groups;
         transactions = state.transactions;
         tables = state.tables;
+        views = state.views;
         lastTableId = state.lastTableId;
         blocks = state.blocks;
         undo = state.undo;
@@ -48,6 +53,18 @@ final class StateBuilder {
             throw TableStatements.createDropError(name);
         }
         return table;
+    }
+
+    void checkNameIsFree(String name) {
+        if (tables.containsKey(name) || views.containsKey(name)) {
+            throw new ArimadbException(
+                    ErrorCode.DUPLICATE_TABLE,
+                    "%s \"%s\" already exists".formatted(views.containsKey(name) ? "view" : "table", name));
+        }
+    }
+
+    void putView(StoredView view) {
+        views = views.plus(view.getName(), view);
     }
 
     void putTable(TableSnapshot table) {

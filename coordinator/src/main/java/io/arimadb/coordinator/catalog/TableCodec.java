@@ -91,7 +91,7 @@ public final class TableCodec {
                         .plusAll(decodeChanges(message)));
         TableSnapshot table = new TableSnapshot(
                 base.id(),
-                base.name(),
+                message.getName(),
                 base.owner(),
                 base.schema(),
                 message.getVersion(),

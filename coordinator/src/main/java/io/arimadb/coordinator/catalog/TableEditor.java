@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -34,8 +35,11 @@ final class TableEditor {
     /** By table name. A tombstone carries its commit order, so all those of a transaction can be applied at its end. */
     private final ListMultimap<String, Tombstone> pendingTombstones = ArrayListMultimap.create();
 
-    /** By table name, the changes after the snapshot of the last checked statement. */
+    /** By committed table name, the changes after the snapshot of the last checked statement. */
     private final Map<String, Changes> changesByTable = new HashMap<>();
+
+    /** By the present name of a table that has been renamed or replaced, the id under which its searches are stored. */
+    private final Map<String, Long> searchedIdsByName = new HashMap<>();
 
     private record Changes(long snapshotVersion, TimeRange times, KeyRangeSet keys) {}
 
@@ -51,11 +55,14 @@ final class TableEditor {
         next.transactions = next.transactions.commitTransaction(commit.getTransactionId());
         applyStatements(new UserIdentity(commit.getActor(), commit.getActorId()), commit.getStatementsList());
         for (TableStatement statement : commit.getStatementsList()) {
-            TableSnapshot table = next.tables.get(statement.getTableName());
+            TableSnapshot table =
+                    next.tables.get(statement.hasRenameTo() ? statement.getRenameTo() : statement.getTableName());
             if (table != null && table.id() == TableSnapshot.UNCOMMITTED_ID) {
                 next.putTable(table.withId(++next.lastTableId));
             }
         }
+        searchedIdsByName.forEach((name, tableId) ->
+                next.searches = next.searches.moveSearches(tableId, requireNonNull(next.tables.get(name))));
     }
 
     void previewStatements(UserIdentity actor, List<TableStatement> statements) {
@@ -68,6 +75,8 @@ final class TableEditor {
             TableStatement statement = statements.get(index);
             if (statement.hasCreate()) {
                 createTable(previous.users.getUser(actor), statement);
+            } else if (ViewEditor.isViewStatement(statement)) {
+                new ViewEditor(previous, next).applyStatement(actor, statement);
             } else {
                 changeTable(actor, statement, index);
             }
@@ -116,16 +125,28 @@ final class TableEditor {
                 true);
     }
 
-    void addSeries(TableStatement statement) {
-        TableSnapshot table = next.getTable(statement.getTableName(), statement.getTableId());
+    /** The statement is in no transaction, so it can have a name that its writer has not committed yet. */
+    void addSharedSeries(TableStatement statement) {
+        addSeries(previous.getTable(statement.getTableName(), statement.getTableId()), statement);
+    }
+
+    /** Drops the tables of the SQL sessions that ended with the last process of a coordinator. */
+    void dropTemporaryTables(int coordinatorId) {
+        for (TableSnapshot table : previous.getTables()) {
+            if (TemporaryNames.belongsTo(table.name(), coordinatorId)) {
+                dropTable(table, new CommitOrder(table.version() + 1, 0));
+                next.undo = next.undo.withoutSince(table.id());
+            }
+        }
+    }
+
+    private void addSeries(TableSnapshot table, TableStatement statement) {
         next.putTable(table.withSeries(CatalogMessages.addSeries(table.series(), statement.getAddSeries())));
     }
 
     private void createTable(User owner, TableStatement statement) {
         String name = statement.getTableName();
-        if (next.tables.containsKey(name)) {
-            throw new ArimadbException(ErrorCode.DUPLICATE_TABLE, "table \"%s\" already exists".formatted(name));
-        }
+        next.checkNameIsFree(name);
         next.putTable(TableSnapshot.createEmpty(
                 TableSnapshot.UNCOMMITTED_ID, name, owner.name(), CatalogMessages.toSchema(statement.getCreate())));
     }
@@ -145,7 +166,7 @@ final class TableEditor {
         }
         long version = table.id() == TableSnapshot.UNCOMMITTED_ID
                 ? table.version()
-                : previous.getTable(table.name()).version() + 1;
+                : previous.getTable(table.name(), table.id()).version() + 1;
         CommitOrder order = new CommitOrder(version, statementIndex);
         switch (statement.getKindCase()) {
             case APPEND -> appendBlocks(table, statement, order);
@@ -154,33 +175,77 @@ final class TableEditor {
                         .forEach(range -> deleteRange(table, new Tombstone(range, order)));
             case TRUNCATE -> deleteAllRows(table, order);
             case DROP -> {
-                deleteAllRows(table, order);
-                applyTombstones(table.name());
-                next.tables = next.tables.minus(table.name());
+                if (statement.getSuccessorName().isEmpty()) {
+                    dropTable(table, order);
+                } else {
+                    replaceTable(table, statement.getSuccessorName(), order);
+                }
             }
+            case RENAME_TO -> renameTable(table.name(), statement.getRenameTo());
             case GRANT ->
                 next.putTable(table.withGrants(table.grants().plusAll(resolveGrants(table, statement.getGrant()))));
             case REVOKE ->
                 next.putTable(table.withGrants(table.grants().minusAll(resolveGrants(table, statement.getRevoke()))));
-            case ADD_SERIES -> addSeries(statement);
-            case CREATE, KIND_NOT_SET ->
+            case ADD_SERIES -> addSeries(table, statement);
+            case CREATE, CREATE_VIEW, REPLACE_VIEW, DROP_VIEW, KIND_NOT_SET ->
                 throw new IllegalArgumentException("unexpected statement " + statement.getKindCase());
         }
     }
 
+    private void dropTable(TableSnapshot table, CommitOrder order) {
+        deleteAllRows(table, order);
+        var _ = removeName(table.name());
+        searchedIdsByName.remove(table.name());
+    }
+
+    private void renameTable(String name, String newName) {
+        next.checkNameIsFree(newName);
+        TableSnapshot table = removeName(name);
+        next.putTable(table.withName(newName));
+        searchedIdsByName.put(newName, requireNonNullElse(searchedIdsByName.remove(name), table.id()));
+    }
+
+    private void replaceTable(TableSnapshot table, String successorName, CommitOrder order) {
+        long searchedId = searchedIdsByName.getOrDefault(table.name(), table.id());
+        TableSnapshot predecessor = removeName(table.name());
+        next.putTable(predecessor);
+        dropTable(predecessor, order);
+        checkArgument(
+                next.getTable(successorName, TableSnapshot.UNCOMMITTED_ID)
+                        .schema()
+                        .getKeyCodec()
+                        .equals(table.schema().getKeyCodec()),
+                "table %s has other keys than %s",
+                successorName,
+                table);
+        next.putTable(removeName(successorName).withIdentityOf(predecessor));
+        searchedIdsByName.put(table.name(), searchedId);
+    }
+
+    /** Frees the name of a table, and returns the table with its pending tombstones applied. */
+    private TableSnapshot removeName(String name) {
+        if (pendingTombstones.containsKey(name)) {
+            applyTombstones(name);
+        }
+        TableSnapshot table = requireNonNull(next.tables.get(name));
+        next.tables = next.tables.minus(name);
+        return table;
+    }
+
     private void checkRangeIsUnchanged(TableStatement statement) {
-        TimeRange times = TableStatements.findChangedTimes(
-                statement, previous.getTable(statement.getTableName()).schema().getKeyCodec());
+        TableSnapshot committed = previous.getTable(statement.getTableName(), statement.getTableId());
+        TimeRange times =
+                TableStatements.findChangedTimes(statement, committed.schema().getKeyCodec());
         Changes changes = changesByTable.compute(
-                statement.getTableName(),
-                (name, cached) -> cached != null
+                committed.name(),
+                (_, cached) -> cached != null
                                 && cached.snapshotVersion() == statement.getSnapshotVersion()
                                 && cached.times().equals(times)
                         ? cached
                         : new Changes(
                                 statement.getSnapshotVersion(),
                                 times,
-                                previous.getTable(name).getRangesChangedSince(statement.getSnapshotVersion(), times)));
+                                committed.getRangesChangedSince(statement.getSnapshotVersion(), times)));
         if (TableStatements.listChangedRanges(statement).stream().anyMatch(changes.keys()::overlaps)) {
             throw TableStatements.createConflictError(statement.getTableName());
         }

@@ -188,6 +188,26 @@ public record TableSnapshot(
                 newId, name, owner, schema, version, blocksById, tombstones, changeLog, grants, series);
     }
 
+    TableSnapshot withName(String newName) {
+        return new TableSnapshot(
+                id, newName, owner, schema, version, blocksById, tombstones, changeLog, grants, series);
+    }
+
+    /** Returns this table as the next version of {@code predecessor}, which has the same keys. */
+    TableSnapshot withIdentityOf(TableSnapshot predecessor) {
+        return new TableSnapshot(
+                id,
+                predecessor.name,
+                predecessor.owner,
+                schema,
+                predecessor.version + 1,
+                blocksById,
+                tombstones,
+                predecessor.changeLog,
+                predecessor.grants,
+                series);
+    }
+
     TableSnapshot withGrants(PSortedSet<Grant> newGrants) {
         return new TableSnapshot(
                 id, name, owner, schema, version, blocksById, tombstones, changeLog, newGrants, series);

@@ -5,6 +5,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.SeriesIds;
+import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.KeyCodec;
@@ -33,6 +34,33 @@ public final class TableStatements {
 
     public static TableStatement dropTable(TableSnapshot table) {
         return startStatement(table).setDrop(true).build();
+    }
+
+    public static TableStatement renameTable(TableSnapshot table, String newName) {
+        return startStatement(table).setRenameTo(newName).build();
+    }
+
+    /** Drops {@code table} in favor of a table of the same transaction, which has the same rows and keys, and more columns. */
+    public static TableStatement replaceTable(TableSnapshot table, String successorName) {
+        return startStatement(table)
+                .setDrop(true)
+                .setSuccessorName(successorName)
+                .build();
+    }
+
+    /** Returns whether {@code statement} gives a table another name, so that statements of different names can be of one table. */
+    public static boolean changesName(TableStatement statement) {
+        return statement.hasRenameTo() || !statement.getSuccessorName().isEmpty();
+    }
+
+    /** The catalog sets the owner of {@code view}. */
+    public static TableStatement createView(StoredView view, boolean mayReplace) {
+        TableStatement.Builder statement = TableStatement.newBuilder().setTableName(view.getName());
+        return (mayReplace ? statement.setReplaceView(view) : statement.setCreateView(view)).build();
+    }
+
+    public static TableStatement dropView(String name) {
+        return TableStatement.newBuilder().setTableName(name).setDropView(true).build();
     }
 
     public static TableStatement truncateTable(TableSnapshot table) {
@@ -136,7 +164,7 @@ public final class TableStatements {
     public static ArimadbException createDropError(String tableName) {
         return new ArimadbException(
                 ErrorCode.SERIALIZATION_FAILURE,
-                "table \"%s\" was dropped by a concurrent transaction".formatted(tableName));
+                "table \"%s\" was dropped or altered by a concurrent transaction".formatted(tableName));
     }
 
     /** Only the table's owner and administrators may change its grants. A grant to the owner has no effect. */

@@ -31,7 +31,7 @@ record UndoExecutor(CatalogState previous, StateBuilder next, UndoCommand comman
     private long restoreTable(UndoCommand.RestoreTable restore) {
         RestorePoint point = choosePoint(restore);
         String name = restore.getOutputTable();
-        if (next.tables.containsKey(name)) {
+        if (next.tables.containsKey(name) || next.views.containsKey(name)) {
             throw new ArimadbException(
                     ErrorCode.DUPLICATE_TABLE,
                     "table \"%s\" already exists; pass another name as output_table".formatted(name));

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.StoredView;
 import java.util.Collection;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -40,7 +41,8 @@ record UserRegistry(PSortedMap<String, User> usersByName) {
                 .requireAdministratorAfterChangeOf(user);
     }
 
-    UserRegistry dropUser(CatalogCommand.ChangeUser change, Collection<TableSnapshot> tables) {
+    UserRegistry dropUser(
+            CatalogCommand.ChangeUser change, Collection<TableSnapshot> tables, Collection<StoredView> views) {
         checkAdministrator(getActor(change), "drop a user");
         User user = getUser(change.getName());
         for (TableSnapshot table : tables) {
@@ -48,6 +50,13 @@ record UserRegistry(PSortedMap<String, User> usersByName) {
                 throw new ArimadbException(
                         ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "cannot drop user \"%s\", who owns table \"%s\"".formatted(user.name(), table.name()));
+            }
+        }
+        for (StoredView view : views) {
+            if (view.getOwner().equals(user.name())) {
+                throw new ArimadbException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "cannot drop user \"%s\", who owns view \"%s\"".formatted(user.name(), view.getName()));
             }
         }
         return new UserRegistry(usersByName.minus(user.name())).requireAdministratorAfterChangeOf(user);

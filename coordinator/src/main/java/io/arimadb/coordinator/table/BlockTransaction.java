@@ -11,13 +11,16 @@ import io.arimadb.coordinator.catalog.Grant;
 import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
+import io.arimadb.coordinator.catalog.TemporaryNames;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.placement.ReplicaPolicy;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.StoredCatalog;
+import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
@@ -86,6 +89,9 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void createTable(String tableName, TableSchema schema) {
+        if (!schema.hasTimeColumn() || TemporaryNames.isTemporary(tableName)) {
+            checkClusterVersion(schema.hasTimeColumn() ? "a temporary table" : "a table without a time column");
+        }
         // Rows for a concurrently dropped table of this name must conflict, and its schema must not outlive it.
         buffers.findRows(tableName).ifPresent(PendingRows::flush);
         addCheckedStatement(TableStatements.createTable(tableName, schema));
@@ -103,6 +109,35 @@ final class BlockTransaction implements Transaction {
     public synchronized void truncateTable(String tableName) {
         TableSnapshot table = getPendingRows(tableName, Privilege.TRUNCATE).flush();
         addRemoval(readSnapshot(), table, KeyRangeSet.ALL, List.of(TableStatements.truncateTable(table)));
+    }
+
+    @Override
+    public synchronized void renameTable(String tableName, String newName) {
+        checkClusterVersion("ALTER TABLE");
+        buffers.findRows(newName).ifPresent(PendingRows::flush);
+        addCheckedStatement(TableStatements.renameTable(getOwnedRows(tableName).flush(), newName));
+        buffers.removeTable(tableName);
+        buffers.removeTable(newName);
+    }
+
+    @Override
+    public synchronized void replaceTable(String tableName, String successorName) {
+        var _ = getOwnedRows(successorName).flush();
+        TableSnapshot table = getOwnedRows(tableName).flush();
+        addRemoval(readSnapshot(), table, KeyRangeSet.ALL, List.of(TableStatements.replaceTable(table, successorName)));
+        buffers.removeTable(tableName);
+        buffers.removeTable(successorName);
+    }
+
+    @Override
+    public synchronized void createView(StoredView view, boolean mayReplace) {
+        checkClusterVersion("CREATE VIEW");
+        addCheckedStatement(TableStatements.createView(view, mayReplace));
+    }
+
+    @Override
+    public synchronized void dropView(String viewName) {
+        addCheckedStatement(TableStatements.dropView(viewName));
     }
 
     @Override
@@ -231,7 +266,8 @@ final class BlockTransaction implements Transaction {
     public synchronized boolean hasWritten(String tableName) {
         return !buffers.findRows(tableName).map(PendingRows::isEmpty).orElse(true)
                 || statements.stream()
-                        .anyMatch(statement -> statement.getTableName().equals(tableName)
+                        .anyMatch(statement -> (statement.getTableName().equals(tableName)
+                                        || statement.getRenameTo().equals(tableName))
                                 && !statement.hasGrant()
                                 && !statement.hasRevoke());
     }
@@ -410,7 +446,7 @@ final class BlockTransaction implements Transaction {
             throw TableStatements.createDropError(table.name());
         }
         if (table.id() != TableSnapshot.UNCOMMITTED_ID) {
-            uniqueKeys.addCheckedTable(committed.getTable(table.name()));
+            uniqueKeys.addCheckedTable(committed.getTable(table.name(), table.id()));
         }
         return reader.createView(preview);
     }
@@ -443,10 +479,12 @@ final class BlockTransaction implements Transaction {
 
     /** Replays only the statements of {@code tableName}, so that a command on many tables does not replay all for each. */
     private CatalogState previewTable(CatalogState committed, String tableName) {
+        boolean changesNames = statements.stream().anyMatch(TableStatements::changesName);
         return committed.previewStatements(
                 user,
                 statements.stream()
-                        .filter(statement -> statement.getTableName().equals(tableName))
+                        .filter(statement ->
+                                changesNames || statement.getTableName().equals(tableName))
                         .toList());
     }
 
@@ -494,6 +532,10 @@ final class BlockTransaction implements Transaction {
         CatalogState state = previewTable(readSnapshot(), tableName);
         state.checkOwner(user, state.getTable(tableName));
         return buffers.openRows(state.getTable(tableName));
+    }
+
+    private void checkClusterVersion(String feature) {
+        readSnapshot().getClusterVersion().checkAtLeast(ClusterVersion.SECOND, feature);
     }
 
     private void checkUsable() {

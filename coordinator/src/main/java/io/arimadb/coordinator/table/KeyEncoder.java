@@ -52,19 +52,23 @@ public record KeyEncoder(TableSnapshot table, Function<List<byte[]>, SeriesDicti
     /** Returns a key as PostgreSQL's messages show it. {@code table} must have its series. */
     static String formatKey(TableSnapshot table, long key) {
         TableSchema schema = table.schema();
+        if (!schema.hasTimeColumn()) {
+            return "(%s)=(%s)".formatted(schema.getSeriesColumn().name(), getSeriesId(table, key));
+        }
         Column timeColumn = schema.getTimeColumn();
         String time = timeColumn.type().formatKey(schema.getKeyCodec().decodeTime(key));
         return schema.hasSeriesColumn()
                 ? "(%s, %s)=(%s, %s)"
-                        .formatted(
-                                schema.getSeriesColumn().name(),
-                                timeColumn.name(),
-                                table.series()
-                                        .getId(
-                                                schema.getKeyCodec().decodeOrdinal(key),
-                                                schema.getSeriesColumn().type()),
-                                time)
+                        .formatted(schema.getSeriesColumn().name(), timeColumn.name(), getSeriesId(table, key), time)
                 : "(%s)=(%s)".formatted(timeColumn.name(), time);
+    }
+
+    private static Object getSeriesId(TableSnapshot table, long key) {
+        TableSchema schema = table.schema();
+        return table.series()
+                .getId(
+                        schema.getKeyCodec().decodeOrdinal(key),
+                        schema.getSeriesColumn().type());
     }
 
     private int[] findOrdinals(RowBatch keyColumns, SeriesDictionary series) {

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.table;
 
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
@@ -34,6 +35,11 @@ public interface ReadView extends AutoCloseable {
      * would pin too late.
      */
     TableDescription getTable(String tableName);
+
+    /** Returns the view that a user has created under {@code name}. */
+    default Optional<StoredView> findView(String name) {
+        return getCatalogState().findView(name);
+    }
 
     /** Returns a dictionary with the series of all rows of the table, including those that the view's transaction has added. */
     default SeriesDictionary getSeries(String tableName) {

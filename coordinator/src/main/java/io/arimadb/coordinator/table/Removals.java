@@ -49,8 +49,9 @@ final class Removals implements AutoCloseable {
     /** Records statements that read the committed {@code state}. No other transaction can change an uncommitted {@code table}. */
     void addRemoval(CatalogState state, TableSnapshot table, KeyRangeSet keys, int startIndex, int endIndex) {
         if (table.id() != TableSnapshot.UNCOMMITTED_ID) {
-            pinBlocks(state, state.getTable(table.name()), keys);
-            removals.add(new Removal(state.getTable(table.name()), keys, startIndex, endIndex));
+            TableSnapshot committed = state.getTable(table.name(), table.id());
+            pinBlocks(state, committed, keys);
+            removals.add(new Removal(committed, keys, startIndex, endIndex));
         }
     }
 

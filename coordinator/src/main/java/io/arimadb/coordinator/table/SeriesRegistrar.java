@@ -36,9 +36,8 @@ final class SeriesRegistrar {
     /** Returns the dictionary of {@code table}, with the series that have been added since. */
     static SeriesDictionary findLatestSeries(Catalog catalog, TableSnapshot table) {
         return catalog.getLocalState()
-                .findTable(table.name())
-                .filter(latest -> latest.id() == table.id()
-                        && latest.series().size() > table.series().size())
+                .findTable(table.name(), table.id())
+                .filter(latest -> latest.series().size() > table.series().size())
                 .orElse(table)
                 .series();
     }

@@ -6,6 +6,7 @@ import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.SeriesDictionary;
@@ -70,6 +71,15 @@ final class SnapshotView implements ReadView {
     @Override
     public TableDescription getTable(String tableName) {
         return describeTable(pinTable(tableName));
+    }
+
+    @Override
+    public Optional<StoredView> findView(String name) {
+        // The caller confirms a table when it reads it.
+        if (state.findTable(name).isEmpty()) {
+            catalog.confirmRead(state, current -> current.findView(name));
+        }
+        return state.findView(name);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
 import io.arimadb.rpc.proto.StoredCatalog;
+import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
@@ -36,6 +37,20 @@ public interface Transaction extends AutoCloseable {
     void dropTable(String tableName);
 
     void truncateTable(String tableName);
+
+    /** The table keeps its id, its grants and its searches. A concurrent transaction that writes it fails at its commit. */
+    void renameTable(String tableName, String newName);
+
+    /**
+     * Drops a table in favor of one that this transaction has created and filled with the same rows, series and further columns. That
+     * one takes the name, the owner, the grants and the searches. Call it in the {@link #runOnOneSnapshot} that has read the rows.
+     */
+    void replaceTable(String tableName, String successorName);
+
+    /** Throws {@code DUPLICATE_TABLE} if a table has the view's name, or unless {@code mayReplace} a view. */
+    void createView(StoredView view, boolean mayReplace);
+
+    void dropView(String viewName);
 
     /** Adds or removes {@code grants}, which only the table's owner and administrators may do. */
     void changeGrants(String tableName, Collection<Grant> grants, boolean isGranted);

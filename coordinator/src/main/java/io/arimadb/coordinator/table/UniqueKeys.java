@@ -94,7 +94,10 @@ final class UniqueKeys {
                     .orElseThrow(() -> TableStatements.createDropError(checked.name()));
             // A transaction that drops the table is refused for any change.
             List<TableStatement> ownStatements = statements.stream()
-                    .filter(statement -> statement.getTableId() == checked.id() && !statement.hasDrop())
+                    .filter(statement ->
+                            statement.getTableId() == checked.id() && !statement.hasDrop() && !statement.hasRenameTo())
+                    .map(statement ->
+                            statement.toBuilder().setTableName(checked.name()).build())
                     .toList();
 
             KeyRangeSet contendedKeys = new KeyRangeSet(ownStatements.stream()

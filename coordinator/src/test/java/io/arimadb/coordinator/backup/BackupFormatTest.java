@@ -23,7 +23,7 @@ class BackupFormatTest {
     private final byte[] backup;
 
     BackupFormatTest() throws IOException {
-        BackupWriter writer = new BackupWriter(output);
+        BackupWriter writer = new BackupWriter(output, BackupWriter.FORMAT_VERSION);
         writer.writeRecord(BackupRecord.newBuilder()
                 .setHeader(BackupRecord.Header.newBuilder().setSnapshotMicros(5)));
         recordOffsets[0] = output.size();

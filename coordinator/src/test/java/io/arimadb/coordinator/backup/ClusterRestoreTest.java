@@ -128,7 +128,7 @@ class ClusterRestoreTest {
 
     private static InputStream createBackup() throws IOException {
         ByteArrayOutputStream output = new ByteArrayOutputStream();
-        BackupWriter writer = new BackupWriter(output);
+        BackupWriter writer = new BackupWriter(output, BackupWriter.FORMAT_VERSION);
         writer.writeRecord(BackupRecord.newBuilder()
                 .setHeader(BackupRecord.Header.newBuilder()
                         .setCatalog(

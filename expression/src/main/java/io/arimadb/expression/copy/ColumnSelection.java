@@ -12,11 +12,12 @@ import java.util.stream.IntStream;
 
 /** The columns of a table that an INSERT or COPY lists. A field is a position in that list. */
 public record ColumnSelection(TableSchema schema, List<Integer> columnIndexes) {
-    /** Resolves {@code columnNames}; an empty list selects all columns. */
+    /** Resolves {@code columnNames}; an empty list selects all named columns. */
     public static ColumnSelection of(TableSchema schema, List<String> columnNames) {
         if (columnNames.isEmpty()) {
             return new ColumnSelection(
-                    schema, IntStream.range(0, schema.columns().size()).boxed().toList());
+                    schema,
+                    IntStream.range(0, schema.getNamedColumns().size()).boxed().toList());
         }
         Set<String> seenNames = new HashSet<>();
         for (String name : columnNames) {

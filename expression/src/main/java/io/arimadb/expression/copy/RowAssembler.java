@@ -170,6 +170,10 @@ public final class RowAssembler {
     }
 
     private void appendNullToColumn(int columnIndex) {
+        if (columnIndex == schema.timeColumnIndex() && !schema.hasTimeColumn()) {
+            vectors[columnIndex].appendLong(0);
+            return;
+        }
         checkNullable(columnIndex);
         vectors[columnIndex].appendNull();
     }

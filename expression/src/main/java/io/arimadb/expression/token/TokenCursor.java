@@ -11,11 +11,12 @@ import io.arimadb.expression.token.Token.Kind;
 import io.arimadb.expression.type.TextValues;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A position in a list of tokens, with the primitives of a recursive-descent parser. */
 public final class TokenCursor {
@@ -24,7 +25,7 @@ public final class TokenCursor {
     private final String sql;
     private final List<Token> tokens;
     private int position;
-    private @Nullable String unqualifiedTableName;
+    private final Set<String> unqualifiedTableNames = new LinkedHashSet<>();
 
     public TokenCursor(String sql, List<Token> tokens) {
         this.sql = sql;
@@ -143,7 +144,7 @@ public final class TokenCursor {
     public String readTableName() {
         String name = readIdentifier();
         if (!acceptSymbol(".")) {
-            unqualifiedTableName = name;
+            unqualifiedTableNames.add(name);
             return name;
         }
         if (!name.equals("public")) {
@@ -154,10 +155,9 @@ public final class TokenCursor {
         return readIdentifier();
     }
 
-    /** Returns the last name that {@link #readTableName} read without a schema. */
-    @Nullable
-    public String getUnqualifiedTableName() {
-        return unqualifiedTableName;
+    /** Returns the names that {@link #readTableName} read without a schema. */
+    public List<String> getUnqualifiedTableNames() {
+        return List.copyOf(unqualifiedTableNames);
     }
 
     /** Reads one or more elements separated by commas. */

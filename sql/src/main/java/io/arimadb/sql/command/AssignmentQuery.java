@@ -52,8 +52,10 @@ final class AssignmentQuery {
         }
         List<String> values = new ArrayList<>(Lists.transform(
                 columns,
-                column -> SqlQuoting.quoteIdentifier(statement.alias()) + "."
-                        + SqlQuoting.quoteIdentifier(column.name())));
+                column -> column.equals(TableSchema.HIDDEN_KEY)
+                        ? "0::bigint"
+                        : SqlQuoting.quoteIdentifier(statement.alias()) + "."
+                                + SqlQuoting.quoteIdentifier(column.name())));
         for (Statement.Assignment assignment : statement.assignments()) {
             int index = leadingColumns.size() + schema.getColumnIndex(assignment.columnName());
             values.set(index, "(" + assignment.sql() + ")");
@@ -66,10 +68,9 @@ final class AssignmentQuery {
                 Lists.transform(columns, ColumnTypes::getDeclaredType),
                 engine,
                 context);
-        results = ColumnSelection.of(
-                createResultSchema(
-                        columns, leadingColumns.size(), statement.assignments().isEmpty()),
-                List.of());
+        TableSchema resultSchema = createResultSchema(
+                columns, leadingColumns.size(), statement.assignments().isEmpty());
+        results = new ColumnSelection(resultSchema, resultSchema.listColumnIndexes());
     }
 
     TableSchema getSchema() {

@@ -1,6 +1,7 @@
 package io.arimadb.sql.command;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import io.arimadb.coordinator.table.ConflictAction;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.token.TokenCursor;
@@ -26,6 +27,8 @@ final class ConflictQuery {
     private static final String PROPOSED_ROWS = "arimadb proposed rows";
     private static final Column ROW_INDEX = new Column("arimadb row index", ColumnType.BIGINT);
 
+    private static final Column LOOKUP_KEY = new Column("arimadb key", ColumnType.BIGINT);
+
     private final QueryContext context;
     private final TableSchema inputSchema;
     private final AssignmentQuery query;
@@ -39,7 +42,9 @@ final class ConflictQuery {
         this.context = context;
         inputSchema = new TableSchema(
                 ImmutableList.<Column>builder()
-                        .addAll(schema.columns())
+                        .addAll(Lists.transform(
+                                schema.columns(),
+                                column -> column.equals(TableSchema.HIDDEN_KEY) ? LOOKUP_KEY : column))
                         .add(ROW_INDEX)
                         .build(),
                 schema.timeColumnIndex());

@@ -3,6 +3,7 @@ package io.arimadb.sql.command;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Privilege;
+import io.arimadb.coordinator.catalog.TemporaryNames;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.expression.token.SqlQuoting;
@@ -95,8 +96,9 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
     }
 
     private void defineTable(String tableName, TableSchema schema) {
-        PgCatalog.checkTableName(tableName);
-        if (TableColumns.getVisibleColumns(schema).size() < schema.columns().size()) {
+        PgCatalog.checkTableName(
+                context.isReservedName(tableName) ? TemporaryNames.removePrefix(tableName) : tableName);
+        if (TableColumns.isMadlibOutput(schema)) {
             throw new ArimadbException(
                     ErrorCode.INVALID_TABLE_DEFINITION,
                     "the time column \"%s\" is reserved for the output tables of madlib.arima_train"
@@ -132,8 +134,11 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
                     List.of(),
                     context);
         }
-        context.sendNotice("CREATE INDEX has no effect; table \"%s\" is indexed only by its time column \"%s\""
-                .formatted(create.tableName(), timeColumn.name()));
+        context.sendNotice(
+                timeColumn.equals(TableSchema.HIDDEN_KEY)
+                        ? "CREATE INDEX has no effect"
+                        : "CREATE INDEX has no effect; table \"%s\" is indexed only by its time column \"%s\""
+                                .formatted(create.tableName(), timeColumn.name()));
         return "CREATE INDEX";
     }
 
@@ -168,8 +173,15 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
     public String changeGrants(Statement.ChangeGrants change) {
         try (ReadView view = context.getTransaction().openView()) {
             List<TableDescription> tables = change.tableNames().isEmpty()
-                    ? view.listTables()
-                    : change.tableNames().stream().map(view::getTable).toList();
+                    ? view.listTables().stream()
+                            .filter(table -> !TemporaryNames.isTemporary(table.name()))
+                            .toList()
+                    // Every user can read a view, and none can write it.
+                    : change.tableNames().stream()
+                            .filter(name -> !change.grants().isEmpty()
+                                    || view.findView(name).isEmpty())
+                            .map(view::getTable)
+                            .toList();
             for (TableDescription table : tables) {
                 context.getTransaction().changeGrants(table.name(), change.grants(), change.isGranted());
                 if (!change.isGranted()

@@ -41,7 +41,7 @@ public record UpdateCommand(QueryEngine engine, QueryContext context) {
 
     private AssignmentQuery prepareQuery(Statement.Update update, List<PgType> declaredTypes) {
         TableSchema schema = getSchema(update);
-        if (TableColumns.getVisibleColumns(schema).size() < schema.columns().size()) {
+        if (TableColumns.isMadlibOutput(schema)) {
             throw TokenCursor.createUnsupportedError("changing single rows of an output table of madlib.arima_train");
         }
         String from = "public.%s AS %s%s"

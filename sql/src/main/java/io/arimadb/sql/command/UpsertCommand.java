@@ -67,7 +67,8 @@ public final class UpsertCommand {
         Set<Integer> columnIndexes =
                 upsert.columnNames().stream().map(schema::getColumnIndex).collect(Collectors.toSet());
         if (schema.hasPrimaryKey()
-                ? !columnIndexes.isEmpty() && !columnIndexes.equals(Set.copyOf(schema.getKeyColumnIndexes()))
+                ? !columnIndexes.isEmpty()
+                        && !Set.copyOf(upsert.columnNames()).equals(Set.copyOf(schema.listPrimaryKeyNames()))
                 : !columnIndexes.isEmpty() || !upsert.target().assignments().isEmpty()) {
             throw new ArimadbException(
                     ErrorCode.INVALID_COLUMN_REFERENCE,

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.TemporaryNames;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.sql.view.Views;
 import java.io.IOException;
@@ -59,6 +60,11 @@ public final class PgCatalog {
                 "the byte length of the table name",
                 name.getBytes(StandardCharsets.UTF_8).length,
                 SqlLimits.MAX_IDENTIFIER_BYTES);
+        if (TemporaryNames.isTemporary(name)) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "the name \"%s\" is reserved for a temporary table".formatted(name));
+        }
         if (findView("", name).isPresent() || Views.findView(name).isPresent()) {
             throw new ArimadbException(
                     ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists as a system view".formatted(name));

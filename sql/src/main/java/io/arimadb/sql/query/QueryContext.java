@@ -33,6 +33,21 @@ public interface QueryContext {
     /** Throws unless the search path lets {@code relationName}, which has no schema, refer to a table or view. */
     default void checkUnqualifiedName(String relationName) {}
 
+    /** Returns the catalog's name for {@code name}, which has no schema: that of the session's temporary table, or else {@code name}. */
+    default String resolveTableName(String name) {
+        return name;
+    }
+
+    /** Returns the catalog's name for a temporary table {@code name} that the session is about to create. */
+    default String reserveTemporaryName(String name) {
+        throw new UnsupportedOperationException("only a session has temporary tables");
+    }
+
+    /** Returns whether {@code tableName} is a result of {@link #reserveTemporaryName}. */
+    default boolean isReservedName(String tableName) {
+        return false;
+    }
+
     /** Returns the run-time parameters that SHOW ALL lists, by name. */
     Map<String, String> getSettings();
 

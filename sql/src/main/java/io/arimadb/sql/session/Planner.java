@@ -1,8 +1,10 @@
 package io.arimadb.sql.session;
 
+import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.sql.command.AlterCommands;
 import io.arimadb.sql.command.BackupCommands;
 import io.arimadb.sql.command.CopyCommands;
 import io.arimadb.sql.command.DeleteCommand;
@@ -14,11 +16,14 @@ import io.arimadb.sql.command.TableCommands;
 import io.arimadb.sql.command.UpdateCommand;
 import io.arimadb.sql.command.UpsertCommand;
 import io.arimadb.sql.command.UserCommands;
+import io.arimadb.sql.command.ViewCommands;
 import io.arimadb.sql.protocol.ClientChannel;
 import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.statement.Statement;
+import io.arimadb.sql.statement.TableNameMapper;
 import java.util.List;
+import java.util.Map;
 
 /** Chooses the command that runs each kind of statement. */
 record Planner(Backend backend, Session session, Settings settings, ClientChannel channel) {
@@ -36,6 +41,16 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
                 new SessionCommands(session, settings).planCommand(command, declaredTypes);
             case Statement.CreateTable create -> Plan.ofCommand(() -> tables.createTable(create));
             case Statement.CreateTableAs create -> tables.planCreateTableAs(create, declaredTypes);
+            case Statement.CreateTemporary create ->
+                planStatement(
+                        new TableNameMapper(session::reserveTemporaryName).mapCreatedTable(create.creation()),
+                        declaredTypes);
+            case Statement.RenameTable rename ->
+                Plan.ofCommand(() -> new AlterCommands(engine, session).renameTable(rename));
+            case Statement.AddColumns add -> Plan.ofCommand(() -> new AlterCommands(engine, session).addColumns(add));
+            case Statement.CreateView create ->
+                Plan.ofCommand(() -> new ViewCommands(engine, session).createView(create));
+            case Statement.DropViews drop -> Plan.ofCommand(() -> new ViewCommands(engine, session).dropViews(drop));
             case Statement.CreateIndex create -> Plan.ofCommand(() -> tables.ignoreIndex(create));
             case Statement.Maintenance maintenance -> Plan.ofCommand(() -> tables.ignoreMaintenance(maintenance));
             case Statement.DropTables drop -> Plan.ofCommand(() -> tables.dropTables(drop));
@@ -57,13 +72,25 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
         };
     }
 
-    /** The search path can change between the executions of a prepared statement. */
+    /** The search path and the temporary tables can change between the executions of a prepared statement. */
     private Plan planUnqualified(Statement.Unqualified statement, List<PgType> declaredTypes) {
-        Plan plan = planStatement(statement.command(), declaredTypes);
+        Statement planned = resolveNames(statement);
+        Plan plan = planStatement(planned, declaredTypes);
         return new Plan(plan.parameterTypes(), plan.columns(), parameters -> {
-            session.checkUnqualifiedName(statement.tableName());
-            return plan.action().apply(parameters);
+            statement.tableNames().forEach(session::checkUnqualifiedName);
+            Statement current = resolveNames(statement);
+            return (current.equals(planned) ? plan : planStatement(current, plan.parameterTypes()))
+                    .action()
+                    .apply(parameters);
         });
+    }
+
+    private Statement resolveNames(Statement.Unqualified statement) {
+        Map<String, String> resolvedNames = Maps.toMap(statement.tableNames(), session::resolveTableName);
+        return resolvedNames.keySet().containsAll(resolvedNames.values())
+                ? statement.command()
+                : new TableNameMapper(name -> resolvedNames.getOrDefault(name, name))
+                        .mapExistingTables(statement.command());
     }
 
     private Plan planQuery(Statement.Query statement, List<PgType> declaredTypes) {

@@ -58,6 +58,7 @@ public final class Session implements QueryContext, AutoCloseable {
     private final SessionControl control;
     private final StatementMemory statementMemory;
     private final ScanAdmission scanAdmission;
+    private final TemporaryTables temporaryTables;
     private final NamedObjects<StoredStatement> preparedStatements;
     private final NamedObjects<Portal> portals;
     private final Map<String, InputRows> inputRowsByName = new HashMap<>();
@@ -80,6 +81,7 @@ public final class Session implements QueryContext, AutoCloseable {
         this.settings = settings;
         this.control = control;
         scanAdmission = new ScanAdmission(backend.scanPermits(), user);
+        temporaryTables = new TemporaryTables(backend, user);
         statementMemory = new StatementMemory(backend.budget(), user);
         preparedStatements = new NamedObjects<>(
                 "prepared statement",
@@ -435,6 +437,25 @@ public final class Session implements QueryContext, AutoCloseable {
     }
 
     @Override
+    public String resolveTableName(String name) {
+        return temporaryTables.resolveName(name, this::getTransaction);
+    }
+
+    @Override
+    public String reserveTemporaryName(String name) {
+        return temporaryTables.reserveName(name);
+    }
+
+    @Override
+    public boolean isReservedName(String tableName) {
+        return temporaryTables.isReserved(tableName);
+    }
+
+    void dropTemporaryTables() {
+        temporaryTables.dropAll(this::getTransaction);
+    }
+
+    @Override
     public Map<String, String> getSettings() {
         return settings.getValuesByName();
     }
@@ -476,5 +497,6 @@ public final class Session implements QueryContext, AutoCloseable {
         scanAdmission.releasePermit();
         preparedStatements.clear();
         endTransaction(false);
+        temporaryTables.close();
     }
 }

@@ -34,6 +34,7 @@ record SessionCommands(Session session, Settings settings) {
             case Statement.RollBackToSavepoint savepoint ->
                 planAction("ROLLBACK", () -> session.rollBackToSavepoint(savepoint.name()));
             case Statement.ResetAll _ -> planAction("RESET", settings::resetAll);
+            case Statement.DiscardTemporary _ -> planAction("DISCARD TEMP", session::dropTemporaryTables);
             case Statement.DiscardAll _ -> planAction("DISCARD ALL", this::discardAll);
             case Statement.Show show -> show.name() == null ? planShowAll() : planShow(Setting.getByName(show.name()));
             case Statement.Deallocate deallocate ->
@@ -67,6 +68,7 @@ record SessionCommands(Session session, Settings settings) {
                     ErrorCode.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }
         session.getPortals().clear();
+        session.dropTemporaryTables();
         session.getPreparedStatements().clear();
         settings.resetAll();
     }

@@ -1,5 +1,6 @@
 package io.arimadb.sql.statement;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import io.arimadb.common.ArimadbException;
@@ -57,7 +58,7 @@ final class CreateTableParser {
         this.cursor = cursor;
     }
 
-    Statement parseCreateTable() {
+    Statement.WriteStatement parseCreateTable() {
         boolean ifNotExists = cursor.acceptWords("if", "not", "exists");
         String tableName = cursor.readTableName();
         boolean hasColumnDefinitions = cursor.peekToken().isSymbol("(")
@@ -70,6 +71,7 @@ final class CreateTableParser {
                 .flatMap(Optional::stream)
                 .toList();
         readOptions();
+        skipCommitAction();
         skipDistribution();
         if (cursor.acceptWords("partition", "by")) {
             throw TokenCursor.createUnsupportedError("PARTITION BY", "remove it, since every table is indexed by time");
@@ -82,12 +84,13 @@ final class CreateTableParser {
                 notices);
     }
 
-    private Statement parseCreateTableAs(String tableName, boolean ifNotExists) {
+    private Statement.WriteStatement parseCreateTableAs(String tableName, boolean ifNotExists) {
         List<String> columnNames = cursor.readOptionalColumnNames();
         readOptions();
         if (options.containsKey(TIME_RESOLUTION)) {
             throw TableDefinition.createResolutionError();
         }
+        skipCommitAction();
         cursor.expectWords("as");
         Statement.Query query = new Statement.Query(cursor.readQueryText(this::isEndOfQuery));
         boolean withData = cursor.acceptWords("with", "data") || !cursor.acceptWords("with", "no", "data");
@@ -113,6 +116,29 @@ final class CreateTableParser {
         }
         keyColumnNames = cursor.readParenthesizedList(cursor::readIdentifier);
         return Optional.empty();
+    }
+
+    /** Reads the definition of a column that ALTER TABLE adds. */
+    Column readAddedColumn() {
+        Column column = readColumn();
+        if (!keyColumnNames.isEmpty()) {
+            throw TokenCursor.createUnsupportedError(
+                    "adding a primary key", "create a new table, and fill it with INSERT ... SELECT");
+        }
+        return column;
+    }
+
+    /** Returns the notices for the columns read so far. */
+    List<String> getNotices() {
+        return notices;
+    }
+
+    private void skipCommitAction() {
+        if (cursor.acceptWords("on", "commit") && !cursor.acceptWords("preserve", "rows")) {
+            throw TokenCursor.createUnsupportedError(
+                    "ON COMMIT " + Ascii.toUpperCase(cursor.readIdentifier()),
+                    "drop or truncate the table with a statement");
+        }
     }
 
     private Column readColumn() {

@@ -128,6 +128,9 @@ final class SessionParser {
 
     static Statement parseDiscard(TokenCursor cursor) {
         cursor.checkSyntax(cursor.isAtAnyWord("all", "plans", "sequences", "temp", "temporary"));
+        if (cursor.acceptAnyWord("temp", "temporary")) {
+            return new Statement.DiscardTemporary();
+        }
         return cursor.acceptWords("all")
                 ? new Statement.DiscardAll()
                 : new NoOperation("DISCARD " + Ascii.toUpperCase(cursor.readIdentifier()));

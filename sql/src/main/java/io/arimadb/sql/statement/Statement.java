@@ -3,6 +3,7 @@ package io.arimadb.sql.statement;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.Grant;
 import io.arimadb.expression.copy.CopyOptions;
+import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,8 @@ public sealed interface Statement {
                 || this instanceof DropTables;
     }
 
-    /** A command that names the table {@code tableName} without a schema, and so depends on the search path. */
-    record Unqualified(String tableName, Statement command) implements Statement {
+    /** A command that names tables without a schema, and so depends on the search path and on the session's temporary tables. */
+    record Unqualified(List<String> tableNames, Statement command) implements Statement {
         @Override
         public boolean isWrite() {
             return command.isWrite();
@@ -96,6 +97,9 @@ public sealed interface Statement {
     /** RESET ALL. */
     record ResetAll() implements SessionStatement {}
 
+    /** DISCARD TEMP. */
+    record DiscardTemporary() implements SessionStatement {}
+
     /** DISCARD ALL. */
     record DiscardAll() implements SessionStatement {}
 
@@ -127,6 +131,26 @@ public sealed interface Statement {
             Query query,
             boolean withData)
             implements WriteStatement {}
+
+    /** CREATE TEMPORARY TABLE; {@code creation} is a {@link CreateTable} or a {@link CreateTableAs}. */
+    record CreateTemporary(WriteStatement creation) implements WriteStatement {}
+
+    /** ALTER TABLE ... RENAME TO. */
+    record RenameTable(String tableName, boolean ifExists, String newName) implements WriteStatement {}
+
+    /** ALTER TABLE with one or more ADD COLUMN; {@code notices} are as in {@link CreateTable}. */
+    record AddColumns(String tableName, boolean ifExists, List<AddedColumn> columns, List<String> notices)
+            implements WriteStatement {}
+
+    /** One ADD COLUMN. */
+    record AddedColumn(Column column, boolean ifNotExists) {}
+
+    /** CREATE [OR REPLACE] VIEW. */
+    record CreateView(String viewName, boolean mayReplace, List<String> columnNames, Query query)
+            implements WriteStatement {}
+
+    /** DROP VIEW. */
+    record DropViews(List<String> viewNames, boolean ifExists) implements WriteStatement {}
 
     /** CREATE INDEX, which pandas sends by default. It has no effect. */
     record CreateIndex(String tableName, @Nullable String predicate) implements WriteStatement {}

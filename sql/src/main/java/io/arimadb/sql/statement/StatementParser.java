@@ -104,8 +104,12 @@ public final class StatementParser {
             throw TokenCursor.createUnsupportedError("RETURNING");
         }
         cursor.checkSyntax(cursor.isAtEnd());
-        String tableName = cursor.getUnqualifiedTableName();
-        return tableName == null ? statement : new Statement.Unqualified(tableName, statement);
+        List<String> tableNames = cursor.getUnqualifiedTableNames();
+        if (statement instanceof Statement.CreateTemporary && tableNames.isEmpty()) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_TABLE_DEFINITION, "a temporary table cannot be in schema \"public\"");
+        }
+        return tableNames.isEmpty() ? statement : new Statement.Unqualified(tableNames, statement);
     }
 
     private static Statement parseQuery(TokenCursor cursor) {
@@ -178,16 +182,44 @@ public final class StatementParser {
         if (cursor.acceptWords("index")) {
             return MaintenanceParser.parseCreateIndex(cursor);
         }
-        expectUser(cursor, cursor.acceptWords("or", "replace") ? "CREATE OR REPLACE" : "CREATE");
+        if (cursor.acceptAnyWord("temp", "temporary")
+                || cursor.acceptWords("local", "temp")
+                || cursor.acceptWords("local", "temporary")) {
+            if (!cursor.acceptWords("table")) {
+                throw TokenCursor.createUnsupportedError(
+                        "CREATE TEMPORARY " + Ascii.toUpperCase(cursor.readIdentifier()));
+            }
+            return new Statement.CreateTemporary(new CreateTableParser(cursor).parseCreateTable());
+        }
+        boolean mayReplace = cursor.acceptWords("or", "replace");
+        if (cursor.acceptWords("view")) {
+            return parseCreateView(cursor, mayReplace);
+        }
+        expectUser(cursor, mayReplace ? "CREATE OR REPLACE" : "CREATE");
         return new UserParser(cursor).parseCreateUser();
     }
 
+    private static Statement parseCreateView(TokenCursor cursor, boolean mayReplace) {
+        String viewName = cursor.readTableName();
+        List<String> columnNames = cursor.readOptionalColumnNames();
+        cursor.expectWords("as");
+        return new Statement.CreateView(
+                viewName, mayReplace, columnNames, new Statement.Query(cursor.readQueryText(_ -> false)));
+    }
+
     private static Statement parseAlter(TokenCursor cursor) {
+        if (cursor.acceptWords("table")) {
+            return AlterTableParser.parseAlterTable(cursor);
+        }
         expectUser(cursor, "ALTER");
         return new UserParser(cursor).parseAlterUser();
     }
 
     private static Statement parseDrop(TokenCursor cursor) {
+        if (cursor.acceptWords("view")) {
+            boolean ifExists = cursor.acceptWords("if", "exists");
+            return new Statement.DropViews(readTableNames(cursor), ifExists);
+        }
         boolean isTable = cursor.acceptWords("table");
         if (!isTable) {
             expectUser(cursor, "DROP");
@@ -209,7 +241,7 @@ public final class StatementParser {
         return new Statement.Truncate(readTableNames(cursor));
     }
 
-    /** No object depends on a table, so CASCADE and RESTRICT are the same. */
+    /** A view finds its tables by name at each use and depends on none, so CASCADE and RESTRICT are the same. */
     private static List<String> readTableNames(TokenCursor cursor) {
         List<String> tableNames = cursor.readList(cursor::readTableName);
         cursor.acceptAnyWord("cascade", "restrict");

@@ -6,6 +6,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.token.TokenCursor;
 import io.arimadb.expression.type.TextValues;
 import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeResolution;
@@ -32,6 +33,16 @@ record TableDefinition(
         if (keyColumnNames.isEmpty()) {
             return schema;
         }
+        if (isLookupKey(schema)) {
+            return TableSchema.createLookup(
+                    listKeyedColumns(),
+                    new PrimaryKey(schema.getColumnIndex(keyColumnNames.getFirst()), TimeResolution.SECOND));
+        }
+        if (!schema.hasTimeColumn()) {
+            throw TokenCursor.createUnsupportedError(
+                    "PRIMARY KEY (%s)".formatted(String.join(", ", keyColumnNames)),
+                    "the key of a table without a time column is one integer or text column");
+        }
         List<Integer> keyIndexes =
                 keyColumnNames.stream().map(schema::getColumnIndex).toList();
         if (Set.copyOf(keyIndexes).size() < keyIndexes.size()) {
@@ -46,15 +57,29 @@ record TableDefinition(
                             .formatted(columns.get(timeIndex).name()));
         }
         return new TableSchema(
-                Lists.transform(
-                        columns,
-                        column -> keyColumnNames.contains(column.name())
-                                ? new Column(column.name(), column.type(), true, column.declaredNumeric())
-                                : column),
+                listKeyedColumns(),
                 timeIndex,
                 keyIndexes.size() == 1
                         ? PrimaryKey.TIME_ONLY
                         : new PrimaryKey(keyIndexes.get(1 - keyIndexes.indexOf(timeIndex)), parseResolution()));
+    }
+
+    /** A text that identifies a row by itself leaves no room for a series in time. */
+    private boolean isLookupKey(TableSchema schema) {
+        ColumnType keyType =
+                columns.get(schema.getColumnIndex(keyColumnNames.getFirst())).type();
+        return keyColumnNames.size() == 1
+                && keyType.isSeriesType()
+                && (!schema.hasTimeColumn() || (timeColumnName == null && keyType == ColumnType.TEXT));
+    }
+
+    /** Returns the columns, with those of the key NOT NULL. */
+    private List<Column> listKeyedColumns() {
+        return Lists.transform(
+                columns,
+                column -> keyColumnNames.contains(column.name())
+                        ? new Column(column.name(), column.type(), true, column.declaredNumeric())
+                        : column);
     }
 
     static ArimadbException createResolutionError() {

@@ -55,7 +55,9 @@ public final class Views {
                     .withColumn(
                             "time_column",
                             PgType.TEXT,
-                            table -> table.schema().getTimeColumn().name())
+                            table -> table.schema().hasTimeColumn()
+                                    ? table.schema().getTimeColumn().name()
+                                    : null)
                     .withColumn("version", PgType.INT8, TableDescription::version)
                     .withColumn("block_count", PgType.INT4, TableDescription::blockCount)
                     .withColumn("stored_row_count", PgType.INT8, TableDescription::storedRowCount)
@@ -70,6 +72,7 @@ public final class Views {
                             "time_resolution",
                             PgType.TEXT,
                             table -> table.schema().hasSeriesColumn()
+                                            && table.schema().hasTimeColumn()
                                     ? requireNonNull(table.schema().primaryKey())
                                             .resolution()
                                             .getSqlName()

@@ -139,7 +139,8 @@ CREATE MACRO postgres_obj_description(object_id, catalog_name := NULL) AS NULL::
 CREATE MACRO postgres_shobj_description(object_id, catalog_name) AS NULL::VARCHAR;
 CREATE MACRO postgres_col_description(object_id, column_number) AS NULL::VARCHAR;
 CREATE MACRO postgres_pg_get_expr(tree, object_id, pretty := false) AS NULL::VARCHAR;
-CREATE MACRO postgres_pg_get_viewdef(object_id, pretty := false) AS NULL::VARCHAR;
+CREATE MACRO postgres_pg_get_viewdef(object_id, pretty := false) AS
+    (SELECT min(view_query) FROM arimadb_scan('relations') WHERE relation_id = object_id);
 CREATE MACRO postgres_pg_get_serial_sequence(table_name, column_name) AS NULL::VARCHAR;
 CREATE MACRO postgres_pg_get_statisticsobjdef_columns(object_id) AS NULL::VARCHAR;
 CREATE MACRO postgres_pg_get_partkeydef(object_id) AS NULL::VARCHAR;

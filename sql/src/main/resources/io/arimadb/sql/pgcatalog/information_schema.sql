@@ -9,8 +9,8 @@ CREATE VIEW "information_schema.tables" AS
     FROM arimadb_scan('relations');
 
 CREATE VIEW "information_schema.views" AS
-    SELECT table_catalog, table_schema, table_name, NULL::VARCHAR AS view_definition
-    FROM "information_schema.tables" WHERE table_type = 'VIEW';
+    SELECT 'arimadb' AS table_catalog, 'public' AS table_schema, relation_name AS table_name, view_query AS view_definition
+    FROM arimadb_scan('relations') WHERE is_view;
 
 CREATE VIEW "information_schema.columns" AS
     SELECT 'arimadb' AS table_catalog, 'public' AS table_schema, relation_name AS table_name, column_name,

@@ -146,7 +146,7 @@ CREATE VIEW "pg_catalog.pg_tables" AS
     FROM arimadb_scan('relations') WHERE NOT is_view;
 
 CREATE VIEW "pg_catalog.pg_views" AS
-    SELECT 'public' AS schemaname, relation_name AS viewname, owner_name AS viewowner, NULL::VARCHAR AS definition
+    SELECT 'public' AS schemaname, relation_name AS viewname, owner_name AS viewowner, view_query AS definition
     FROM arimadb_scan('relations') WHERE is_view;
 
 CREATE VIEW "pg_catalog.pg_am" AS SELECT 2::UINTEGER AS oid, 'column_blocks' AS amname, 't' AS amtype;

@@ -190,7 +190,7 @@ class WriteStatementTest extends SqlTestBase {
                 "CREATE TABLE t (id smallint NOT NULL, ts bigint) WITH (time_column = 'ts'); INSERT INTO t VALUES (1, 1)");
 
         assertSqlError("42P07", () -> execute("CREATE TABLE t (ts bigint)"));
-        assertSqlError("42P16", () -> execute("CREATE TABLE u (value float8)"));
+        assertSqlError("42P16", () -> execute("CREATE TABLE u (value float8) WITH (time_column = 'value')"));
         assertSqlError("3F000", () -> execute("CREATE TABLE other.u (ts bigint)"));
         assertSqlError("42P01", () -> execute("DROP TABLE t, u"));
         assertSqlError("42703", () -> execute("INSERT INTO t (missing) VALUES (1)"));

@@ -66,9 +66,9 @@ class StatementParserTest {
             CREATE TABLE t (a int, CONSTRAINT c CHECK (a > 0)) | CHECK
             CREATE TABLE t (a serial)                          | serial
             CREATE TABLE t (a int, b money[])                  | money[]
-            CREATE TEMP TABLE t (a int)                        | CREATE TEMP
+            CREATE TEMP VIEW v AS SELECT 1                     | CREATE TEMPORARY VIEW
             CREATE UNIQUE INDEX i ON t (a)                     | CREATE UNIQUE
-            ALTER TABLE t ADD b int                            | ALTER TABLE
+            ALTER TABLE t DROP b                               | ALTER TABLE other than RENAME TO and ADD COLUMN
             WITH x AS (SELECT 1) INSERT INTO t TABLE x         | WITH before INSERT
             INSERT INTO t SELECT 1 RETURNING a                 | RETURNING
             """)

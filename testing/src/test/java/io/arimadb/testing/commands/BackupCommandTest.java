@@ -42,6 +42,9 @@ class BackupCommandTest {
             "CREATE TABLE series AS SELECT * FROM a_large WHERE ts BETWEEN 2000 AND 4999",
             "CREATE TABLE dropped AS TABLE series",
             "CREATE TABLE empty (ts date)",
+            "CREATE TABLE names (name text PRIMARY KEY); INSERT INTO names VALUES ('north')",
+            "ALTER TABLE names ADD size real; ALTER TABLE names RENAME TO feeders",
+            "CREATE VIEW feeder_names AS SELECT name FROM feeders",
             "SELECT * FROM arima_fit('series', 'value', '(0..2,0..1,0..1)', request_id => 'weekly')",
             "SELECT * FROM arima_fit('dropped', 'value', '(1,0,0)')",
             "DROP TABLE dropped");
@@ -59,6 +62,7 @@ class BackupCommandTest {
             "SELECT usename, usesuper FROM pg_user ORDER BY 1",
             "SELECT count(*), sum(ts), sum((value * 1e12)::bigint), min(value), max(value) FROM a_large",
             "SELECT * FROM series ORDER BY ts",
+            "SELECT * FROM feeders JOIN feeder_names USING (name)",
             "SELECT * FROM \"Typed\" ORDER BY n",
             "SELECT * FROM arima_fits ORDER BY fit_id",
             "SELECT * FROM arima_iterations ORDER BY fit_id, pass",
@@ -85,7 +89,7 @@ class BackupCommandTest {
         try (ProcessCluster target = ProcessCluster.start(1, 3)) {
             assertFailedRestoresLeaveNothing(target, Files.readAllBytes(file));
             assertThat(runCommand(target, "restore", file).checkSuccess())
-                    .contains("tables: 4, rows: 4002003, users: 3, searches: 2");
+                    .contains("tables: 5, rows: 4002004, users: 3, searches: 2");
             assertThat(runQueries(target)).isEqualTo(expected);
             assertThat(runCommand(target, "restore", file).stderr()).contains("has no table");
 
@@ -106,7 +110,7 @@ class BackupCommandTest {
         assertThat(Arimadb.runCommand(analyst, "backup", file).stderr()).contains("must be an administrator");
         assertThat(directory).isEmptyDirectory();
 
-        assertThat(runCommand(source, "backup", file).checkSuccess()).contains("rows: 4002003");
+        assertThat(runCommand(source, "backup", file).checkSuccess()).contains("rows: 4002004");
         assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
         assertThat(runCommand(source, "backup", file).stderr()).contains("already exists");
 

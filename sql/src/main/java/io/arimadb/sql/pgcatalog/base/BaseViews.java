@@ -8,9 +8,11 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.arimadb.coordinator.catalog.Grant;
+import io.arimadb.coordinator.catalog.TemporaryNames;
 import io.arimadb.coordinator.catalog.User;
 import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.sql.function.Functions;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.ResultColumn;
@@ -20,6 +22,7 @@ import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.query.relation.View;
 import io.arimadb.sql.view.Views;
@@ -29,7 +32,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The facts from which the system catalogs are derived. Queries cannot name these views. */
 public final class BaseViews {
@@ -47,7 +52,11 @@ public final class BaseViews {
                     .withColumn("relation_name", PgType.TEXT, Relation::name)
                     .withColumn("owner_id", PgType.OID, relation -> getUserOid(relation.owner()))
                     .withColumn("owner_name", PgType.TEXT, Relation::owner)
-                    .withColumn("is_view", PgType.BOOL, relation -> relation.oid() < FIRST_TABLE_OID)
+                    .withColumn(
+                            "is_view",
+                            PgType.BOOL,
+                            relation -> relation.oid() < FIRST_TABLE_OID || relation.viewQuery() != null)
+                    .withColumn("view_query", PgType.TEXT, Relation::viewQuery)
                     .withColumn("relation_rows", PgType.INT8, Relation::rowCount)
                     .withColumn("relation_bytes", PgType.INT8, Relation::byteCount)
                     .withColumn(
@@ -61,9 +70,7 @@ public final class BaseViews {
                                     relation.columns(), column -> column.type().getOid()))
                     .withColumn("not_null_columns", PgType.TEXT_ARRAY, Relation::notNullColumns)
                     .withColumn("key_columns", PgType.TEXT_ARRAY, Relation::keyColumns),
-            scope -> Stream.concat(
-                    scope.getTables().listTables().stream().map(BaseViews::describeTable),
-                    Views.getViews().stream().map(BaseViews::describeView)));
+            BaseViews::listRelations);
 
     private static final View<PgType> TYPES = new View<>(
             "types",
@@ -189,7 +196,8 @@ public final class BaseViews {
             long byteCount,
             List<ResultColumn> columns,
             List<String> notNullColumns,
-            List<String> keyColumns) {}
+            List<String> keyColumns,
+            @Nullable String viewQuery) {}
 
     private record TableGrant(String tableName, Grant grant) {}
 
@@ -207,9 +215,43 @@ public final class BaseViews {
         return session -> session.details() == null ? null : getter.getValue(session.details());
     }
 
+    /** Has the session's temporary tables under their own names, in place of the relations that they hide, and none of another session. */
+    private static Stream<Relation> listRelations(StatementScope scope) {
+        Map<String, Relation> relationsByName = new TreeMap<>();
+        List<TableDescription> tables = scope.getTables().listTables();
+        scope.getTables()
+                .getCatalogState()
+                .getViews()
+                .forEach(view -> relationsByName.put(view.getName(), describeView(view)));
+        Stream.concat(
+                        tables.stream().filter(table -> !TemporaryNames.isTemporary(table.name())),
+                        tables.stream().filter(table -> scope.getContext().isReservedName(table.name())))
+                .map(BaseViews::describeTable)
+                .forEach(relation -> relationsByName.put(relation.name(), relation));
+        return Stream.concat(
+                relationsByName.values().stream(), Views.getViews().stream().map(BaseViews::describeView));
+    }
+
+    private static Relation describeView(StoredView view) {
+        List<ResultColumn> columns = view.getColumnsList().stream()
+                .map(column -> new ResultColumn(
+                        column.getName(), PgType.findByOid(column.getTypeOid()).orElseThrow()))
+                .toList();
+        return new Relation(
+                hashName(view.getName()),
+                view.getName(),
+                view.getOwner(),
+                0,
+                0,
+                columns,
+                List.of(),
+                List.of(),
+                view.getQuery());
+    }
+
     private static Relation describeTable(TableDescription table) {
         TableSchema schema = table.schema();
-        List<String> notNullColumns = schema.columns().stream()
+        List<String> notNullColumns = schema.getNamedColumns().stream()
                 .filter(column -> column.notNull() || column.equals(schema.getTimeColumn()))
                 .map(Column::name)
                 .toList();
@@ -217,13 +259,14 @@ public final class BaseViews {
         long oid = table.id() == 0 ? hashName(table.name()) : FIRST_TABLE_OID + table.id();
         return new Relation(
                 oid,
-                table.name(),
+                TemporaryNames.removePrefix(table.name()),
                 table.owner(),
                 table.storedRowCount(),
                 table.byteCount(),
                 TableColumns.getResultColumns(schema),
                 notNullColumns,
-                schema.listPrimaryKeyNames());
+                schema.listPrimaryKeyNames(),
+                null);
     }
 
     private static Relation describeView(View<?> view) {
@@ -236,7 +279,8 @@ public final class BaseViews {
                 0,
                 view.rowType().getColumns(),
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 
     private static long getUserOid(String name) {

@@ -138,8 +138,17 @@ final class Analyzer {
                         && !table.hasValue("column_name_alias")
                         && !commonTableNames.contains(name)
                         && Set.of("", "public").contains(table.getText("schema_name"))
-                ? compiler.getScope().getTables().findTable(name).map(TableDescription::schema)
+                ? compiler.getScope()
+                        .getTables()
+                        .findTable(getCatalogName(table))
+                        .map(TableDescription::schema)
                 : Optional.empty();
+    }
+
+    private String getCatalogName(Node table) {
+        return table.hasValue("schema_name")
+                ? table.getText("table_name")
+                : compiler.getViews().resolveName(table);
     }
 
     private void resolveTable(Node table, Node select, MergedColumns mergedColumns) {
@@ -181,6 +190,11 @@ final class Analyzer {
             if (schema.isEmpty()) {
                 compiler.addUnqualifiedName(name);
             }
+            if (view.isEmpty() && compiler.getViews().tryExpand(table, getCatalogName(table))) {
+                // The statement's common tables do not hide a view's tables.
+                new Analyzer(compiler, pushesDown, List.of(), Set.of()).analyzeTree(table);
+                return;
+            }
             SelectBlock block = new SelectBlock(
                     pushesDown ? select : Nodes.createSelect(Nodes.createStar(), List.of()),
                     table,
@@ -192,7 +206,7 @@ final class Analyzer {
                     view.isPresent()
                             ? ViewSource.create(view.get(), block)
                             : TablePushdown.createSource(
-                                    compiler.getScope().getTables().getTable(name), block));
+                                    compiler.getScope().getTables().getTable(getCatalogName(table)), block));
         }
     }
 
@@ -211,7 +225,7 @@ final class Analyzer {
         }
     }
 
-    private static Optional<SqlFunction<?>> findFunction(Node node) {
+    static Optional<SqlFunction<?>> findFunction(Node node) {
         String schema = node.getText("schema");
         String prefix = schema.isEmpty() || schema.equals("public") ? "" : schema + ".";
         return node.hasClass("FUNCTION") ? Functions.findFunction(prefix + node.getFunctionName()) : Optional.empty();

@@ -47,6 +47,7 @@ final class Compiler implements Environment {
     private final Set<String> unqualifiedNames = new LinkedHashSet<>();
     private final Map<String, List<ResultColumn>> columnsBySql = new HashMap<>();
     private final Map<Integer, Integer> scalesByParameter;
+    private final ViewExpansion views;
 
     Compiler(
             Database database,
@@ -57,6 +58,7 @@ final class Compiler implements Environment {
         this.scalesByParameter = scalesByParameter;
         this.database = database;
         this.scope = scope;
+        views = new ViewExpansion(database, scope);
         this.parameterTypes = new ArrayList<>(declaredTypes);
         for (Node parameter : query.findAll(node -> node.hasClass("PARAMETER"))) {
             parameterTypes.addAll(
@@ -84,6 +86,10 @@ final class Compiler implements Environment {
 
     StatementScope getScope() {
         return scope;
+    }
+
+    ViewExpansion getViews() {
+        return views;
     }
 
     ImmutableMap<String, Source> getSources() {
@@ -119,7 +125,7 @@ final class Compiler implements Environment {
     void replaceCall(Node table, Supplier<Source> sourceFactory) {
         Node located = table.hasLocation() ? table : table.getNode("function");
         checkState(located.hasLocation(), "the call %s has no position in the text", table);
-        String location = located.getText("query_location");
+        String location = located.getText(ViewExpansion.EXPANSION_NUMBER) + ":" + located.getText("query_location");
         String name = sourceNamesByLocation.get(location);
         if (name == null) {
             replaceTable(table, sourceFactory.get());

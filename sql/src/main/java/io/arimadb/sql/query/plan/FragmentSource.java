@@ -124,7 +124,9 @@ record FragmentSource(
             int fieldIndex = selection.columnIndexes().indexOf(values.size());
             values.add(
                     fieldIndex < 0
-                            ? new BoundExpression.Constant(null, SqlType.of(ColumnTypes.toPgType(column.type())))
+                            ? new BoundExpression.Constant(
+                                    column.equals(TableSchema.HIDDEN_KEY) ? 0L : null,
+                                    SqlType.of(ColumnTypes.toPgType(column.type())))
                             : StrictFunctions.createAssignment(
                                     results.get(fieldIndex).expression(), column));
         }

@@ -61,7 +61,10 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
                     .orElse(null);
             rowType = value == null
                     ? rowType
-                    : timeColumns.rowTypeResolver().apply(new FunctionCall(scope, Map.of(first.name(), value)));
+                    : timeColumns
+                            .rowTypeResolver()
+                            .apply(new FunctionCall(
+                                    scope, Map.of(first.name(), resolveTableName(first, value, scope))));
         }
         return new FunctionSource<>(function, rowType, arguments);
     }
@@ -124,7 +127,7 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
         arguments.forEach((parameter, argument) -> {
             Object value = castArgument(parameter, argument.evaluate(execution), execution.getTimeZone());
             if (value != null) {
-                values.put(parameter.name(), value);
+                values.put(parameter.name(), resolveTableName(parameter, value, execution.getScope()));
             } else if (parameter.isRequired()) {
                 throw new ArimadbException(
                         ErrorCode.INVALID_PARAMETER_VALUE,
@@ -139,6 +142,14 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
         }
         call.scope().checkUserExists();
         return rowType.toScanSource(rows.estimatedCount(), rows.opener());
+    }
+
+    private static Object resolveTableName(Parameter parameter, Object value, StatementScope scope) {
+        return value instanceof String name
+                        && (parameter.name().endsWith("_table")
+                                || parameter.name().equals("table_name"))
+                ? scope.getContext().resolveTableName(name)
+                : value;
     }
 
     private @Nullable Object castArgument(Parameter parameter, Value value, ZoneId timeZone) {

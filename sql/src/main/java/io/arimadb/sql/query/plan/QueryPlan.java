@@ -28,6 +28,7 @@ public final class QueryPlan {
     private final SignalUse signalUse;
     private final ParameterScales parameterScales;
     private final List<TableSource> largeTables;
+    private final ViewExpansion.Bindings bindings;
 
     /**
      * Compiles {@code sql} without side effects.
@@ -55,6 +56,7 @@ public final class QueryPlan {
         parameterTypes = compiler.getParameterTypes();
         unqualifiedNames = compiler.getUnqualifiedNames();
         largeTables = listLargeTables(scope);
+        bindings = compiler.getViews().getBindings();
     }
 
     /** Returns the scales, by parameter number, with which a plan computes exactly on {@code parameters}. */
@@ -85,19 +87,23 @@ public final class QueryPlan {
     /** Returns whether the plan stays valid whatever tables and fits exist. */
     public boolean isPermanent() {
         return !readsTables()
+                && bindings.viewsByName().isEmpty()
                 && sources.values().stream()
                         .noneMatch(source -> source instanceof InputSource
                                 || (source instanceof FunctionSource<?> call
                                         && call.function().timeColumns() != null));
     }
 
-    /** Returns whether each table still has the schema that the plan was compiled for, and is still large or small. */
+    /** Returns whether each name means the same, and each table still has the schema that the plan was compiled for, and is still large or small. */
     public boolean isCurrent(StatementScope scope) {
-        return getTableSources()
-                        .allMatch(table -> scope.getTables()
-                                .getTable(table.tableName())
-                                .schema()
-                                .equals(table.schema()))
+        return bindings.isCurrent(scope)
+                && getTableSources()
+                        .allMatch(table ->
+                                scope.getTables().findView(table.tableName()).isEmpty()
+                                        && scope.getTables()
+                                                .getTable(table.tableName())
+                                                .schema()
+                                                .equals(table.schema()))
                 && listLargeTables(scope).equals(largeTables);
     }
 

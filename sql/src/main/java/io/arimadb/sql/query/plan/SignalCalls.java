@@ -84,7 +84,7 @@ final class SignalCalls {
         return count;
     }
 
-    private static boolean isSignal(Node node) {
+    static boolean isSignal(Node node) {
         return FUNCTION_NAMES.contains(node.getFunctionName());
     }
 }

@@ -2,9 +2,12 @@ package io.arimadb.sql.query.relation;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.sql.query.QueryContext;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * What a {@link SqlFunction} reads and changes, which decides the transactions that may call it.
@@ -38,7 +41,23 @@ public record FunctionAccess(boolean changesState, Function<FunctionCall, Option
                     ErrorCode.READ_ONLY_SQL_TRANSACTION,
                     "cannot execute %s in a read-only transaction".formatted(functionName));
         }
-        sourceTableFinder.apply(call).ifPresent(tableName -> checkCommitted(functionName, call, tableName));
+        sourceTableFinder.apply(call).ifPresent(tableName -> {
+            checkCommitted(functionName, call, tableName);
+            checkTimeColumn(functionName, call, tableName);
+        });
+    }
+
+    /** Only a refusal waits for the latest catalog. */
+    private static void checkTimeColumn(String functionName, FunctionCall call, String tableName) {
+        Catalog catalog = call.scope().getCoordinator().getCatalog();
+        Predicate<CatalogState> isLookup = state -> state.findTable(tableName)
+                .filter(table -> !table.schema().hasTimeColumn())
+                .isPresent();
+        if (isLookup.test(catalog.getLocalState()) && isLookup.test(catalog.read())) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_SERIES,
+                    "table \"%s\" has no time column, which %s needs".formatted(tableName, functionName));
+        }
     }
 
     /** Throws if the session's transaction has changed a table whose committed rows {@code call} reads. */

@@ -20,6 +20,9 @@ public final class TableColumns {
     private TableColumns() {}
 
     public static List<Column> getVisibleColumns(TableSchema schema) {
+        if (!schema.hasTimeColumn()) {
+            return schema.getNamedColumns();
+        }
         List<Column> columns = schema.columns();
         int keyIndex = schema.timeColumnIndex();
         boolean isHidden = keyIndex > 0
@@ -28,6 +31,10 @@ public final class TableColumns {
                 && keyIndex == columns.size() - 1
                 && schema.getTimeColumn().name().equals(HIDDEN_KEY);
         return isHidden ? columns.subList(0, keyIndex) : columns;
+    }
+
+    public static boolean isMadlibOutput(TableSchema schema) {
+        return getVisibleColumns(schema).size() < schema.getNamedColumns().size();
     }
 
     public static List<ResultColumn> getResultColumns(TableSchema schema) {

@@ -1,0 +1,116 @@
+package io.arimadb.sql.command;
+
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.coordinator.catalog.TemporaryNames;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.expression.token.TokenCursor;
+import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.QueryEngine;
+import io.arimadb.sql.query.relation.TableColumns;
+import io.arimadb.sql.statement.Statement;
+import io.arimadb.storage.SeriesDictionary;
+import io.arimadb.storage.TableSchema;
+import java.util.List;
+
+/** Runs ALTER TABLE. */
+public record AlterCommands(QueryEngine engine, QueryContext context) {
+    private static final String COMMAND_TAG = "ALTER TABLE";
+    private static final String STAGED_NAME = "arimadb altered table";
+    private static final int MAX_COPIED_ID_COUNT = 1 << 16;
+
+    public String renameTable(Statement.RenameTable rename) {
+        if (!shouldSkip(rename.tableName(), rename.ifExists())) {
+            PgCatalog.checkTableName(rename.newName());
+            context.getTransaction()
+                    .renameTable(
+                            rename.tableName(),
+                            TemporaryNames.isTemporary(rename.tableName())
+                                    ? context.reserveTemporaryName(rename.newName())
+                                    : rename.newName());
+        }
+        return COMMAND_TAG;
+    }
+
+    /** Every block has all columns of its table, so the rows are copied to a new one, which replaces it. */
+    public String addColumns(Statement.AddColumns add) {
+        if (!shouldSkip(add.tableName(), add.ifExists())) {
+            var _ = context.getTransaction().runOnOneSnapshot(() -> copyWithColumns(add));
+            add.notices().forEach(context::sendNotice);
+        }
+        return COMMAND_TAG;
+    }
+
+    /** Returns whether a column was added. */
+    private boolean copyWithColumns(Statement.AddColumns add) {
+        Transaction transaction = context.getTransaction();
+        TableSnapshot table;
+        SeriesDictionary series;
+        try (ReadView view = transaction.openView()) {
+            CatalogState state = view.getCatalogState();
+            table = state.getTable(add.tableName());
+            state.getClusterVersion().checkAtLeast(ClusterVersion.SECOND, COMMAND_TAG);
+            state.checkOwner(context.getUserIdentity(), table);
+            series = view.getSeries(table.name());
+        }
+        TableSchema schema = extendSchema(table, add.columns());
+        if (schema.equals(table.schema())) {
+            return false;
+        }
+        String stagedName = context.reserveTemporaryName(STAGED_NAME);
+        transaction.createTable(stagedName, schema);
+        // The table's change log, which the copy inherits, has keys with these ordinals.
+        for (List<Integer> ordinals :
+                Iterables.partition(ContiguousSet.closedOpen(0, series.size()), MAX_COPIED_ID_COUNT)) {
+            var _ = transaction.addSeries(
+                    stagedName,
+                    Lists.transform(
+                            ordinals,
+                            ordinal -> series.getId(
+                                    ordinal, schema.getSeriesColumn().type())));
+        }
+        Statement.Query rows = new Statement.Query("SELECT * FROM public." + SqlQuoting.quoteIdentifier(table.name()));
+        var _ = new InsertCommands(engine, context)
+                .planInsertQuery(new Statement.InsertQuery(stagedName, List.of(), rows), List.of())
+                .action()
+                .apply(List.of());
+        transaction.replaceTable(table.name(), stagedName);
+        return true;
+    }
+
+    private TableSchema extendSchema(TableSnapshot table, List<Statement.AddedColumn> additions) {
+        TableSchema schema = table.schema();
+        if (TableColumns.isMadlibOutput(schema)) {
+            throw TokenCursor.createUnsupportedError("adding a column to an output table of madlib.arima_train");
+        }
+        for (Statement.AddedColumn addition : additions) {
+            String name = addition.column().name();
+            String message = "column \"%s\" of table \"%s\" already exists".formatted(name, table.name());
+            if (schema.columns().stream().noneMatch(column -> column.name().equals(name))) {
+                schema = schema.plusColumns(List.of(addition.column()));
+            } else if (addition.ifNotExists()) {
+                context.sendNotice(message + ", skipping");
+            } else {
+                throw new ArimadbException(ErrorCode.DUPLICATE_COLUMN, message);
+            }
+        }
+        return schema;
+    }
+
+    private boolean shouldSkip(String tableName, boolean ifExists) {
+        boolean shouldSkip = ifExists && !context.getTransaction().hasTable(tableName);
+        if (shouldSkip) {
+            context.sendNotice("table \"%s\" does not exist, skipping".formatted(tableName));
+        }
+        return shouldSkip;
+    }
+}

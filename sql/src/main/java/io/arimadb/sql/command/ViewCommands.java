@@ -1,0 +1,82 @@
+package io.arimadb.sql.command;
+
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.expression.SqlLimits;
+import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.rpc.proto.StoredView;
+import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.query.PreparedQuery;
+import io.arimadb.sql.query.QueryContext;
+import io.arimadb.sql.query.QueryEngine;
+import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.statement.Statement;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Runs CREATE VIEW and DROP VIEW. */
+public record ViewCommands(QueryEngine engine, QueryContext context) {
+    private static final int MAX_QUERY_CHARS = 100_000;
+
+    public String createView(Statement.CreateView create) {
+        String name = create.viewName();
+        PgCatalog.checkTableName(name);
+        SqlLimits.checkLimit(
+                "the length of a view's query", create.query().sql().length(), MAX_QUERY_CHARS);
+        PreparedQuery query = engine.prepare(create.query().sql(), List.of(), context);
+        Plan.checkNoParameters(query.getParameterTypes());
+        context.getTransaction()
+                .createView(
+                        StoredView.newBuilder()
+                                .setName(name)
+                                .setQuery(create.query().sql())
+                                .addAllColumns(describeColumns(create.columnNames(), query.getColumns()))
+                                .build(),
+                        create.mayReplace());
+        // The expansion refuses a cycle, a temporary table and a call with a side effect.
+        var _ = engine.prepare("SELECT * FROM public." + SqlQuoting.quoteIdentifier(name), List.of(), context);
+        return "CREATE VIEW";
+    }
+
+    public String dropViews(Statement.DropViews drop) {
+        for (String name : drop.viewNames()) {
+            if (drop.ifExists() && !hasRelation(name)) {
+                context.sendNotice("view \"%s\" does not exist, skipping".formatted(name));
+            } else {
+                context.getTransaction().dropView(name);
+            }
+        }
+        return "DROP VIEW";
+    }
+
+    private boolean hasRelation(String name) {
+        try (ReadView view = context.getTransaction().openView()) {
+            return view.findView(name).isPresent() || view.findTable(name).isPresent();
+        }
+    }
+
+    private static List<StoredView.Column> describeColumns(List<String> names, List<ResultColumn> queryColumns) {
+        if (names.size() > queryColumns.size()) {
+            throw new ArimadbException(
+                    ErrorCode.SYNTAX_ERROR,
+                    "%d column names were specified for a query with %d columns"
+                            .formatted(names.size(), queryColumns.size()));
+        }
+        Map<String, StoredView.Column> columnsByName = new LinkedHashMap<>();
+        for (ResultColumn column : queryColumns) {
+            String name = columnsByName.size() < names.size() ? names.get(columnsByName.size()) : column.name();
+            StoredView.Column stored = StoredView.Column.newBuilder()
+                    .setName(name)
+                    .setQueryName(column.name())
+                    .setTypeOid(column.type().getOid())
+                    .build();
+            if (columnsByName.put(name, stored) != null) {
+                throw new ArimadbException(
+                        ErrorCode.DUPLICATE_COLUMN, "column \"%s\" specified more than once".formatted(name));
+            }
+        }
+        return List.copyOf(columnsByName.values());
+    }
+}

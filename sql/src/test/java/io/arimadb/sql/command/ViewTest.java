@@ -1,0 +1,136 @@
+package io.arimadb.sql.command;
+
+import static io.arimadb.sql.SqlAssertions.assertSqlError;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.sql.EmbeddedCluster;
+import io.arimadb.sql.SqlTestBase;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ViewTest extends SqlTestBase {
+    @BeforeEach
+    void createTable() throws SQLException {
+        execute("CREATE TABLE t AS SELECT i, i * 1.5::float8 AS x FROM generate_series(1, 4) s(i)");
+    }
+
+    @AfterEach
+    void dropViews() throws SQLException {
+        execute("DROP VIEW IF EXISTS v, w");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0})
+    void readsTheCurrentRowsThroughOtherViews(int minFragmentRows) throws SQLException {
+        execute("SET min_fragment_rows = " + minFragmentRows);
+        execute("CREATE VIEW v (id) AS SELECT * FROM t WHERE i > 2; CREATE VIEW w AS SELECT sum(x) AS total FROM v");
+        execute("INSERT INTO t VALUES (5, 1)");
+
+        assertThat(queryRows(
+                        "SELECT a.id, b.y, total FROM v a JOIN v b(id, y) USING (id), w WHERE a.id < 5 ORDER BY 1"))
+                .containsExactly("3|4.5|11.5", "4|6|11.5");
+    }
+
+    @Test
+    void readsATableAndNotTheCommonOrTemporaryTableOfItsName() throws SQLException {
+        execute("CREATE VIEW v AS SELECT count(*) FROM t; CREATE TEMP TABLE t (i integer)");
+        assertThat(queryRows("WITH t AS (SELECT 1) TABLE v")).containsExactly("4");
+    }
+
+    @Test
+    void keepsItsColumnsWhenATableGainsOne() throws SQLException {
+        execute(
+                "CREATE TABLE u AS SELECT 7 AS j; CREATE VIEW v AS SELECT * FROM t, u WHERE i = 2; ALTER TABLE t ADD note text");
+        assertThat(queryRows("TABLE v")).containsExactly("2|3|7");
+    }
+
+    @Test
+    void namesRepeatedColumnsByPosition() throws SQLException {
+        assertSqlError("42701", () -> execute("CREATE VIEW v AS SELECT 1, 2"));
+        execute("CREATE VIEW v (a, b) AS SELECT 1, 2");
+        assertThat(queryRows("SELECT b, a FROM v")).containsExactly("2|1");
+    }
+
+    @Test
+    void replansAPreparedStatementAfterAReplacement() throws SQLException {
+        execute("CREATE VIEW v AS SELECT 1 AS n");
+        try (PreparedStatement statement = connection.prepareStatement("SELECT n FROM v")) {
+            for (int expected = 1; expected < 9; expected++) {
+                try (ResultSet result = statement.executeQuery()) {
+                    result.next();
+                    assertThat(result.getInt(1)).isEqualTo(expected);
+                }
+                execute("CREATE OR REPLACE VIEW v AS SELECT %d AS n".formatted(expected + 1));
+            }
+        }
+    }
+
+    @Test
+    void keepsTheCallsOfTwoViewsApart() throws SQLException {
+        execute("SELECT * FROM arima_generate('u', row_count => 200, ar => ARRAY[0.5])");
+        String fitId = queryRows("SELECT fit_id FROM arima_fit('u', 'value', '(1,0,0)')")
+                .getFirst();
+        execute(
+                "CREATE VIEW v AS SELECT * FROM arima_forecast(%1$s, 2); CREATE VIEW w AS SELECT * FROM arima_forecast(%1$s, 3)"
+                        .formatted(fitId));
+
+        assertThat(queryRows("SELECT (SELECT count(*) FROM v), (SELECT count(*) FROM w)"))
+                .containsExactly("2|3");
+    }
+
+    @Test
+    void appearsInTheCatalogs() throws SQLException {
+        execute("CREATE VIEW v AS SELECT i, interval '1 day' AS step FROM t");
+
+        assertThat(
+                        queryRows(
+                                "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'v' ORDER BY ordinal_position"))
+                .containsExactly("i|integer", "step|interval");
+        assertThat(queryRows("SELECT relkind, pg_get_viewdef(oid, true) FROM pg_class WHERE relname = 'v'"))
+                .containsExactly("v|SELECT i, interval '1 day' AS step FROM t");
+    }
+
+    @Test
+    void followsTransactionsAndOwnership() throws SQLException {
+        execute("BEGIN; CREATE VIEW v AS TABLE t; ROLLBACK");
+        assertSqlError("42P01", () -> execute("TABLE v"));
+        execute("CREATE VIEW v AS SELECT count(*) FROM t");
+        EmbeddedCluster cluster = EmbeddedCluster.getShared();
+        try (Connection reader = cluster.connectAnalyst(cluster.getPort(), "view_reader")) {
+            assertThat(queryRows(reader, "TABLE v")).containsExactly("4");
+            assertSqlError("42501", () -> execute(reader, "DROP VIEW v"));
+            assertSqlError("42501", () -> execute(reader, "CREATE OR REPLACE VIEW v AS SELECT 1"));
+            execute(reader, "CREATE VIEW w AS TABLE v");
+        }
+        assertSqlError("55000", () -> execute("DROP USER view_reader"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            CREATE VIEW t AS SELECT 1                                        | 42P07
+            CREATE VIEW v AS SELECT 1                                        | 42P07
+            CREATE TABLE v (i integer)                                       | 42P07
+            ALTER TABLE t RENAME TO v                                        | 42P07
+            INSERT INTO v VALUES (1)                                         | 42809
+            DROP TABLE v                                                     | 42809
+            DROP VIEW t                                                      | 42809
+            SELECT * FROM arima_fit('v', 'x', '(1,0,0)')                     | 42809
+            CREATE OR REPLACE VIEW v AS TABLE v                              | 54000
+            CREATE VIEW w AS SELECT * FROM arima_fit('t', 'x', '(1,0,0)')    | 0A000
+            CREATE VIEW w AS SELECT pg_cancel_backend(1)                     | 0A000
+            CREATE TEMP TABLE u (i integer); CREATE VIEW w AS TABLE u        | 42P01
+            """)
+    void refusesAnInvalidStatement(String sql, String expectedSqlState) throws SQLException {
+        execute("CREATE VIEW v AS TABLE t");
+        assertSqlError(expectedSqlState, () -> execute(sql));
+        assertThat(queryRows("SELECT count(*) FROM v")).containsExactly("4");
+    }
+}
