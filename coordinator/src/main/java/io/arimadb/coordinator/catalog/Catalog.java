@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.CoordinatorAddresses;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -91,6 +92,11 @@ public interface Catalog {
 
     /** Returns this coordinator's zero-based index in the list of coordinators. */
     int getCoordinatorId();
+
+    /** Returns the coordinators that this one works with. Workers have those of generation 0 from their command lines. */
+    default CoordinatorAddresses getCoordinatorAddresses() {
+        return CoordinatorAddresses.getDefaultInstance();
+    }
 
     /** Returns the leader as this coordinator last saw it. */
     OptionalInt getLeaderId();

@@ -27,6 +27,9 @@ public final class CatalogCodec {
                 .setSearchRetentionMicros(state.searchRetentionMicros)
                 .setReplicaGroups(state.groups.toMessage())
                 .setLastTransactionId(state.transactions.lastId());
+        if (state.coordinators.getGeneration() != 0) {
+            message.setCoordinators(state.coordinators.toMessage());
+        }
         state.sessions.forEach((coordinatorId, session) -> message.putSessions(coordinatorId, encodeSession(session)));
         state.getWorkers().forEach(worker -> message.addWorkers(CatalogMessages.toMessage(worker)));
         for (OpenTransaction transaction : state.getOpenTransactions()) {
@@ -54,6 +57,7 @@ public final class CatalogCodec {
         state.logIndex = message.getLogIndex();
         state.lineage = Lineage.decodeLineage(message.getLineage());
         state.versions = VersionRegistry.fromMessage(message.getVersions());
+        state.coordinators = CoordinatorSet.fromMessage(message.getCoordinators());
         state.settings =
                 new ClusterSettings(message.getClusterId(), message.getReplicationFactor(), message.getChunkRows());
         state.transactions = new TransactionRegistry(TreePMap.empty(), message.getLastTransactionId());

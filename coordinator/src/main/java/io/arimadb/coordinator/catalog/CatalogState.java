@@ -22,6 +22,7 @@ public final class CatalogState {
     final Lineage lineage;
     final ClusterSettings settings;
     final VersionRegistry versions;
+    final CoordinatorSet coordinators;
     final PSortedMap<Integer, Session> sessions;
     final UserRegistry users;
     final WorkerRegistry workers;
@@ -41,6 +42,7 @@ public final class CatalogState {
         lineage = builder.lineage;
         settings = builder.settings;
         versions = builder.versions;
+        coordinators = builder.coordinators;
         sessions = builder.sessions;
         users = builder.users;
         workers = builder.workers;
@@ -82,12 +84,17 @@ public final class CatalogState {
         return versions.clusterVersion();
     }
 
+    /** Returns the set of the last change of coordinators, which may not have started yet. */
+    public CoordinatorSet getCoordinators() {
+        return coordinators;
+    }
+
     /** Returns whether only releases without a cluster version have run this cluster. */
     boolean isUnversioned() {
         return !getClusterId().isEmpty() && versions.coordinatorRanges().isEmpty();
     }
 
-    /** Returns the coordinators that have ever joined, and then the workers that are not removed. */
+    /** Returns the coordinators that have joined and are not removed, and then the workers that are not removed. */
     public List<NodeVersions> getNodeVersions() {
         return Stream.concat(
                         sessions.keySet().stream()

@@ -30,8 +30,8 @@ public final class CatalogStateMachine {
     private CatalogStateMachine() {}
 
     /**
-     * Applies the record of the log entry at {@code term} and {@code logIndex}. Duplicates, and records of a boot that
-     * has ended, have no effect.
+     * Applies the record of the log entry at {@code term} and {@code logIndex}. Duplicates, and records of a boot or a generation of
+     * coordinators that has ended, have no effect.
      *
      * @throws ArimadbException if a newer release wrote the record; skipping it would make the replicas diverge
      */
@@ -41,6 +41,9 @@ public final class CatalogStateMachine {
                     ErrorCode.UNSUPPORTED_FORMAT_VERSION,
                     "catalog record %d has format version %d; this release reads up to %d"
                             .formatted(logIndex, record.getFormatVersion(), MAX_FORMAT_VERSION));
+        }
+        if (record.hasCommand() && record.getGeneration() < state.coordinators.getGeneration()) {
+            return applyRecord(state, CatalogRecord.getDefaultInstance(), term, logIndex);
         }
         CatalogState previous = record.getNonce() == 0 ? state : advanceLineage(state, record, term, logIndex);
         Session session = findSession(previous, record);

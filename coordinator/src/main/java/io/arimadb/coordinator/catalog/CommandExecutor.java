@@ -41,6 +41,7 @@ final class CommandExecutor {
             case CREATE_CLUSTER -> createCluster(command.getCreateCluster());
             case START_SESSION -> startSession(command.getStartSession());
             case RAISE_CLUSTER_VERSION -> raiseClusterVersion(command.getRaiseClusterVersion());
+            case CHANGE_COORDINATORS -> CoordinatorChanges.applyChange(previous, next, record);
             case REPORT_WORKER_VERSIONS -> reportWorkerVersions(command.getReportWorkerVersions());
             case CREATE_USER -> next.users = next.users.createUser(command.getCreateUser());
             case ALTER_USER -> next.users = next.users.alterUser(command.getAlterUser());

@@ -12,6 +12,7 @@ final class StateBuilder {
     Lineage lineage = Lineage.EMPTY;
     ClusterSettings settings = new ClusterSettings("", 0, 0);
     VersionRegistry versions = VersionRegistry.EMPTY;
+    CoordinatorSet coordinators = CoordinatorSet.ORIGINAL;
     PSortedMap<Integer, Session> sessions = TreePMap.empty();
     UserRegistry users = UserRegistry.EMPTY;
     WorkerRegistry workers = WorkerRegistry.EMPTY;
@@ -32,6 +33,7 @@ final class StateBuilder {
         lineage = state.lineage;
         settings = state.settings;
         versions = state.versions;
+        coordinators = state.coordinators;
         sessions = state.sessions;
         users = state.users;
         workers = state.workers;
