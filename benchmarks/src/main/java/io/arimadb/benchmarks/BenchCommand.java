@@ -6,6 +6,7 @@ import io.arimadb.benchmarks.faults.FaultBenchmark;
 import io.arimadb.benchmarks.kernel.KernelCommand;
 import io.arimadb.benchmarks.load.CommitBenchmark;
 import io.arimadb.benchmarks.load.CopyBenchmark;
+import io.arimadb.benchmarks.load.LoadBenchmark;
 import io.arimadb.benchmarks.overload.OverloadBenchmark;
 import io.arimadb.benchmarks.peer.PeerBenchmark;
 import io.arimadb.benchmarks.prepare.PreparationBenchmark;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
             GapsBenchmark.class,
             FaultBenchmark.class,
             CopyBenchmark.class,
+            LoadBenchmark.class,
             PreparationBenchmark.class,
             CommitBenchmark.class,
             OverloadBenchmark.class,

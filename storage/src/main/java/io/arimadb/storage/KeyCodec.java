@@ -54,7 +54,12 @@ public record KeyCodec(long timeStep, int offsetBitCount, int ordinalBitCount) {
     }
 
     public long decodeTime(long key) {
-        return (getPartition(key) << offsetBitCount | key & getOffsetMask()) * timeStep;
+        return decodeUnit(key) * timeStep;
+    }
+
+    /** Returns the key's time / timeStep. */
+    long decodeUnit(long key) {
+        return getPartition(key) << offsetBitCount | key & getOffsetMask();
     }
 
     /** Returns the index of the key's series in the table's {@link SeriesDictionary}; 0 with one series. */

@@ -98,10 +98,12 @@ public final class CopyBenchmark implements Callable<Integer> {
         }
     }
 
-    private static String loadFiles(ProcessCluster cluster, List<Path> files) throws IOException {
+    /** Runs {@code arimadb load} into the table {@code readings}. */
+    static String loadFiles(ProcessCluster cluster, List<Path> files, String... options) throws IOException {
         List<String> command = JavaCommand.create();
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
         command.addAll(List.of("load", "--table=readings"));
+        command.addAll(List.of(options));
         command.addAll(Lists.transform(files, Path::toString));
         return Programs.run(cluster.getClientEnvironment(), command).checkSuccess();
     }

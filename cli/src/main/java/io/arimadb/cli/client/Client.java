@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.PrimaryKey;
@@ -53,6 +54,13 @@ public record Client(Connection connection) implements AutoCloseable {
                 .intValue();
     }
 
+    public ClusterVersion getClusterVersion() throws SQLException {
+        return new ClusterVersion(executeQuery("SELECT cluster_version FROM arimadb_versions LIMIT 1")
+                .getColumn("cluster_version", Number.class)
+                .getFirst()
+                .intValue());
+    }
+
     /** Removes the schema from public.NAME, unless a table has that whole name. */
     public String resolveTableName(String name) throws SQLException {
         return name.startsWith(SCHEMA_PREFIX) && findSchema(name).isEmpty()
@@ -90,9 +98,12 @@ public record Client(Connection connection) implements AutoCloseable {
                 columns.add(
                         new Column(metadata.getColumnLabel(index), getColumnType(metadata.getColumnTypeName(index))));
             }
-            TableSchema schema = TableSchema.of(
-                    columns, tables.getColumn("time_column", String.class).getFirst());
-            return Optional.of(new TableSchema(columns, schema.timeColumnIndex(), findPrimaryKey(tables, schema)));
+            List<String> timeColumns = tables.getColumn("time_column", String.class);
+            TableSchema schema = timeColumns.isEmpty()
+                    ? TableSchema.createLookup(columns, null)
+                    : TableSchema.of(columns, timeColumns.getFirst());
+            return Optional.of(
+                    new TableSchema(schema.columns(), schema.timeColumnIndex(), findPrimaryKey(tables, schema)));
         }
     }
 

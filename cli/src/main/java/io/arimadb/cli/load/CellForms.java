@@ -53,7 +53,14 @@ final class CellForms {
     /** The latest rows, which are not examined until it is known that they are not the footer. */
     private final Deque<Row> tail = new ArrayDeque<>();
 
+    /** By column, the cell of the preceding row, and the last form that was added. Most cells repeat one of them. */
+    private final String[] previousTexts;
+
+    private final long[] previousForms;
+
     private CellForms(RowLayout layout, LoadOptions options) {
+        previousTexts = new String[layout.getColumnNames().size()];
+        previousForms = new long[previousTexts.length];
         this.layout = layout;
         this.options = options;
         layout.getColumnNames().forEach(_ -> columns.add(new LinkedHashMap<>()));
@@ -124,12 +131,18 @@ final class CellForms {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality") // A reader shares a string only between cells of the same kind.
     private void addCells(Row row) {
         for (int column = 0; column < columns.size(); column++) {
             String text = row.getCell(column);
-            if (text.length() <= MAX_CELL_LENGTH && !options.isMissing(text)) {
-                addCell(row, column, hashForm(text, row.numericCells().test(column)));
+            if (text != previousTexts[column] && text.length() <= MAX_CELL_LENGTH && !options.isMissing(text)) {
+                long form = hashForm(text, row.numericCells().test(column));
+                if (form != previousForms[column]) {
+                    addCell(row, column, form);
+                }
                 addCell(row, column, hashClockTimes(text));
+                previousTexts[column] = text;
+                previousForms[column] = form;
             }
         }
     }

@@ -1,25 +1,27 @@
 package io.arimadb.cli.load;
 
 import io.arimadb.cli.load.file.Row;
+import io.arimadb.storage.TableSchema;
 
 /** The encoded rows of a part of a file, and what only the whole file can decide. {@link FileAssembler} merges them. */
 final class EncodedPart {
-    final CopyBuffer rows = new CopyBuffer();
+    final RowBuffer rows;
     final KeySample keySample = new KeySample();
     final DeferredRows deferredRows = new DeferredRows();
     final Footer footer = new Footer();
     final KeyOrder keyOrder = new KeyOrder();
     final ColumnTotals totals;
 
-    EncodedPart(int fieldCount) {
-        totals = new ColumnTotals(fieldCount);
+    EncodedPart(TableSchema schema) {
+        rows = new RowBuffer(schema);
+        totals = new ColumnTotals(schema.columns().size());
     }
 
     /** Starts a row in {@link #rows}, and records its key. */
-    void startRow(Row row, int fieldCount, long key) {
+    void startRow(Row row, long key) {
         keyOrder.addRow(row, key);
         totals.startRow(row, key);
         keySample.addRow(key, row);
-        rows.startRow(fieldCount, key);
+        rows.startRow(key);
     }
 }

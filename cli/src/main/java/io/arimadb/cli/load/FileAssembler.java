@@ -5,7 +5,6 @@ import io.arimadb.cli.load.file.Row;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the encoded parts of one file in order, and at its end decides what depends on all of them. */
@@ -16,13 +15,13 @@ final class FileAssembler {
     private final Footer footer = new Footer();
     private final KeyOrder keyOrder = new KeyOrder();
     private final ColumnTotals totals;
-    private final CRC32C checksum = new CRC32C();
+    private long checksum;
     /** The latest part with rows. It is held back, since its last row may be a total. */
-    private @Nullable CopyBuffer heldRows;
+    private @Nullable RowBuffer heldRows;
 
     FileAssembler(RowEncoder encoder) {
         this.encoder = encoder;
-        totals = new ColumnTotals(encoder.getFieldCount());
+        totals = new ColumnTotals(encoder.getSchema().columns().size());
     }
 
     RowEncoder getEncoder() {
@@ -34,8 +33,8 @@ final class FileAssembler {
     }
 
     /** Returns the rows that are now final. */
-    Optional<CopyBuffer> addPart(EncodedPart part) {
-        checksum.update(part.rows.getBytes());
+    Optional<RowBuffer> addPart(EncodedPart part) {
+        checksum = part.rows.extendChecksum(checksum);
         footer.append(part.footer);
         keySample.addAll(part.keySample);
         deferredRows.append(part.deferredRows);
@@ -44,13 +43,13 @@ final class FileAssembler {
         if (part.rows.getKeys().getCount() == 0) {
             return Optional.empty();
         }
-        Optional<CopyBuffer> releasedRows = Optional.ofNullable(heldRows);
+        Optional<RowBuffer> releasedRows = Optional.ofNullable(heldRows);
         heldRows = part.rows;
         return releasedRows;
     }
 
     /** Returns the remaining rows: those held back, and those at clock changes. */
-    List<CopyBuffer> finishFile() throws IOException {
+    List<RowBuffer> finishFile() throws IOException {
         SourceFile file = encoder.getFile();
         footer.reportNotes(file);
         KeyParser parser = encoder.getKeyParser();
@@ -58,9 +57,8 @@ final class FileAssembler {
             keyOrder.checkClockTimes(file, parser);
         }
         EncodedPart deferredPart = encodeDeferredRows();
-        checksum.update(deferredPart.rows.getBytes());
-        file.version().finishPass(checksum.getValue());
-        CopyBuffer lastRows = heldRows;
+        file.version().finishPass(deferredPart.rows.extendChecksum(checksum));
+        RowBuffer lastRows = heldRows;
         heldRows = null;
         if (lastRows == null) {
             encoder.checkSubtotals(0);
@@ -84,7 +82,7 @@ final class FileAssembler {
     }
 
     private EncodedPart encodeDeferredRows() {
-        EncodedPart part = new EncodedPart(encoder.getFieldCount());
+        EncodedPart part = new EncodedPart(encoder.getSchema());
         KeyParser parser = encoder.getKeyParser();
         if (parser != null) {
             ClockChangeResolver resolver = new ClockChangeResolver(

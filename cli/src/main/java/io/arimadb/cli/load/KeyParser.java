@@ -84,7 +84,7 @@ final class KeyParser {
         return secondColumn == ColumnMapping.ABSENT ? timeColumn : secondColumn;
     }
 
-    /** Returns a parser for the rows of one part. It caches the last date and UTC offset, so it is not thread-safe. */
+    /** Returns a parser for the rows of one part. It caches the last date, time and UTC offset, so it is not thread-safe. */
     Consumer<Row> createPartParser(Receiver receiver) {
         return new PartParser(receiver);
     }
@@ -213,6 +213,8 @@ final class KeyParser {
         private final OffsetCache offsets = new OffsetCache(parser.getZone().getRules());
         private String dateText = "";
         private @Nullable Day day;
+        private String timeText = "";
+        private @Nullable ParsedTime lastTime;
 
         PartParser(Receiver receiver) {
             this.receiver = receiver;
@@ -226,7 +228,7 @@ final class KeyParser {
             boolean isDeferred;
             try {
                 if (secondColumn == ColumnMapping.ABSENT) {
-                    time = parser.parseTime(row.getCell(column));
+                    time = parseTime(row.getCell(column));
                 } else {
                     Day rowDay = parseDay(row);
                     column = secondColumn;
@@ -252,6 +254,14 @@ final class KeyParser {
             } else {
                 receiver.acceptKey(row, key);
             }
+        }
+
+        private ParsedTime parseTime(String text) {
+            if (lastTime == null || !timeText.equals(text)) {
+                lastTime = parser.parseTime(text);
+                timeText = text;
+            }
+            return lastTime;
         }
 
         private Day parseDay(Row row) {

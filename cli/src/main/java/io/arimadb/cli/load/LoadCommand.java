@@ -61,6 +61,10 @@ public final class LoadCommand implements Callable<Integer> {
         try (Client client = connectionOptions.connect()) {
             table = client.resolveTableName(table);
             Optional<TableSchema> existingSchema = client.findSchema(table);
+            if (!existingSchema.map(TableSchema::hasTimeColumn).orElse(true)) {
+                throw new InvalidInputException(
+                        "table \"%s\" has no time column; fill a lookup table with psql's \\copy", table);
+            }
             List<SourceFile> files = openFiles(existingSchema.orElse(null));
             TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(
                     files.getFirst(), Lists.transform(replaceOptions.seriesColumns, files.getFirst()::getColumnIndex)));
@@ -104,7 +108,7 @@ public final class LoadCommand implements Callable<Integer> {
     private static TableLoader.Totals appendRows(TableLoader loader, List<RowEncoder> encoders)
             throws IOException, SQLException, InterruptedException {
         try {
-            return loader.copyRows(encoders, (_, rows) -> rows.getBytes());
+            return loader.copyRows(encoders);
         } catch (SQLException e) {
             if (ErrorCode.UNIQUE_VIOLATION.getSqlState().equals(e.getSQLState())) {
                 throw new SQLException(

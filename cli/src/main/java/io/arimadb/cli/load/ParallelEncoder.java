@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class ParallelEncoder {
     /** Receives the encoded parts on the calling thread, in order within each file but for rows at clock changes. */
     interface Sink {
-        void accept(InputFile file, CopyBuffer rows) throws IOException, SQLException;
+        void accept(InputFile file, RowBuffer rows) throws IOException, SQLException;
     }
 
     /** A part of the file that {@code assembler} belongs to; null after its last part. */
@@ -60,18 +61,24 @@ final class ParallelEncoder {
         try (ProgressBar progress = ProgressBars.createBuilder(taskName, byteCount)
                 .setUnit(" KiB", 1024)
                 .build()) {
-            encoders.forEach(encoder -> pipeline.readers.execute(() -> pipeline.splitFile(encoder)));
+            pipeline.startReaders(encoders);
             Map<List<String>, KeySample> samplesByColumns = new HashMap<>();
             DuplicateKeyFinder duplicates = new DuplicateKeyFinder();
+            boolean findsDuplicates = encoders.getFirst().getSeriesSources().isEmpty();
+            Sink checkedSink = (file, rows) -> {
+                sink.accept(file, rows);
+                if (findsDuplicates) {
+                    rows.forEachKey(duplicates::addKey);
+                }
+            };
             int remainingFileCount = encoders.size();
             while (remainingFileCount > 0) {
                 Result result = Blocking.await(pipeline.queue.take());
                 FileAssembler assembler = result.assembler;
                 SourceFile file = assembler.getEncoder().getFile();
                 if (result.part == null) {
-                    for (CopyBuffer rows : assembler.finishFile()) {
-                        sink.accept(file.input(), rows);
-                        rows.streamKeys().forEach(duplicates::addKey);
+                    for (RowBuffer rows : assembler.finishFile()) {
+                        checkedSink.accept(file.input(), rows);
                     }
 
                     samplesByColumns
@@ -79,10 +86,9 @@ final class ParallelEncoder {
                             .addAll(assembler.getKeySample());
                     remainingFileCount--;
                 } else {
-                    Optional<CopyBuffer> rows = assembler.addPart(result.part);
+                    Optional<RowBuffer> rows = assembler.addPart(result.part);
                     if (rows.isPresent()) {
-                        sink.accept(file.input(), rows.get());
-                        rows.get().streamKeys().forEach(duplicates::addKey);
+                        checkedSink.accept(file.input(), rows.get());
                     }
                     progress.stepBy(result.byteCount);
                 }
@@ -108,9 +114,19 @@ final class ParallelEncoder {
                 hasReportedRepeats |= TimeColumnCheck.checkTimeColumn(encoder, sampleFunction.apply(encoder));
             }
         }
-        if (!hasReportedRepeats && encoders.getFirst().getSeriesSources().isEmpty()) {
+        if (!hasReportedRepeats) {
             duplicateKey.ifPresent(key -> TimeColumnCheck.reportDuplicateKey(encoders.getFirst(), key));
         }
+    }
+
+    /** Files whose parts cost nothing to find are read in order, so that a block holds consecutive rows. Each other file has a reader. */
+    private void startReaders(List<RowEncoder> encoders) {
+        Map<Boolean, List<RowEncoder>> encodersByAccess = encoders.stream()
+                .collect(Collectors.partitioningBy(encoder -> encoder.getInput().hasRandomAccess()));
+        readers.execute(() -> requireNonNull(encodersByAccess.get(true)).stream()
+                .takeWhile(_ -> !readers.isShutdown())
+                .forEach(this::splitFile));
+        requireNonNull(encodersByAccess.get(false)).forEach(encoder -> readers.execute(() -> splitFile(encoder)));
     }
 
     private void splitFile(RowEncoder encoder) {

@@ -66,7 +66,7 @@ final class Replacement {
         if (options.replacesRange && seriesColumns.isEmpty()) {
             ParallelEncoder.encodeFiles("Checking", encoders, this::addExtent);
             reporter.accept(deleteRows(formatExtents()));
-            return loader.copyRows(encoders, (_, rows) -> rows.getBytes());
+            return loader.copyRows(encoders);
         }
         if (schema.hasPrimaryKey() && !options.replacesRange) {
             String conflictClause = formatConflictClause();
@@ -215,7 +215,7 @@ final class Replacement {
                                 "DELETE FROM %s t WHERE %s".formatted(quoteIdentifier(loader.table()), condition)));
     }
 
-    private void addExtent(InputFile file, CopyBuffer rows) {
+    private void addExtent(InputFile file, RowBuffer rows) {
         if (rows.getKeys().getCount() > 0) {
             extentsByFile
                     .computeIfAbsent(file, _ -> new LongSummaryStatistics())

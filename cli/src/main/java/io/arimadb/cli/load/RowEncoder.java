@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts the rows of one file to the table's types. Thread-safe. */
 final class RowEncoder {
     private final SourceFile file;
+    private final TableSchema schema;
     private final DecimalSeparator decimalSeparator;
     private final NullMarkers nullMarkers;
     private final List<Integer> seriesSources;
@@ -60,6 +61,7 @@ final class RowEncoder {
 
     RowEncoder(SourceFile file, TableSchema schema, List<Integer> seriesColumns) {
         this.file = file;
+        this.schema = schema;
         List<Integer> sources = ColumnMapping.mapColumns(file, schema);
         for (int index = 0; index < sources.size(); index++) {
             ColumnType type = schema.columns().get(index).type();
@@ -125,8 +127,8 @@ final class RowEncoder {
         return keyParser;
     }
 
-    int getFieldCount() {
-        return fields.size();
+    TableSchema getSchema() {
+        return schema;
     }
 
     /** Returns whether --series-columns names a floating-point column that --column-type does not confirm. */
@@ -169,9 +171,11 @@ final class RowEncoder {
     }
 
     EncodedPart encodePart(FilePart filePart) {
-        EncodedPart part = new EncodedPart(fields.size());
-        boolean recordsNeighbors =
-                keyParser != null && keyParser.getTimeParser().isZoned() && periodColumn == ColumnMapping.ABSENT;
+        EncodedPart part = new EncodedPart(schema);
+        boolean recordsNeighbors = keyParser != null
+                && keyParser.getTimeParser().isZoned()
+                && !keyParser.getTimeParser().getZone().getRules().isFixedOffset()
+                && periodColumn == ColumnMapping.ABSENT;
         KeyParser.Receiver receiver = new KeyParser.Receiver() {
             @Override
             public void acceptKey(Row row, long key) {
@@ -221,10 +225,10 @@ final class RowEncoder {
     }
 
     void encodeRow(Row row, long key, EncodedPart part) {
-        part.startRow(row, fields.size(), key);
+        part.startRow(row, key);
         for (Field field : fields) {
             if (field.isKey) {
-                part.rows.writeLong(field.type, key);
+                part.rows.writeLong(key);
                 continue;
             }
             String cell = field.source == ColumnMapping.ABSENT ? "" : file.getValue(row, field.source);
@@ -361,19 +365,26 @@ final class RowEncoder {
     }
 
     private void encodeCell(String cell, Field field, DecimalSeparator separator, EncodedPart part) {
-        CopyBuffer buffer = part.rows;
+        RowBuffer buffer = part.rows;
         if (isMissing(cell, field, separator)) {
+            if (field.index == schema.getSeriesColumnIndex()) {
+                throw new InvalidInputException("the series is missing");
+            }
             buffer.writeNull();
         } else if (field.timeParser != null) {
-            buffer.writeLong(field.type, field.timeParser.parseValue(cell));
+            buffer.writeLong(field.timeParser.parseValue(cell));
         } else if (field.type.isNumeric()) {
             nullMarkers.checkIsNoMarker(cell, separator);
             String number = field.source == periodColumn
                     ? Integer.toString(KeyParser.parsePeriod(cell).number())
                     : cell;
             encodeNumber(number, field, separator, part);
+        } else if (cell.indexOf(0) >= 0) {
+            throw new InvalidInputException("a text cannot hold a zero character");
+        } else if (field.type == ColumnType.TEXT) {
+            buffer.writeText(cell);
         } else {
-            buffer.writeBytes(field.pgType.encodeBinary(field.pgType.parseText(cell, ZoneOffset.UTC)));
+            buffer.writeValue(field.pgType.parseText(cell, ZoneOffset.UTC));
         }
     }
 
@@ -384,11 +395,11 @@ final class RowEncoder {
             if (field.isIdentifier && cell.endsWith("0") && !DoubleMath.isMathematicalInteger(value)) {
                 throw new InvalidInputException("%s", describeIdentifierLoss(field.index));
             }
-            part.rows.writeDouble(field.type, value);
+            part.rows.writeDouble(value);
             part.totals.setValue(field.index, value);
         } else {
             long value = parseInteger(cell, separator, field.pgType);
-            part.rows.writeLong(field.type, value);
+            part.rows.writeLong(value);
             part.totals.setValue(field.index, field.source == periodColumn ? 0 : (double) value);
         }
     }

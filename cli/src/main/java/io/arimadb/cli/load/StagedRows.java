@@ -7,10 +7,13 @@ import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -41,13 +44,17 @@ final class StagedRows {
     }
 
     /** Creates and fills the table, and passes each part to {@code listener}. */
-    TableLoader.Totals copyRows(List<RowEncoder> encoders, BiConsumer<InputFile, CopyBuffer> listener)
+    TableLoader.Totals copyRows(List<RowEncoder> encoders, BiConsumer<InputFile, RowBuffer> listener)
             throws IOException, SQLException, InterruptedException {
         var _ = stage.createTable();
         List<InputFile> files = encoders.stream().map(RowEncoder::getInput).toList();
         return stage.copyRows(encoders, (file, rows) -> {
             listener.accept(file, rows);
-            return rows.appendField(files.indexOf(file));
+            RowBatch batch = rows.toBatch();
+            long[] fileIndexes = new long[batch.getRowCount()];
+            Arrays.fill(fileIndexes, files.indexOf(file));
+            return batch.appendColumns(
+                    new RowBatch(List.of(ColumnVector.ofLongs(ColumnType.INTEGER, fileIndexes)), fileIndexes.length));
         });
     }
 

@@ -7,25 +7,18 @@ import static java.util.stream.Collectors.joining;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
-import org.postgresql.copy.CopyIn;
 
 /** The statements of a load. The caller runs them in one transaction. */
 record TableLoader(Client client, String table, TableSchema schema) {
     /** What a COPY stored. */
     record Totals(long rowCount, long nullCount) {}
-
-    private static final byte[] COPY_HEADER =
-            "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0".getBytes(StandardCharsets.ISO_8859_1);
-    private static final byte[] COPY_TRAILER = {-1, -1};
-    private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
     /** Returns the statement that it ran. */
     String createTable() throws SQLException {
@@ -50,24 +43,19 @@ record TableLoader(Client client, String table, TableSchema schema) {
                 .collect(joining(", "));
     }
 
-    /** Sends all files through one binary COPY. {@code formatter} returns the bytes of some rows of a file. */
-    Totals copyRows(List<RowEncoder> encoders, BiFunction<InputFile, CopyBuffer, ByteBuffer> formatter)
-            throws IOException, SQLException, InterruptedException {
-        CopyIn copy = client.getCopyManager().copyIn("COPY " + quoteIdentifier(table) + " FROM STDIN (FORMAT binary)");
-        LongAdder nullCount = new LongAdder();
-        copy.writeToCopy(COPY_HEADER, 0, COPY_HEADER.length);
-        ParallelEncoder.encodeFiles("Loading", encoders, (file, rows) -> {
-            sendBytes(formatter.apply(file, rows), copy);
-            nullCount.add(rows.getNullCount());
-        });
-        copy.writeToCopy(COPY_TRAILER, 0, COPY_TRAILER.length);
-        return new Totals(copy.endCopy(), nullCount.sum());
+    Totals copyRows(List<RowEncoder> encoders) throws IOException, SQLException, InterruptedException {
+        return copyRows(encoders, (_, rows) -> rows.toBatch());
     }
 
-    private static void sendBytes(ByteBuffer bytes, CopyIn copy) throws SQLException {
-        for (int offset = 0; offset < bytes.limit(); offset += MAX_MESSAGE_BYTES) {
-            copy.writeToCopy(
-                    bytes.array(), bytes.arrayOffset() + offset, Math.min(MAX_MESSAGE_BYTES, bytes.limit() - offset));
-        }
+    /** Sends all files through one COPY. {@code converter} gives some rows of a file the columns of the table. */
+    Totals copyRows(List<RowEncoder> encoders, BiFunction<InputFile, RowBuffer, RowBatch> converter)
+            throws IOException, SQLException, InterruptedException {
+        CopyStream copy = new CopyStream(client, table, schema);
+        LongAdder nullCount = new LongAdder();
+        ParallelEncoder.encodeFiles("Loading", encoders, (file, rows) -> {
+            copy.addRows(converter.apply(file, rows));
+            nullCount.add(rows.countNulls());
+        });
+        return new Totals(copy.finishCopy(), nullCount.sum());
     }
 }

@@ -7,9 +7,8 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ObjectArrays;
 import io.arimadb.cli.Main;
 import io.arimadb.expression.type.ColumnTypes;
-import io.arimadb.expression.type.PgType;
+import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -45,7 +44,7 @@ record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
         TableSchema schema = existingSchema == null ? SchemaInference.inferSchema(file, seriesColumns) : existingSchema;
         LoadedFile result = new LoadedFile(schema, new ArrayList<>(), new ArrayList<>());
         RowEncoder encoder = new RowEncoder(file, schema, seriesColumns);
-        ParallelEncoder.encodeFiles("Test", List.of(encoder), (_, rows) -> result.decodeRows(rows.getBytes()));
+        ParallelEncoder.encodeFiles("Test", List.of(encoder), (_, rows) -> result.formatRows(rows.toBatch()));
         result.notices.addAll(notices);
         return result;
     }
@@ -99,18 +98,17 @@ record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
                 .orElseThrow();
     }
 
-    private void decodeRows(ByteBuffer bytes) {
-        while (bytes.hasRemaining()) {
-            String[] values = new String[bytes.getShort()];
-            for (int index = 0; index < values.length; index++) {
-                PgType type = ColumnTypes.toPgType(schema.columns().get(index).type());
-                int length = bytes.getInt();
-                values[index] = length < 0
+    private void formatRows(RowBatch batch) {
+        for (int row = 0; row < batch.getRowCount(); row++) {
+            String[] texts = new String[batch.getColumnCount()];
+            for (int index = 0; index < texts.length; index++) {
+                Object value = ColumnTypes.getValue(batch.getColumn(index), row);
+                texts[index] = value == null
                         ? "NULL"
-                        : type.formatText(type.decodeBinary(bytes.slice(bytes.position(), length)), ZoneOffset.UTC);
-                bytes.position(bytes.position() + Math.max(0, length));
+                        : ColumnTypes.toPgType(schema.columns().get(index).type())
+                                .formatText(value, ZoneOffset.UTC);
             }
-            rows.add(String.join("|", values));
+            rows.add(String.join("|", texts));
         }
     }
 }

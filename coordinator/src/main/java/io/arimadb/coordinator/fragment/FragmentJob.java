@@ -99,7 +99,8 @@ final class FragmentJob implements Job {
                     .stream()
                     .filter(hasCapacity)
                     .min(Comparator.comparingDouble(
-                            id -> (double) tasksByWorker.get(id).size() / capacitiesByWorker.getOrDefault(id, 1)));
+                            id -> (double) Math.max(tasksByWorker.get(id).size(), statement.countRunningTasks(id))
+                                    / capacitiesByWorker.getOrDefault(id, 1)));
             if (workerId.isPresent()) {
                 tasksByWorker.put(workerId.get(), taskIndex);
                 attempts.add(new TaskAttempt(workerId.get(), taskIndex));

@@ -1,6 +1,8 @@
 package io.arimadb.coordinator.fragment;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import io.arimadb.common.Memo;
 import io.arimadb.coordinator.membership.WorkerStatus;
@@ -34,6 +36,8 @@ final class FragmentStatement implements AutoCloseable {
     private final Set<Integer> usedWorkerIds = ConcurrentHashMap.newKeySet();
 
     private final SetMultimap<Integer, Integer> unreadableIdsByReader = HashMultimap.create();
+
+    private final Multiset<Integer> runningWorkerIds = ConcurrentHashMultiset.create();
 
     /** A worker's tasks wait for one transfer of the broadcasts. */
     private final Map<Integer, Memo<Boolean>> transfersByWorker = new ConcurrentHashMap<>();
@@ -90,6 +94,7 @@ final class FragmentStatement implements AutoCloseable {
         var stub = FragmentServiceGrpc.newBlockingStub(getWorkers().getChannel(workerId))
                 .withDeadlineAfter(TASK_TIMEOUT);
         Memo<Boolean> transfer = transfersByWorker.computeIfAbsent(workerId, _ -> new Memo<>());
+        runningWorkerIds.add(workerId);
         try {
             var _ = transfer.get(() -> {
                 broadcasts.forEach(stub::storeBroadcast);
@@ -100,7 +105,14 @@ final class FragmentStatement implements AutoCloseable {
             // The worker may have restarted, or evicted a broadcast.
             transfersByWorker.remove(workerId, transfer);
             throw e;
+        } finally {
+            runningWorkerIds.remove(workerId);
         }
+    }
+
+    /** Counts the tasks of all the statement's jobs. */
+    int countRunningTasks(int workerId) {
+        return runningWorkerIds.count(workerId);
     }
 
     /** Does not wait. A worker that misses the request removes the data when it has been idle. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.table.BlockClient;
 import io.arimadb.coordinator.table.TableBlocks;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.SqlLimits;
@@ -18,6 +19,7 @@ import io.arimadb.rpc.proto.FragmentTask;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.TableSchema;
 import java.time.ZoneId;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,7 @@ public final class PipelineRun implements AutoCloseable {
     private static final int ROWS_PER_PARTITION = 1 << 19;
 
     /** A statement that reads more rows takes seconds of processor time, and yields to interactive searches. */
-    private static final long MAX_INTERACTIVE_ROW_COUNT = 20_000_000;
+    static final long MAX_INTERACTIVE_ROW_COUNT = 20_000_000;
 
     private static final int MIN_PARTITION_COUNT = 16;
     private static final int MAX_PARTITION_COUNT = 2048;
@@ -41,8 +43,8 @@ public final class PipelineRun implements AutoCloseable {
     /** Bounds the number of slices if the sample is not typical. */
     private static final int MAX_SAMPLING_DIVISOR = 16;
 
-    private final TableBlocks table;
-    private final List<ColumnFilter> filters;
+    private final Function<BitSet, FragmentInput> scanFactory;
+    private final long scannedRowCount;
     private final FragmentTask template;
     private final FragmentStatement statement;
     private final Function<String, MemoryBudget.Reservation> reservationFactory;
@@ -57,15 +59,32 @@ public final class PipelineRun implements AutoCloseable {
             List<BroadcastMessage> broadcasts,
             ZoneId timeZone,
             Function<String, MemoryBudget.Reservation> reservationFactory) {
-        this.table = table;
-        this.filters = filters;
+        this(
+                table.getClient(),
+                columns -> new ScanInput(table, filters, columns),
+                table.getStoredRowCount(),
+                broadcasts,
+                timeZone,
+                reservationFactory);
+    }
+
+    /** @param scanFactory returns the input of the first fragment, given the columns that it reads */
+    PipelineRun(
+            BlockClient client,
+            Function<BitSet, FragmentInput> scanFactory,
+            long scannedRowCount,
+            List<BroadcastMessage> broadcasts,
+            ZoneId timeZone,
+            Function<String, MemoryBudget.Reservation> reservationFactory) {
+        this.scanFactory = scanFactory;
+        this.scannedRowCount = scannedRowCount;
         this.reservationFactory = reservationFactory;
         template = FragmentTask.newBuilder()
                 .setTimeZone(timeZone.getId())
-                .setIsBatch(table.getStoredRowCount() > MAX_INTERACTIVE_ROW_COUNT)
+                .setIsBatch(scannedRowCount > MAX_INTERACTIVE_ROW_COUNT)
                 .addAllBroadcastIds(Lists.transform(broadcasts, BroadcastMessage::getId))
                 .build();
-        statement = new FragmentStatement(table.getClient(), broadcasts);
+        statement = new FragmentStatement(client, broadcasts);
         indexReservation = reservationFactory.apply("the index of an exchange");
     }
 
@@ -98,12 +117,13 @@ public final class PipelineRun implements AutoCloseable {
                 reservationFactory.apply("reading the workers' rows"));
     }
 
-    /** Appends the result, which has the columns of {@code schema}, to a table. Returns the number of rows. */
+    /** Appends the result, which has the columns of {@code schema}, to a table, and checks its keys. Returns the number of rows. */
     public long writeRows(Pipeline pipeline, Transaction transaction, String tableName, TableSchema schema) {
-        WrittenBlocks blocks = new WrittenBlocks(transaction, tableName, schema);
-        new Fragment(statement, createTemplate(pipeline.splitFragments().getLast()), getLastInput(pipeline), blocks)
+        TableAppender table = new TableAppender(transaction, tableName, schema, reservationFactory);
+        FragmentOutput output = new BlockOutputs(table, table.createEmptySeries(), table::addResult);
+        new Fragment(statement, createTemplate(pipeline.splitFragments().getLast()), getLastInput(pipeline), output)
                 .runTasks();
-        return blocks.getRowCount();
+        return table.finishStatement();
     }
 
     @Override
@@ -118,7 +138,7 @@ public final class PipelineRun implements AutoCloseable {
     }
 
     private FragmentInput createScan(Pipeline pipeline) {
-        return new ScanInput(table, filters, pipeline.scannedColumns());
+        return scanFactory.apply(pipeline.scannedColumns());
     }
 
     private PartitionInput runExchange(List<Operator> operators, FragmentInput input) {
@@ -140,8 +160,7 @@ public final class PipelineRun implements AutoCloseable {
      * runs as a sample. If the others have many more groups, their partitions are read in slices.
      */
     private int choosePartitionCount(List<Operator> operators, FragmentTask task, FragmentInput input) {
-        int maxCount =
-                Math.clamp(table.getStoredRowCount() / ROWS_PER_PARTITION, MIN_PARTITION_COUNT, MAX_PARTITION_COUNT);
+        int maxCount = Math.clamp(scannedRowCount / ROWS_PER_PARTITION, MIN_PARTITION_COUNT, MAX_PARTITION_COUNT);
         if (maxCount < MIN_SAMPLED_PARTITION_COUNT || !(operators.get(operators.size() - 2) instanceof Aggregation)) {
             return maxCount;
         }

@@ -4,6 +4,7 @@ import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.arimadb.common.IdleMemoryReclaimer;
+import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogRestore;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -160,6 +161,33 @@ final class BlockTransaction implements Transaction {
     @Override
     public synchronized void checkKeys(String tableName) {
         runWithoutIdleWrites(() -> buffers.findRows(tableName).ifPresent(PendingRows::checkKeys));
+    }
+
+    @Override
+    public synchronized void checkKeys(String tableName, KeySearch search) {
+        runWithoutIdleWrites(() -> buffers.findRows(tableName)
+                .ifPresent(pending -> pending.checkKeys(added -> {
+                    KeyRangeSet keys = new KeyRangeSet(Lists.transform(added.listBlocks(), BlockEntry::keyRange));
+                    try (SnapshotView view = openKeyView(readSnapshot(), added.getTable(), keys)) {
+                        return search.checkBlocks(
+                                new TableBlocks(added, /* isEmpty= */ false), view.listBlocks(tableName, keys));
+                    }
+                })));
+    }
+
+    @Override
+    public KeyEncoder createKeyEncoder(String tableName) {
+        return createEncoder(tableName, Privilege.INSERT);
+    }
+
+    @Override
+    public BlockClient getBlockClient() {
+        return client;
+    }
+
+    @Override
+    public ClusterVersion getClusterVersion() {
+        return catalog.getLocalState().getClusterVersion();
     }
 
     @Override

@@ -71,6 +71,15 @@ public record KeyEncoder(TableSnapshot table, Function<List<byte[]>, SeriesDicti
                         schema.getSeriesColumn().type());
     }
 
+    public ArimadbException createViolation(long key) {
+        return UniqueKeys.createViolation(table, key);
+    }
+
+    /** Returns the ordinal of each value of the first column of {@code ids}, and adds the series that are new. */
+    public int[] findOrdinals(RowBatch ids) {
+        return findOrdinals(ids, table.series());
+    }
+
     private int[] findOrdinals(RowBatch keyColumns, SeriesDictionary series) {
         ColumnVector ids = keyColumns.getColumn(0);
         int[] ordinals = new int[ids.size()];
@@ -114,7 +123,7 @@ public record KeyEncoder(TableSnapshot table, Function<List<byte[]>, SeriesDicti
         return encodedId;
     }
 
-    private void checkTimes(long[] times, KeyCodec codec) {
+    public void checkTimes(long[] times, KeyCodec codec) {
         ColumnType type = table.schema().getTimeColumn().type();
         TimeRange limits = codec.getTimeLimits();
         for (long time : times) {

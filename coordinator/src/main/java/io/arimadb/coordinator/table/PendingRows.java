@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The rows that a transaction has appended to one table after its last statement. Not thread-safe. */
@@ -130,6 +131,10 @@ final class PendingRows {
 
     /** Makes a statement of the blocks that have been cut, once their keys are checked. The buffer stays unless they were not. */
     void awaitWrites() {
+        awaitWrites(_ -> false);
+    }
+
+    private void awaitWrites(Predicate<TableReader> blockChecker) {
         series.takeStatement().ifPresent(owner::addStatement);
         if (hasUncheckedWrites) {
             startWrite();
@@ -138,8 +143,10 @@ final class PendingRows {
             List<WrittenBlock> blocks = writes.stream().map(Blocking::await).toList();
             if (hasUncheckedWrites) {
                 WriteContext context = owner.getContext();
-                context.readKeys(
-                        context.openBlocks(getTable(), blocks), List.of(), keys -> owner.checkKeys(getTable(), keys));
+                TableReader reader = context.openBlocks(getTable(), blocks);
+                if (!blockChecker.test(reader)) {
+                    context.readKeys(reader, List.of(), keys -> owner.checkKeys(getTable(), keys));
+                }
                 hasUncheckedWrites = false;
             }
             owner.addStatement(TableStatements.appendBlocks(getTable(), blocks));
@@ -149,10 +156,15 @@ final class PendingRows {
 
     /** Throws {@code UNIQUE_VIOLATION} if the rows violate the table's primary key. No row becomes a statement without this check. */
     void checkKeys() {
+        checkKeys(_ -> false);
+    }
+
+    /** {@code blockChecker} gets the unchecked blocks, and returns whether it has checked their keys. */
+    void checkKeys(Predicate<TableReader> blockChecker) {
         if (!checksKeys) {
             return;
         }
-        awaitWrites();
+        awaitWrites(blockChecker);
         if (checkedRowCount < buffer.getRowCount()) {
             try (var _ =
                     owner.getContext().chargeBytes(PROBE_BYTES_PER_KEY * (buffer.getRowCount() - checkedRowCount))) {

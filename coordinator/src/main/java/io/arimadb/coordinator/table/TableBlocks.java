@@ -24,6 +24,10 @@ public final class TableBlocks {
         return blocks.size();
     }
 
+    public BlockEntry getBlock(int blockIndex) {
+        return blocks.get(blockIndex);
+    }
+
     /** Returns the rows in the blocks, including those that are deleted or have other keys. */
     public long getStoredRowCount() {
         return blocks.stream().mapToLong(BlockEntry::rowCount).sum();

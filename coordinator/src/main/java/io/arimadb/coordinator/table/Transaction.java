@@ -3,6 +3,7 @@ package io.arimadb.coordinator.table;
 import io.arimadb.coordinator.catalog.Grant;
 import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SeriesSpecMessage;
@@ -72,6 +73,17 @@ public interface Transaction extends AutoCloseable {
      * Without this call, the next read of the table or the commit does so.
      */
     void checkKeys(String tableName);
+
+    /** As {@link #checkKeys(String)}, where {@code search} may check the blocks that have been written since the last check. */
+    void checkKeys(String tableName, KeySearch search);
+
+    /** Returns an encoder that knows the table's series so far, for the keys of blocks that workers write. */
+    KeyEncoder createKeyEncoder(String tableName);
+
+    BlockClient getBlockClient();
+
+    /** Returns a version that the cluster has reached. Makes no remote call. */
+    ClusterVersion getClusterVersion();
 
     /** Returns the table's dictionary with {@code ids}, each a Long or a String, for the keys of blocks that workers write. */
     SeriesDictionary addSeries(String tableName, List<?> ids);

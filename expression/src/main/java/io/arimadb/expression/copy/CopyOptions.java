@@ -28,7 +28,9 @@ public final class CopyOptions {
     public enum Format {
         TEXT,
         CSV,
-        BINARY
+        BINARY,
+        /** See {@link ColumnarFrame}. */
+        COLUMNAR
     }
 
     public enum Header {
@@ -67,7 +69,7 @@ public final class CopyOptions {
     }
 
     public boolean isBinary() {
-        return format == Format.BINARY;
+        return format == Format.BINARY || format == Format.COLUMNAR;
     }
 
     /** Returns, for each of {@code columnNames}, whether the column list option {@code name} selects it. */
@@ -90,6 +92,7 @@ public final class CopyOptions {
             case "text" -> Format.TEXT;
             case "csv" -> Format.CSV;
             case "binary" -> Format.BINARY;
+            case "columnar" -> Format.COLUMNAR;
             default ->
                 throw new ArimadbException(
                         ErrorCode.INVALID_PARAMETER_VALUE,

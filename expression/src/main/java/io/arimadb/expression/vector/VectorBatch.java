@@ -84,6 +84,11 @@ public final class VectorBatch {
                 index -> index < columns.length ? getColumn(index) : other.getColumn(index - columns.length));
     }
 
+    /** Returns a batch that has {@code column} at {@code columnIndex}, and shares the others. */
+    public VectorBatch replaceColumn(int columnIndex, ValueVector column) {
+        return new VectorBatch(columns.length, rowCount, index -> index == columnIndex ? column : getColumn(index));
+    }
+
     public long estimateBytes() {
         long byteCount = 0;
         for (int index = 0; index < columns.length; index++) {

@@ -1,15 +1,21 @@
 package io.arimadb.sql.command;
 
 import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Privilege;
+import io.arimadb.coordinator.fragment.FrameLoader;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.copy.ColumnSelection;
+import io.arimadb.expression.copy.CopyOptions;
 import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.sql.copy.ColumnarLoader;
 import io.arimadb.sql.copy.CopyLoader;
 import io.arimadb.sql.copy.CopyWriter;
 import io.arimadb.sql.protocol.ClientChannel;
@@ -32,6 +38,9 @@ public record CopyCommands(
         Transaction transaction = context.getTransaction();
         ColumnSelection selection = ColumnSelection.of(
                 transaction.getWritableSchema(copy.tableName(), Privilege.INSERT), copy.columnNames());
+        if (copy.options().format == CopyOptions.Format.COLUMNAR) {
+            return "COPY " + copyFramesIn(copy.tableName(), selection);
+        }
         try (var reservation = budget.openReservation(context.getUserIdentity(), "COPY FROM")) {
             CopyLoader loader = new CopyLoader(
                     copy.tableName(),
@@ -45,6 +54,25 @@ public record CopyCommands(
                     copy.options().isBinary(), selection.columnIndexes().size()));
             transaction.checkKeys(copy.tableName());
             return "COPY " + rowCount;
+        }
+    }
+
+    private long copyFramesIn(String tableName, ColumnSelection selection) {
+        Transaction transaction = context.getTransaction();
+        transaction.getClusterVersion().checkAtLeast(ClusterVersion.SECOND, "COPY format columnar");
+        TableSchema schema = selection.schema();
+        if (!selection.columnIndexes().equals(schema.listColumnIndexes())) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "COPY format columnar takes all columns of the table, in their order");
+        }
+        try (FrameLoader loader = new FrameLoader(
+                transaction,
+                tableName,
+                schema,
+                purpose -> budget.openReservation(context.getUserIdentity(), purpose))) {
+            return ColumnarLoader.loadFrames(
+                    channel.startCopyIn(true, schema.columns().size()), loader);
         }
     }
 

@@ -104,7 +104,7 @@ public final class CopyLoader {
         return switch (options.format) {
             case TEXT -> TextReader.findLastRowEnd(bytes, bytes.length);
             case CSV -> CsvReader.findLastRowEnd(bytes, bytes.length, options);
-            case BINARY ->
+            case BINARY, COLUMNAR ->
                 BinaryReader.findLastRowEnd(
                         bytes,
                         bytes.length,
@@ -117,7 +117,7 @@ public final class CopyLoader {
         return switch (options.format) {
             case TEXT -> new TextReader(bytes, length, selection, timeZone, options);
             case CSV -> new CsvReader(bytes, length, selection, timeZone, options);
-            case BINARY -> new BinaryReader(bytes, length, selection, timeZone);
+            case BINARY, COLUMNAR -> new BinaryReader(bytes, length, selection, timeZone);
         };
     }
 

@@ -1,5 +1,7 @@
 package io.arimadb.sql.copy;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.copy.CopyOptions;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.sql.protocol.ClientChannel;
@@ -26,6 +28,10 @@ public abstract class CopyWriter {
     /** Switches the client to COPY mode and sends the header. */
     public static CopyWriter startCopy(
             ClientChannel channel, List<ResultColumn> columns, CopyOptions options, ZoneId timeZone) {
+        if (options.format == CopyOptions.Format.COLUMNAR) {
+            throw new ArimadbException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "COPY format columnar is available only with COPY FROM");
+        }
         CopyWriter writer = options.isBinary()
                 ? new BinaryWriter(channel.writer(), columns)
                 : new DelimitedWriter(channel.writer(), columns, options, timeZone);

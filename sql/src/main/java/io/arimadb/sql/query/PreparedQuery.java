@@ -39,5 +39,5 @@ public interface PreparedQuery {
             String tableName, ColumnSelection selection, List<@Nullable Object> parameters, QueryContext context);
 
     /** Returns the lines of EXPLAIN. {@code tableName} and {@code selection} are null unless the result is appended to a table. */
-    List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection);
+    List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection, QueryContext context);
 }

@@ -17,16 +17,21 @@ public final class RowBatchCodec {
     private RowBatchCodec() {}
 
     public static byte[] encode(RowBatch rows) {
+        return encode(rows, 0, rows.getRowCount());
+    }
+
+    /** Encodes {@code rowCount} rows from {@code firstRow}. */
+    public static byte[] encode(RowBatch rows, int firstRow, int rowCount) {
         ByteWriter output = new ByteWriter();
         writeColumnTypes(rows.getColumnTypes(), output);
-        output.writeVarint(rows.getRowCount());
+        output.writeVarint(rowCount);
         PageCodec codec = new PageCodec();
         for (int columnIndex = 0; columnIndex < rows.getColumnCount(); columnIndex++) {
-            for (int offset = 0; offset < rows.getRowCount(); offset += PAGE_ROW_COUNT) {
+            for (int offset = 0; offset < rowCount; offset += PAGE_ROW_COUNT) {
                 codec.encode(
                         rows.getColumn(columnIndex),
-                        offset,
-                        Math.min(PAGE_ROW_COUNT, rows.getRowCount() - offset),
+                        firstRow + offset,
+                        Math.min(PAGE_ROW_COUNT, rowCount - offset),
                         output);
             }
         }

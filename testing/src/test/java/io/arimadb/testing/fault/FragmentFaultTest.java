@@ -3,7 +3,12 @@ package io.arimadb.testing.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Bytes;
+import io.arimadb.cli.client.Client;
 import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.expression.copy.ColumnarFrame;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.TestLaunchSettings;
@@ -12,15 +17,18 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.postgresql.copy.CopyIn;
 
 /** Statements whose workers fail give the same bits as undisturbed ones, and write each row once. */
 @Tag("process")
@@ -127,6 +135,41 @@ class FragmentFaultTest {
             String summary = "SELECT count(*), sum(ts), min(value), max(value) FROM ";
             assertThat(queryRows(connection, summary + "copy"))
                     .isEqualTo(queryRows(connection, summary + "readings WHERE ts % 2 = 0"));
+        }
+    }
+
+    /** The frames' times interleave, so their keys are also exchanged without that worker. */
+    @Test
+    void loadsEachFrameOnceWhileAWorkerIsKilled() throws Exception {
+        ProcessNode worker = cluster.getWorkers().getFirst();
+        try (Client client = new Client(cluster.connect())) {
+            client.executeUpdate("CREATE TABLE frames (meter bigint, ts bigint, PRIMARY KEY (meter, ts))");
+            TableSchema schema = client.getSchema("frames");
+            CopyIn copy = client.getCopyManager().copyIn("COPY frames FROM STDIN (FORMAT columnar)");
+            copy.writeToCopy(ColumnarFrame.STREAM_HEADER, 0, ColumnarFrame.STREAM_HEADER.length);
+            for (int index = 0; index < 20; index++) {
+                long firstTime = index;
+                long[] numbers = LongStream.range(0, 20_000).toArray();
+                RowBatch rows = RowBatch.ofLongs(
+                        Arrays.stream(numbers).map(number -> number % 100).toArray(),
+                        Arrays.stream(numbers)
+                                .map(number -> number / 100 * 20 + firstTime)
+                                .toArray());
+                ColumnarFrame frame = ColumnarFrame.encodeRows(List.of(rows), schema);
+                byte[] bytes = Bytes.concat(frame.encodeHeader(), frame.ids(), frame.batches());
+                copy.writeToCopy(bytes, 0, bytes.length);
+                copy.flushCopy();
+                if (index == 10) {
+                    worker.kill();
+                }
+            }
+            assertThat(copy.endCopy()).isEqualTo(400_000);
+            assertThat(queryRows(
+                            client.connection(),
+                            "SELECT count(*), count(DISTINCT meter * 4000 + ts), max(ts) FROM frames"))
+                    .containsExactly("400000", "400000", "3999");
+        } finally {
+            cluster.startStoppedNodes();
         }
     }
 

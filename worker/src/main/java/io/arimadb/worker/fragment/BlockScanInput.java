@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** Reads a {@link BlockInput}. */
 final class BlockScanInput implements TaskInput {
     private final Block block;
+    private final boolean readsKeys;
     private final List<Integer> columnIndexes;
     private final List<ColumnFilter> filters;
     private final Supplier<BlockCursor> cursor;
 
     BlockScanInput(Block block, BlockInput message) {
         this.block = block;
-        columnIndexes = List.copyOf(message.getColumnIndexesList());
+        readsKeys = message.getReadsKeys();
+        columnIndexes = readsKeys ? List.of(BlockCursor.KEY_COLUMN) : List.copyOf(message.getColumnIndexesList());
         filters = BlockMessages.toFilters(message.getFiltersList());
         cursor = Suppliers.memoize(() -> new BlockCursor(
                 block,
@@ -49,6 +51,9 @@ final class BlockScanInput implements TaskInput {
             return null;
         }
         RowBatch rows = cursor.get().readMatches(filters, Integer.MAX_VALUE);
+        if (readsKeys) {
+            return new VectorBatch(List.of(ValueVector.fromColumn(rows.getColumn(0))), rows.getRowCount());
+        }
         return new VectorBatch(block.getColumnTypes().size(), rows.getRowCount(), index -> {
             int position = columnIndexes.indexOf(index);
             return position < 0 ? ValueVector.ABSENT : ValueVector.fromColumn(rows.getColumn(position));

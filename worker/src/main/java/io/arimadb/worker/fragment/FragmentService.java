@@ -150,16 +150,25 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
     }
 
     private FragmentTaskResult runTask(FragmentTask task) {
-        TaskInput input = task.hasBlockInput()
-                ? new BlockScanInput(
+        SeriesKeys series = task.getBlockOutput().hasSeries()
+                ? new SeriesKeys(
+                        task.getBlockOutput().getSeries(), task.getBlockOutput().getKeyColumnIndex())
+                : null;
+        TaskInput input = switch (task.getInputCase()) {
+            case BLOCK_INPUT ->
+                new BlockScanInput(
                         blocks.open(
                                 BlockMessages.getBlockId(task.getBlockInput().getBlock())),
-                        task.getBlockInput())
-                : new SpoolInput(openReader(task), task.getExchangeInput());
+                        task.getBlockInput());
+            case COPY_FRAME_INPUT -> new CopyFrameSource(task.getCopyFrameInput(), series);
+            default -> new SpoolInput(openReader(task), task.getExchangeInput());
+        };
         TaskOutput output = task.hasSpoolOutput()
                 ? new PartitionedOutput(spools, task.getSpoolOutput())
                 : new TableOutput(
-                        (block, target) -> writeBlock(block, target, task.getWorkerId()), task.getBlockOutput());
+                        (block, target) -> writeBlock(block, target, task.getWorkerId()),
+                        task.getBlockOutput(),
+                        series);
         OperatorFactory factory = new OperatorFactory(
                 ZoneId.of(task.getTimeZone()),
                 Lists.transform(task.getBroadcastIdsList(), this::getBroadcast),

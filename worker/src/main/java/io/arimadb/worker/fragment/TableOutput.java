@@ -1,15 +1,20 @@
 package io.arimadb.worker.fragment;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.arimadb.expression.copy.RowAssembler;
 import io.arimadb.expression.vector.BatchBuilder;
 import io.arimadb.expression.vector.ValueVector;
 import io.arimadb.expression.vector.VectorBatch;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.fragment.KeyBoundsMessages;
 import io.arimadb.rpc.proto.BlockOutput;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.FragmentTaskResult;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.KeyBounds;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueSorter;
 import io.arimadb.storage.RowBatch;
@@ -21,6 +26,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link BlockOutput}: the rows, as replicated blocks that the coordinator may then add to its transaction. */
 final class TableOutput implements TaskOutput {
@@ -35,17 +41,25 @@ final class TableOutput implements TaskOutput {
     private final List<PendingBlock> pendingBlocks = new ArrayList<>();
     private final BatchBuilder rows = new BatchBuilder(MAX_BUFFER_BYTES);
 
-    private record PendingBlock(EncodedBlock block, BlockTarget target, KeyRangeSet occupiedKeys) {}
+    private final @Nullable SeriesKeys series;
+    private long bufferedIdBytes;
 
-    TableOutput(BiFunction<EncodedBlock, BlockTarget, WrittenBlock> writer, BlockOutput message) {
+    private record PendingBlock(EncodedBlock block, BlockTarget target, KeyRangeSet occupiedKeys, KeyBounds bounds) {}
+
+    /** @param series null if the table has no series column */
+    TableOutput(
+            BiFunction<EncodedBlock, BlockTarget, WrittenBlock> writer,
+            BlockOutput message,
+            @Nullable SeriesKeys series) {
         this.writer = writer;
         this.message = message;
+        this.series = series;
     }
 
     /** The rows, their sorted keys and the encoded block. */
     @Override
     public long estimateBytes() {
-        return 3L * MAX_BUFFER_BYTES;
+        return 3L * MAX_BUFFER_BYTES + (series == null ? 0 : series.estimateBytes());
     }
 
     @Override
@@ -56,9 +70,20 @@ final class TableOutput implements TaskOutput {
                 throw RowAssembler.createNullError(name);
             }
         });
+        VectorBatch stored = series == null ? batch : series.encodeRows(batch);
+        if (stored != null) {
+            bufferedIdBytes += series == null ? 0 : series.estimateIdBytes(batch);
+            bufferRows(stored);
+        } else {
+            requireNonNull(series).findInvalidTime().ifPresent(result::setInvalidTime);
+        }
+    }
+
+    private void bufferRows(VectorBatch batch) {
         int fittingCount = Math.min(batch.getRowCount(), BlockEncoder.MAX_ROW_COUNT - rows.getRowCount());
         rows.appendBatch(batch.sliceRows(0, fittingCount));
-        if (rows.getRowCount() == BlockEncoder.MAX_ROW_COUNT || rows.getByteCount() >= MAX_BUFFER_BYTES) {
+        if (rows.getRowCount() == BlockEncoder.MAX_ROW_COUNT
+                || rows.getByteCount() + bufferedIdBytes >= MAX_BUFFER_BYTES) {
             encodeBufferedRows();
         }
         rows.appendBatch(batch.sliceRows(fittingCount, batch.getRowCount()));
@@ -67,8 +92,11 @@ final class TableOutput implements TaskOutput {
     @Override
     public void encodeBufferedRows() {
         VectorBatch batch = rows.takeBatch();
+        bufferedIdBytes = 0;
         int targetIndex = result.getBlocksCount() + pendingBlocks.size();
-        if (batch.getRowCount() > 0 && targetIndex == message.getTargetsCount()) {
+        if (series != null && series.lacksOrdinals()) {
+            result.setSeriesIds(series.encodeUsedIds());
+        } else if (batch.getRowCount() > 0 && targetIndex == message.getTargetsCount()) {
             result.setNeedsMoreTargets(true);
         } else if (batch.getRowCount() > 0) {
             pendingBlocks.add(encodeBlock(batch, message.getTargets(targetIndex)));
@@ -80,38 +108,71 @@ final class TableOutput implements TaskOutput {
         int rowCount = batch.getRowCount();
         long[] keys = batch.getColumn(message.getKeyColumnIndex()).longs();
         int[] order = KeyValueSorter.isSorted(keys, rowCount) ? null : RowBatch.sortRowIndexes(keys, rowCount);
+        VectorBatch storedRows = series == null ? batch : series.restoreIds(batch.sliceRows(0, 1));
         BlockEncoder encoder = new BlockEncoder(
                 BlockMessages.fromMessage(target.getId()),
                 IntStream.range(0, batch.getColumnCount())
-                        .mapToObj(index -> batch.getColumn(index).type())
+                        .mapToObj(index -> storedRows.getColumn(index).type())
                         .toList(),
                 message.getKeyColumnIndex());
         for (int start = 0; start < rowCount; start += VectorBatch.TARGET_ROW_COUNT) {
             int end = Math.min(rowCount, start + VectorBatch.TARGET_ROW_COUNT);
-            encoder.appendSortedRows(
-                    order == null
-                            ? batch.copyRows(start, end)
-                            : batch.selectRows(Arrays.copyOfRange(order, start, end), end - start)
-                                    .copyRows(0, end - start));
+            VectorBatch slice = order == null
+                    ? batch.sliceRows(start, end)
+                    : batch.selectRows(Arrays.copyOfRange(order, start, end), end - start);
+            if (message.getChecksKeys()) {
+                long previousKey = start == 0
+                        ? ~keys[order == null ? 0 : order[0]]
+                        : keys[order == null ? start - 1 : order[start - 1]];
+                checkKeys(
+                        previousKey,
+                        slice.getColumn(message.getKeyColumnIndex()).longs(),
+                        end - start);
+            }
+            encoder.appendSortedRows((series == null ? slice : series.restoreIds(slice)).copyRows(0, end - start));
         }
         EncodedBlock block = encoder.finish();
         return new PendingBlock(
-                block, target, KeyRangeSet.coverKeys(keys, rowCount, block.keyRange(), MAX_COVER_RANGE_COUNT));
+                block,
+                target,
+                KeyRangeSet.coverKeys(keys, rowCount, block.keyRange(), MAX_COVER_RANGE_COUNT),
+                message.getChecksKeys()
+                        ? KeyBounds.ofKeys(keys, rowCount, series == null ? KeyCodec.IDENTITY : series.getCodec())
+                        : KeyBounds.ALL);
+    }
+
+    private void checkKeys(long previousKey, long[] sortedKeys, int count) {
+        for (int index = 0; index < count && !result.hasDuplicateKey(); index++) {
+            if (sortedKeys[index] == (index == 0 ? previousKey : sortedKeys[index - 1])) {
+                result.setDuplicateKey(sortedKeys[index]);
+            }
+        }
+    }
+
+    private boolean hasFailed() {
+        return result.getNeedsMoreTargets() || result.hasInvalidTime() || result.hasDuplicateKey();
     }
 
     @Override
     public boolean needsWrite() {
-        return !pendingBlocks.isEmpty() || result.getNeedsMoreTargets();
+        return !pendingBlocks.isEmpty() || hasFailed();
     }
 
     @Override
     public boolean writeEncodedRows() {
-        if (result.getNeedsMoreTargets()) {
+        if (hasFailed()) {
             return false;
         }
         for (PendingBlock pending : pendingBlocks) {
-            result.addBlocks(writer.apply(pending.block(), pending.target()).toBuilder()
-                    .addAllOccupiedRanges(Lists.transform(pending.occupiedKeys().ranges(), BlockMessages::toMessage)));
+            WrittenBlock.Builder block = writer.apply(pending.block(), pending.target()).toBuilder()
+                    .addAllOccupiedRanges(Lists.transform(pending.occupiedKeys().ranges(), BlockMessages::toMessage));
+            if (series != null) {
+                block.setTimes(BlockMessages.toTimeMessage(pending.bounds().getTimes(series.getCodec())));
+            }
+            if (message.getChecksKeys()) {
+                result.addKeyBounds(KeyBoundsMessages.toMessage(pending.bounds()));
+            }
+            result.addBlocks(block);
         }
         pendingBlocks.clear();
         return true;

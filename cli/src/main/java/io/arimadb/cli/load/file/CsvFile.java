@@ -36,6 +36,7 @@ final class CsvFile implements InputFile {
     private final int trailingDelimiterCount;
     private final Header header;
     private final List<Row> sample;
+    private final Optional<List<FilePart>> indexedParts;
 
     CsvFile(Path path, boolean compressed, FileOptions options) throws IOException {
         this.path = path;
@@ -48,6 +49,9 @@ final class CsvFile implements InputFile {
         checkIsNotMeterData(rows);
         header = Header.find(path, rows, options);
         sample = rows.stream().filter(header::isDataRow).toList();
+        indexedParts = compressed || !encoding.equals(UTF_8)
+                ? Optional.empty()
+                : new CsvIndexer(path, delimiter, BLOCK_LENGTH, header::isDataRow).findParts();
     }
 
     @Override
@@ -91,8 +95,21 @@ final class CsvFile implements InputFile {
     }
 
     @Override
+    public boolean hasRandomAccess() {
+        return indexedParts.isPresent();
+    }
+
+    @Override
     public void visitParts(Predicate<FilePart> visitor) {
-        visitParts(header::isDataRow, visitor);
+        if (indexedParts.isEmpty()) {
+            visitParts(header::isDataRow, visitor);
+            return;
+        }
+        for (FilePart part : indexedParts.get()) {
+            if (!visitor.test(part)) {
+                return;
+            }
+        }
     }
 
     private void visitParts(Predicate<Row> filter, Predicate<FilePart> visitor) {

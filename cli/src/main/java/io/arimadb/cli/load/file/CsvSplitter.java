@@ -52,6 +52,12 @@ final class CsvSplitter {
                 .formatted(lineCount + 1, MAX_RECORD_LENGTH));
     }
 
+    /** Returns the number of lines in {@code text}, which starts a record and ends with a line feed, or -1 if that is within quotes. */
+    static int countRecordLines(String text, char delimiter) {
+        CsvSplitter splitter = new CsvSplitter(Reader.nullReader(), delimiter, 0);
+        return splitter.scanRecords((text + ' ').toCharArray()) == text.length() ? (int) splitter.lineCount : -1;
+    }
+
     /** Zeros would be trimmed like spaces, which makes a reading that a crash has cut short look whole. */
     private static void checkHasNoZero(char[] text, int length, long precedingLineCount) throws IOException {
         for (int index = 0; index < length; index++) {

@@ -73,6 +73,11 @@ public interface InputFile {
     /** Names a row's location for an error message. */
     String describeLocation(Row row);
 
+    /** Returns whether {@link #visitParts} leaves all reading to the parts. */
+    default boolean hasRandomAccess() {
+        return false;
+    }
+
     /** Passes the parts that hold the data rows to {@code visitor}, in order, until it returns false. */
     void visitParts(Predicate<FilePart> visitor);
 }

@@ -68,6 +68,11 @@ final class ParquetFile implements InputFile {
     }
 
     @Override
+    public boolean hasRandomAccess() {
+        return true;
+    }
+
+    @Override
     public void visitParts(Predicate<FilePart> visitor) {
         long partRowCount = Math.ceilDiv(CELLS_PER_PART, header.size());
         long start = 0;

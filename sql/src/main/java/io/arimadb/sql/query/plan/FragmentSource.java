@@ -17,6 +17,7 @@ import io.arimadb.expression.plan.Operator.Window;
 import io.arimadb.expression.plan.Pipeline;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.SqlType;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.BroadcastMessage;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.Scan;
@@ -143,14 +144,17 @@ record FragmentSource(
             return OptionalLong.empty();
         }
         Transaction transaction = execution.getScope().getTransaction();
-        long rowCount = selection.schema().hasSeriesColumn()
-                ? appendRows(run.get().readRows(pipeline.orElseThrow()), transaction, tableName, selection)
-                : run.get().writeRows(pipeline.orElseThrow(), transaction, tableName, selection.schema());
-        transaction.checkKeys(tableName);
-        return OptionalLong.of(rowCount);
+        return OptionalLong.of(
+                writesOnWorkers(selection.schema(), transaction)
+                        ? run.get().writeRows(pipeline.orElseThrow(), transaction, tableName, selection.schema())
+                        : appendRows(run.get().readRows(pipeline.orElseThrow()), transaction, tableName, selection));
     }
 
-    /** The keys of a table with series need its dictionary, which the transaction extends. */
+    /** Workers of the first cluster version cannot pack keys. */
+    static boolean writesOnWorkers(TableSchema schema, Transaction transaction) {
+        return !schema.hasSeriesColumn() || transaction.getClusterVersion().isAtLeast(ClusterVersion.SECOND);
+    }
+
     private static long appendRows(
             ResultReader reader, Transaction transaction, String tableName, ColumnSelection selection) {
         RowAssembler constraints = new RowAssembler(selection, ZoneOffset.UTC);
@@ -163,6 +167,7 @@ record FragmentSource(
                 rowCount += rows.getRowCount();
             }
         }
+        transaction.checkKeys(tableName);
         return rowCount;
     }
 

@@ -35,7 +35,6 @@ import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.BuiltInFunctions;
 import io.arimadb.storage.Column;
-import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,14 +58,14 @@ final class PlanPrinter {
 
     /**
      * @param tableName that to which the statement appends the rows, or null if it returns them
-     * @param workerTarget its schema, if the workers compute those rows
+     * @param writesOnWorkers whether the workers write its blocks; empty unless they compute those rows
      */
     List<String> describeStatement(
-            CompiledSelect select, @Nullable String tableName, Optional<TableSchema> workerTarget) {
-        if (workerTarget.filter(TableSchema::hasSeriesColumn).isPresent()) {
+            CompiledSelect select, @Nullable String tableName, Optional<Boolean> writesOnWorkers) {
+        if (writesOnWorkers.equals(Optional.of(false))) {
             describeFragments(select.wholeQuery().orElseThrow(), "");
             lines.add("Coordinator: write blocks of " + tableName + ", commit");
-        } else if (workerTarget.isPresent()) {
+        } else if (writesOnWorkers.isPresent()) {
             describeFragments(select.wholeQuery().orElseThrow(), "");
             lines.add(INDENT + "Write blocks of " + tableName);
             lines.add("Coordinator: commit");

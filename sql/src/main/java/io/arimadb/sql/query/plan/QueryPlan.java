@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import io.arimadb.expression.bound.Value;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.SignalUse;
@@ -143,14 +144,16 @@ public final class QueryPlan {
         }
     }
 
-    public List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection) {
+    public List<String> explainPlan(
+            @Nullable String tableName, @Nullable ColumnSelection selection, QueryContext context) {
         return new PlanPrinter(sources)
                 .describeStatement(
                         select,
                         tableName,
                         Optional.ofNullable(selection)
                                 .filter(this::canInsertOnWorkers)
-                                .map(ColumnSelection::schema));
+                                .map(target ->
+                                        FragmentSource.writesOnWorkers(target.schema(), context.getTransaction())));
     }
 
     private List<TableSource> listLargeTables(StatementScope scope) {

@@ -1,0 +1,149 @@
+package io.arimadb.coordinator.fragment;
+
+import com.google.common.collect.Lists;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.table.KeyEncoder;
+import io.arimadb.coordinator.table.KeySearch;
+import io.arimadb.coordinator.table.TableBlocks;
+import io.arimadb.expression.bound.BoundExpression;
+import io.arimadb.expression.plan.AggregateCall;
+import io.arimadb.expression.plan.Operator;
+import io.arimadb.expression.plan.Pipeline;
+import io.arimadb.expression.plan.SortKey;
+import io.arimadb.expression.type.ComparisonOperator;
+import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.SqlType;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnFilter;
+import io.arimadb.storage.KeyBounds;
+import io.arimadb.storage.KeyCodec;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RankRange;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.block.BlockCursor;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Checks a primary key on the workers. The added blocks that may share a key with another, and the stored rows within their bounds, are
+ * exchanged by key and counted. A sorted file that continues a table needs no exchange.
+ *
+ * @param boundsByBlock of the added blocks that are known not to repeat a key
+ */
+record DuplicateKeySearch(
+        KeyEncoder encoder,
+        Map<BlockId, KeyBounds> boundsByBlock,
+        Function<String, MemoryBudget.Reservation> reservationFactory)
+        implements KeySearch {
+    /** A probe of one added key from the coordinator takes about as long as a scan of this many stored ones. */
+    private static final int MAX_STORED_ROWS_PER_ADDED_ROW = 256;
+
+    private static final SqlType BIGINT = SqlType.of(PgType.INT8);
+    private static final BoundExpression KEY = new BoundExpression.InputColumn(0, BIGINT);
+    private static final BoundExpression ONE = new BoundExpression.Constant(1L, BIGINT);
+
+    /** The constant is the state of a partial count. */
+    private static final List<Operator> REPEATED_KEYS = List.of(
+            new Operator.Projection(List.of(KEY, ONE)),
+            new Operator.Exchange(List.of(0)),
+            new Operator.Aggregation(
+                    List.of(0), List.of(new AggregateCall(AggregateCall.Kind.COUNT, 1, BIGINT)), /* isFinal= */ true),
+            new Operator.Filter(new BoundExpression.Comparison(
+                    new BoundExpression.InputColumn(1, BIGINT), ComparisonOperator.GREATER, ONE)));
+
+    @Override
+    public boolean checkBlocks(TableBlocks addedBlocks, TableBlocks storedBlocks) {
+        List<KeyBounds> bounds = IntStream.range(0, addedBlocks.getBlockCount())
+                .mapToObj(index ->
+                        boundsByBlock.getOrDefault(addedBlocks.getBlock(index).id(), KeyBounds.ALL))
+                .toList();
+        if (bounds.contains(KeyBounds.ALL)
+                || storedBlocks.getStoredRowCount() > MAX_STORED_ROWS_PER_ADDED_ROW * addedBlocks.getStoredRowCount()) {
+            return false;
+        }
+        List<ColumnFilter> filters = createFilters(bounds);
+        List<KeyInput.Part> parts = new ArrayList<>();
+        IntStream.range(0, storedBlocks.getBlockCount())
+                .forEach(index -> parts.add(new KeyInput.Part(storedBlocks, index, filters)));
+        boolean meetsStoredRows = findKey(parts, List.of()).isPresent();
+        if (!meetsStoredRows) {
+            parts.clear();
+        }
+        IntStream.range(0, bounds.size())
+                .filter(index -> meetsStoredRows || overlapsAnother(bounds, index))
+                .forEach(index -> parts.add(new KeyInput.Part(addedBlocks, index, List.of())));
+        findKey(parts, REPEATED_KEYS).ifPresent(key -> {
+            throw encoder.createViolation(key);
+        });
+        return true;
+    }
+
+    private static boolean overlapsAnother(List<KeyBounds> bounds, int index) {
+        for (int other = 0; other < bounds.size(); other++) {
+            if (other != index && bounds.get(index).mayShareKey(bounds.get(other))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns filters that pass every key within {@code bounds}. */
+    private List<ColumnFilter> createFilters(List<KeyBounds> bounds) {
+        TableSchema schema = encoder.table().schema();
+        KeyCodec codec = schema.getKeyCodec();
+        return List.of(
+                createFilter(
+                        schema.timeColumnIndex(),
+                        bounds.stream()
+                                .map(block -> block.getTimes(codec))
+                                .map(times -> new KeyRange(times.firstTime(), times.lastTime()))),
+                createFilter(
+                        BlockCursor.ORDINAL_COLUMN,
+                        bounds.stream()
+                                .map(block -> block.getOrdinals(codec))
+                                .map(ordinals -> new KeyRange(ordinals.firstRank(), ordinals.lastRank()))));
+    }
+
+    /** Each range of a filter costs a pass over a batch, so there are few. */
+    private static ColumnFilter createFilter(int columnIndex, Stream<KeyRange> ranges) {
+        return new ColumnFilter(
+                columnIndex,
+                Lists.transform(
+                        new KeyRangeSet(ranges.toList()).coarsen(4).ranges(),
+                        range -> new RankRange(range.firstKey(), range.lastKey())),
+                /* matchesNull= */ false);
+    }
+
+    /** Returns the least result of {@code operators} on the keys of {@code parts}. */
+    private OptionalLong findKey(List<KeyInput.Part> parts, List<Operator> operators) {
+        if (parts.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        KeyInput input = new KeyInput(parts);
+        List<Operator> leastKeys = new ArrayList<>(operators);
+        leastKeys.add(new Operator.TopRows(
+                List.of(new SortKey(0, /* isDescending= */ false, /* hasNullsFirst= */ false)), 1));
+        try (PipelineRun run = new PipelineRun(
+                        parts.getFirst().table().getClient(),
+                        _ -> input,
+                        input.countRows(),
+                        List.of(),
+                        ZoneOffset.UTC,
+                        reservationFactory);
+                ResultReader reader = run.readRows(Pipeline.create(leastKeys, List.of(KEY)))) {
+            return Stream.generate(reader::readBatch)
+                    .takeWhile(Objects::nonNull)
+                    .flatMapToLong(keys -> Arrays.stream(keys.getColumn(0).copyLongs()))
+                    .min();
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.arimadb.coordinator.fragment;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.UnsafeByteOperations;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.expression.copy.ColumnarDecoder;
+import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.fragment.KeyBoundsMessages;
+import io.arimadb.rpc.proto.BlockOutput;
+import io.arimadb.rpc.proto.FragmentTaskResult;
+import io.arimadb.rpc.proto.SeriesOrdinals;
+import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.storage.BlockId;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyBounds;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.codec.RowBatchCodec;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The blocks that workers write for one statement into one table. Only {@link #describeOutput} is thread-safe. */
+final class TableAppender {
+    /** A decoded id, apart from its characters, and its ordinal. */
+    private static final long HEAP_BYTES_PER_ID = 80;
+
+    private final Transaction transaction;
+    private final String tableName;
+    private final TableSchema schema;
+    private final Function<String, MemoryBudget.Reservation> reservationFactory;
+    private final BlockOutput template;
+    private final Map<BlockId, KeyBounds> boundsByBlock = new HashMap<>();
+    private long rowCount;
+
+    /** @param reservationFactory opens a reservation of the statement's user for a purpose */
+    TableAppender(
+            Transaction transaction,
+            String tableName,
+            TableSchema schema,
+            Function<String, MemoryBudget.Reservation> reservationFactory) {
+        this.transaction = transaction;
+        this.tableName = tableName;
+        this.schema = schema;
+        this.reservationFactory = reservationFactory;
+        BlockOutput.Builder message = BlockOutput.newBuilder()
+                .setKeyColumnIndex(schema.timeColumnIndex())
+                .setChecksKeys(schema.hasPrimaryKey()
+                        && transaction.getClusterVersion().isAtLeast(ClusterVersion.SECOND));
+        for (int index = 0; index < schema.columns().size(); index++) {
+            if (schema.columns().get(index).notNull()
+                    || schema.getKeyColumnIndexes().contains(index)) {
+                message.putRequiredColumns(index, schema.columns().get(index).name());
+            }
+        }
+        template = message.build();
+    }
+
+    BlockOutput.Builder describeOutput(int targetCount) {
+        return template.toBuilder().addAllTargets(transaction.reserveBlocks(tableName, targetCount));
+    }
+
+    /** Returns a message without series, or null if the table has no series column. */
+    @Nullable
+    SeriesOrdinals createEmptySeries() {
+        return schema.hasSeriesColumn()
+                ? findOrdinals(RowBatchCodec.encode(
+                        RowBatch.builder(List.of(schema.getSeriesColumn().type()))
+                                .build()))
+                : null;
+    }
+
+    /** Validates {@code ids}, which are encoded as in a {@link ColumnarFrame}, and adds those that are new to the table. */
+    SeriesOrdinals findOrdinals(byte[] ids) {
+        ColumnType type = schema.getSeriesColumn().type();
+        try (var reservation = reservationFactory.apply("the series of a block")) {
+            // The caller holds other reservations, so it must not wait.
+            reservation.forceResize(HEAP_BYTES_PER_ID * ColumnarDecoder.countIds(ids, type) + 2L * ids.length);
+            return SeriesOrdinals.newBuilder()
+                    .setColumnIndex(schema.getSeriesColumnIndex())
+                    .setKeyCodec(BlockMessages.toMessage(schema.getKeyCodec()))
+                    .setIds(UnsafeByteOperations.unsafeWrap(ids))
+                    .addAllOrdinals(Ints.asList(
+                            transaction.createKeyEncoder(tableName).findOrdinals(ColumnarDecoder.decodeIds(ids, type))))
+                    .build();
+        }
+    }
+
+    /** Adds the blocks of a task to the transaction, or throws the violation that the task has found. */
+    void addResult(FragmentTaskResult result) {
+        if (result.hasInvalidTime()) {
+            transaction
+                    .createKeyEncoder(tableName)
+                    .checkTimes(new long[] {result.getInvalidTime()}, schema.getKeyCodec());
+            throw new IllegalStateException("a worker has refused the valid time " + result.getInvalidTime());
+        }
+        if (result.hasDuplicateKey()) {
+            throw transaction.createKeyEncoder(tableName).createViolation(result.getDuplicateKey());
+        }
+        for (int index = 0; index < result.getBlocksCount(); index++) {
+            WrittenBlock block = result.getBlocks(index);
+            transaction.addBlock(tableName, block);
+            rowCount += block.getRowCount();
+            if (template.getChecksKeys()) {
+                boundsByBlock.put(
+                        BlockMessages.fromMessage(block.getId()),
+                        KeyBoundsMessages.fromMessage(result.getKeyBounds(index)));
+            }
+        }
+    }
+
+    /** Checks the primary key, and returns the number of rows. */
+    long finishStatement() {
+        transaction.checkKeys(
+                tableName,
+                template.getChecksKeys()
+                        ? new DuplicateKeySearch(
+                                transaction.createKeyEncoder(tableName), boundsByBlock, reservationFactory)
+                        : (_, _) -> false);
+        return rowCount;
+    }
+}
