@@ -1,5 +1,6 @@
 package io.arimadb.model.estimator;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
@@ -8,6 +9,7 @@ import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.ChunkedFilter;
+import io.arimadb.model.likelihood.filter.SegmentLikelihood;
 import io.arimadb.model.likelihood.filter.SequentialFilter;
 import io.arimadb.model.likelihood.solver.GapSolver;
 import io.arimadb.model.optimizer.LikelihoodIteration;
@@ -25,9 +27,12 @@ final class Likelihoods {
 
     static Likelihood createChunked(ChunkedSeries series, Order order, FitOptions options, PassListener passes) {
         LikelihoodSpec spec = getSpec(order, options);
-        return order.isSeasonal()
+        Likelihood general = order.isSeasonal()
                 ? GapSolver.createChunked(series, spec, options, passes)
                 : new ChunkedFilter(series, spec, options, passes);
+        return options.version().isAtLeast(EstimatorVersion.SECOND)
+                ? SegmentLikelihood.wrapIfSupported(series, spec, general, passes)
+                : general;
     }
 
     static Likelihood createSequential(ChunkedSeries series, Order order, FitOptions options) {

@@ -86,7 +86,7 @@ final class ChunkRows {
         return new DifferencedRows(this::readRows, 1, getRowCount(), format);
     }
 
-    private void readRows(long firstRow, int rowCount, double[] target) {
+    void readRows(long firstRow, int rowCount, double[] target) {
         int historyCount = Math.clamp(-firstRow, 0, rowCount);
         int zeroCount = Math.clamp(-firstRow - history.length, 0, historyCount);
         Arrays.fill(target, 0, zeroCount, 0);

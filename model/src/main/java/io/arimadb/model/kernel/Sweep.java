@@ -107,7 +107,12 @@ final class Sweep {
 
     /** Zeroes the state and the sums of {@code lane}. */
     void resetLane(int lane) {
-        signals.setState(lane, new double[0]);
+        restartLane(lane, new double[0]);
+    }
+
+    /** Sets the state of {@code lane}, and zeroes its sums. */
+    void restartLane(int lane, double[] state) {
+        signals.setState(lane, state);
         for (int i = lane; i < laneSums.length; i += laneCount) {
             laneSums[i] = 0;
         }
@@ -132,6 +137,12 @@ final class Sweep {
 
     /** As above, but discards the sums outside the lanes from {@code firstLane} up to {@code endLane}. */
     void drainSums(DD[] sums, int firstLane, int endLane) {
+        addSums(sums, firstLane, endLane);
+        Arrays.fill(laneSums, 0);
+    }
+
+    /** Adds the sums of the lanes from {@code firstLane} up to {@code endLane} to {@code sums}, and changes no lane. */
+    void addSums(DD[] sums, int firstLane, int endLane) {
         DD[] products = new DD[graph.sumKernels().program().products().size()];
         for (int product = 0; product < products.length; product++) {
             DD total = DD.ZERO;
@@ -143,7 +154,6 @@ final class Sweep {
             products[product] = total;
         }
         recurrence.addSums(graph, products, sums);
-        Arrays.fill(laneSums, 0);
     }
 
     private int runTile(long endStep, Kernel kernel) {

@@ -5,12 +5,15 @@ import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.FilterTask;
+import io.arimadb.model.likelihood.filter.SegmentTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.rpc.proto.FilterTaskMessage;
 import io.arimadb.rpc.proto.GapResidualsMessage;
 import io.arimadb.rpc.proto.GapSolverTaskMessage;
 import io.arimadb.rpc.proto.LikelihoodSpecMessage;
 import io.arimadb.rpc.proto.RecurrenceMessage;
+import io.arimadb.rpc.proto.SegmentTaskMessage;
+import java.util.List;
 
 /** Converts between the tasks of the likelihood of observed readings and their messages. */
 final class LikelihoodMessages {
@@ -31,12 +34,29 @@ final class LikelihoodMessages {
     static FilterTask toTask(FilterTaskMessage message) {
         return new FilterTask(
                 toSpec(message.getSpec()),
-                message.getCandidatesList().stream()
-                        .map(candidate -> ImmutableDoubleArray.copyOf(candidate.getCoefficientsList()))
-                        .toList(),
+                toCandidates(message.getCandidatesList()),
                 Precision.valueOf(message.getPrecision().name()),
                 FilterTask.Mode.valueOf(message.getMode().name()),
                 message.getHistoryLength(),
+                message.getSeriesRowCount());
+    }
+
+    static SegmentTaskMessage toMessage(SegmentTask task) {
+        SegmentTaskMessage.Builder message = SegmentTaskMessage.newBuilder()
+                .setSpec(toMessage(task.spec()))
+                .setHistoryLength(task.historyLength())
+                .setMaxSegmentCount(task.maxSegmentCount())
+                .setSeriesRowCount(task.seriesRowCount());
+        task.candidates().forEach(candidate -> message.addCandidatesBuilder().addAllCoefficients(candidate.asList()));
+        return message.build();
+    }
+
+    static SegmentTask toTask(SegmentTaskMessage message) {
+        return new SegmentTask(
+                toSpec(message.getSpec()),
+                toCandidates(message.getCandidatesList()),
+                message.getHistoryLength(),
+                message.getMaxSegmentCount(),
                 message.getSeriesRowCount());
     }
 
@@ -74,6 +94,12 @@ final class LikelihoodMessages {
                 ImmutableDoubleArray.copyOf(message.getCoefficientsList()),
                 message.getHistoryLength(),
                 message.getSeriesRowCount());
+    }
+
+    private static List<ImmutableDoubleArray> toCandidates(List<FilterTaskMessage.Candidate> messages) {
+        return messages.stream()
+                .map(candidate -> ImmutableDoubleArray.copyOf(candidate.getCoefficientsList()))
+                .toList();
     }
 
     private static LikelihoodSpecMessage toMessage(LikelihoodSpec spec) {

@@ -11,6 +11,8 @@ import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.likelihood.filter.FilterTask;
+import io.arimadb.model.likelihood.filter.SegmentLengthTask;
+import io.arimadb.model.likelihood.filter.SegmentTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.model.regression.CrossProductsTask;
 import io.arimadb.model.regression.ErrorCheckTask;
@@ -73,6 +75,8 @@ public final class TaskMessages {
                         .setLagCount(task.lagCount())
                         .setCenter(task.center());
             case FilterTask task -> message.setFilter(LikelihoodMessages.toMessage(task));
+            case SegmentTask task -> message.setSegment(LikelihoodMessages.toMessage(task));
+            case SegmentLengthTask _ -> message.getSegmentLengthBuilder();
             case GapSolverTask task -> message.setGapSolver(LikelihoodMessages.toMessage(task));
             case GapResiduals task -> message.setGapResiduals(LikelihoodMessages.toMessage(task));
             case GapProducts task -> {
@@ -130,6 +134,8 @@ public final class TaskMessages {
                         task.getCenter());
             }
             case FILTER -> LikelihoodMessages.toTask(message.getFilter());
+            case SEGMENT -> LikelihoodMessages.toTask(message.getSegment());
+            case SEGMENT_LENGTH -> new SegmentLengthTask();
             case GAP_SOLVER -> LikelihoodMessages.toTask(message.getGapSolver());
             case GAP_RESIDUALS -> LikelihoodMessages.toTask(message.getGapResiduals());
             case GAP_PRODUCTS -> {

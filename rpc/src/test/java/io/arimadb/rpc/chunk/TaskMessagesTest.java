@@ -16,6 +16,8 @@ import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.FilterTask;
+import io.arimadb.model.likelihood.filter.SegmentLengthTask;
+import io.arimadb.model.likelihood.filter.SegmentTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
@@ -78,6 +80,16 @@ class TaskMessagesTest {
         for (GapSolverTask.Phase phase : GapSolverTask.Phase.values()) {
             GapSolverTask task =
                     new GapSolverTask(new LikelihoodSpec(ORDER, false), coefficients, phase, 900, 1L << 32);
+            assertThat(copyThroughBytes(task)).isEqualTo(task);
+        }
+        for (ChunkTask task : List.of(
+                new SegmentLengthTask(),
+                new SegmentTask(
+                        new LikelihoodSpec(Order.of(1, 1, 1), true),
+                        List.of(ImmutableDoubleArray.of(-0.0, 0.1)),
+                        4096,
+                        17,
+                        1L << 33))) {
             assertThat(copyThroughBytes(task)).isEqualTo(task);
         }
         for (FilterTask.Mode mode : FilterTask.Mode.values()) {
