@@ -19,7 +19,8 @@ The cost: without a primary key all rows share one key, so an UPDATE rewrites th
 
 ## Views
 
-A view is its text and its columns, in a map of the catalog beside the tables. The analyzer replaces its name by a subquery, so fragments see through it.
+A view is its text and its columns, in a map of the catalog beside the tables. The analyzer replaces its name by a subquery, so fragments see through it. Comparisons of its
+columns with constants are copied into its query: without that, one meter of 2e7 rows took 0.74 s through a view and 0.10 s from the table.
 Binding to table ids, as PostgreSQL does, would need a stored syntax tree or the rewriting of text at each RENAME, and would refuse the usual swap of a table under a view.
 Columns are selected by name: by position, a column added to the first table of `SELECT * FROM a, b` would silently shift those of the second.
 A view runs with its reader's privileges, so it may call no function that changes anything; an administrator could otherwise be made to.

@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,47 @@ class ViewTest extends SqlTestBase {
         assertThat(queryRows(
                         "SELECT a.id, b.y, total FROM v a JOIN v b(id, y) USING (id), w WHERE a.id < 5 ORDER BY 1"))
                 .containsExactly("3|4.5|11.5", "4|6|11.5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM t",
+                "SELECT x AS i, i AS x FROM t WHERE i > 1 OR x < 0",
+                "SELECT i + 1 AS i, x FROM t",
+                "SELECT b.* FROM t a LEFT JOIN t b ON b.i = a.i + 2",
+                "SELECT i, sum(x) AS x FROM t GROUP BY i",
+                "SELECT i, sum(x) AS x FROM t GROUP BY ROLLUP (i)",
+                "SELECT i, sum(x) OVER (ORDER BY i) AS x FROM t",
+                "SELECT * FROM t ORDER BY i DESC LIMIT 2",
+                "SELECT DISTINCT ON (i % 2) i, x FROM t ORDER BY i % 2, i",
+                "SELECT * FROM t UNION ALL SELECT NULL, 3"
+            })
+    void givesTheRowsOfItsSubqueryUnderAnyCondition(String query) throws SQLException {
+        execute("CREATE VIEW v AS " + query);
+        for (String condition : List.of(
+                "v.i = 3",
+                "2 < v.i AND v.x <= 5",
+                "v.i BETWEEN 2 AND 3",
+                "3 IN (v.i, 3)",
+                "v.i IN (1, 3, NULL)",
+                "v.i <> ALL ('{}')",
+                "v.i = ANY ('{3,4}')",
+                "v.i IS NULL")) {
+            for (String from : List.of("%s v", "t FULL JOIN %s v ON t.i = v.i")) {
+                String sql = "SELECT v.* FROM " + from + " WHERE " + condition;
+                assertThat(queryRows(sql.formatted("v")))
+                        .as(sql)
+                        .containsExactlyInAnyOrderElementsOf(queryRows(sql.formatted("(" + query + ")")));
+            }
+        }
+    }
+
+    @Test
+    void narrowsTheScanByAConditionOnItsColumns() throws SQLException {
+        execute("CREATE VIEW v AS SELECT i AS id, sum(x) AS total FROM t GROUP BY i; CREATE VIEW w AS TABLE v");
+        assertThat(String.join("\n", queryRows("EXPLAIN SELECT * FROM w WHERE id BETWEEN 1 AND 2")))
+                .contains("scan t, in a time range");
     }
 
     @Test

@@ -190,17 +190,17 @@ final class Analyzer {
             if (schema.isEmpty()) {
                 compiler.addUnqualifiedName(name);
             }
-            if (view.isEmpty() && compiler.getViews().tryExpand(table, getCatalogName(table))) {
-                // The statement's common tables do not hide a view's tables.
-                new Analyzer(compiler, pushesDown, List.of(), Set.of()).analyzeTree(table);
-                return;
-            }
             SelectBlock block = new SelectBlock(
                     pushesDown ? select : Nodes.createSelect(Nodes.createStar(), List.of()),
                     table,
                     compiler,
                     commonTables,
                     mergedColumns);
+            if (view.isEmpty() && compiler.getViews().tryExpand(block, getCatalogName(table))) {
+                // The statement's common tables do not hide a view's tables.
+                new Analyzer(compiler, pushesDown, List.of(), Set.of()).analyzeTree(table);
+                return;
+            }
             compiler.replaceTable(
                     table,
                     view.isPresent()

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Replaces the references to users' views in one statement by their queries, and records what each name meant. */
@@ -65,8 +64,9 @@ final class ViewExpansion {
                 : tableNamesByReference.computeIfAbsent(name, scope.getContext()::resolveTableName);
     }
 
-    /** Makes {@code table} an unresolved subquery, if {@code name} is a view's. Returns whether it is. */
-    boolean tryExpand(Node table, String name) {
+    /** Makes the table of {@code block} an unresolved subquery, if {@code name} is a view's. Returns whether it is. */
+    boolean tryExpand(SelectBlock block, String name) {
+        Node table = block.table();
         StoredView view = scope.getTables().findView(name).orElse(null);
         if (view == null) {
             return false;
@@ -94,8 +94,23 @@ final class ViewExpansion {
                 .forEach(node -> node.setField(EXPANSION_NUMBER, Integer.toString(expansionCount)));
         subquery.findAll(node -> node.hasType("BASE_TABLE"))
                 .forEach(node -> node.setField(EXPANSION_NUMBER, Integer.toString(expansionCount)));
+        if (hasDistinctNames(view)) {
+            ViewConditions.copyConditions(block, view, getBody(getBody(subquery).getNode("from_table")));
+        }
         table.replaceWith(subquery.setField("column_name_alias", table.getTexts("column_name_alias")));
         return true;
+    }
+
+    private static Node getBody(Node subquery) {
+        return subquery.getNode("subquery").getNode("node");
+    }
+
+    private static boolean hasDistinctNames(StoredView view) {
+        return view.getColumnsList().stream()
+                        .map(StoredView.Column::getQueryName)
+                        .distinct()
+                        .count()
+                == view.getColumnsCount();
     }
 
     /** Selects the columns by name, so that one that a table gains later does not shift them. Repeated names leave only the positions. */
@@ -104,7 +119,7 @@ final class ViewExpansion {
                 Lists.transform(view.getColumnsList(), column -> SqlQuoting.quoteIdentifier(column.getName()));
         List<String> queryNames =
                 Lists.transform(view.getColumnsList(), column -> SqlQuoting.quoteIdentifier(column.getQueryName()));
-        if (Set.copyOf(queryNames).size() < queryNames.size()) {
+        if (!hasDistinctNames(view)) {
             return "SELECT %1$s FROM (%2$s) AS v(%1$s)".formatted(String.join(", ", names), view.getQuery());
         }
         return "SELECT %s FROM (%s) AS v"
