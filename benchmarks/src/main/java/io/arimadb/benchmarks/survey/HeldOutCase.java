@@ -1,18 +1,38 @@
 package io.arimadb.benchmarks.survey;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import com.google.common.primitives.Ints;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.search.FitResult;
+import io.arimadb.model.search.SearchResources;
+import io.arimadb.model.search.SearchSpec;
+import io.arimadb.model.search.ShortSearch;
+import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.testing.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One of R's series, cut at a forecast origin.
@@ -42,6 +62,37 @@ record HeldOutCase(int period, double peerError, double[] trainingValues, double
 
     String getOrders() {
         return period == 1 ? "(0..5,0..2,0..5)" : "(0..2,0..1,0..2)(0..1,0..1,0..1)[" + period + "]";
+    }
+
+    /** Returns the best model of a search with automatic orders. The times are months, unless the period is 1. */
+    FittedModel fitAutomaticModel() {
+        long[] keys = LongStream.range(0, trainingValues.length)
+                .map(row -> period == 1
+                        ? row
+                        : LocalDate.EPOCH.plusMonths(12 * row / period).toEpochDay())
+                .toArray();
+        RowOptions rowOptions = new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DEFAULT);
+        ShortSearch unresolved = new ShortSearch(
+                new Readings(keys, trainingValues, keys.length),
+                new SeriesColumns(
+                        period == 1 ? SeriesColumns.KeyType.INTEGER : SeriesColumns.KeyType.DATE,
+                        Long::toString,
+                        List.of()),
+                new SearchSpec(List.of(OrderSelector.PLAIN_ORDER), List.of(rowOptions), FitOptions.DEFAULT, null, true),
+                SearchResources.UNLIMITED);
+        ShortSearch search = unresolved.withChoice(unresolved.chooseOrders());
+        List<@Nullable FitResult> results = new ArrayList<>();
+        for (Order order : search.getOrders()) {
+            try {
+                results.add(
+                        search.estimateOrder(results.size(), FitListener.NONE).result());
+            } catch (ArimadbException e) {
+                System.out.printf("Not ranked: %s on %d rows: %s%n", order, keys.length, e.getMessage());
+                results.add(null);
+            }
+        }
+        return requireNonNull(results.get(Ints.indexOf(FitResult.computeRanks(results), 1)))
+                .model();
     }
 
     /** Returns the mean absolute error of {@code model} divided by that of {@code auto.arima}. */

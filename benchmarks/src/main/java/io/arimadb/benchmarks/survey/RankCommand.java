@@ -64,6 +64,9 @@ public final class RankCommand implements Callable<Integer> {
     @Option(names = "--origins", split = ",", description = "Forecast origins, in horizons before a series' end.")
     private List<Integer> origins = List.of(1, 2, 3);
 
+    @Option(names = "--auto", description = "Forecasts R's series with orders => 'auto' instead of a fixed list.")
+    private boolean hasAutomaticOrders;
+
     @Option(names = "--threads", description = "Number of concurrent searches.")
     private int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -74,7 +77,7 @@ public final class RankCommand implements Callable<Integer> {
             meetsTargets &= reportTrueOrderShares(rowCount) >= MIN_TRUE_ORDER_SHARE || rowCount < TARGET_ROW_COUNT;
         }
         if (!packages.isEmpty()) {
-            meetsTargets &= reportHeldOutErrors() <= 1;
+            meetsTargets &= (hasAutomaticOrders ? reportAutomaticErrors() : reportHeldOutErrors()) <= 1;
         }
         return meetsTargets ? 0 : 1;
     }
@@ -116,6 +119,18 @@ public final class RankCommand implements Callable<Integer> {
                 "seasonal", searches.stream().filter(RankCommand::isSeasonal).toList());
         printErrorRatios("all", searches);
         return Math.exp(measureChoices(searches, RankCriterion.RANK).mean());
+    }
+
+    private double reportAutomaticErrors() throws IOException {
+        Stats logRatios = Stats.of(Tasks.mapConcurrently(
+                HeldOutCase.loadCases(packages, origins, threadCount),
+                threadCount,
+                heldOut -> Math.log(heldOut.computeErrorRatio(heldOut.fitAutomaticModel()))));
+        double ratio = Math.exp(logRatios.mean());
+        System.out.printf(
+                "Mean absolute error over auto.arima's, geometric mean of %d cases: %.3f, with a standard error of %.3f%n",
+                logRatios.count(), ratio, ratio * Math.sqrt(logRatios.populationVariance() / logRatios.count()));
+        return ratio;
     }
 
     private static void printErrorRatios(String label, List<Search> searches) {

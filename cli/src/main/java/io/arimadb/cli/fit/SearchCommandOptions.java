@@ -41,7 +41,7 @@ final class SearchCommandOptions {
             names = "--orders",
             required = true,
             paramLabel = "LIST",
-            description = "Such as '(0..3,1,0..2); (2,0,1)(0,1,1)[48]'.")
+            description = "Such as '(0..3,1,0..2); (2,0,1)(0,1,1)[48]', or auto to have them chosen.")
     String orders;
 
     private final Map<String, OptionSpec> specsByName = new LinkedHashMap<>();

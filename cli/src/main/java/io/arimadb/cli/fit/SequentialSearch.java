@@ -12,7 +12,9 @@ import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.SeriesSchemas;
 import io.arimadb.coordinator.layout.SeriesSelection;
+import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
@@ -29,6 +31,7 @@ import io.arimadb.model.readings.SeriesMode;
 import io.arimadb.model.regression.RegressionInputs;
 import io.arimadb.model.search.FitResult;
 import io.arimadb.model.search.FittedRows;
+import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.view.FitColumns;
 import io.arimadb.storage.ColumnType;
@@ -43,6 +46,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,15 +65,13 @@ final class SequentialSearch {
     private final SearchRequest request;
     private final ColumnType timeType;
     private final SeriesColumns columns;
-    private final CommonRows commonRows;
+
     private final @Nullable RegressionInputs regressors;
     private final Instant submittedAt = Instant.now();
     private final Map<SeriesDescriptor, SequentialSeries> seriesByKey = new HashMap<>();
 
-    private SequentialSearch(
-            SearchRequest request, TableSchema schema, List<Order> orders, @Nullable RegressionInputs regressors) {
+    private SequentialSearch(SearchRequest request, TableSchema schema, @Nullable RegressionInputs regressors) {
         this.regressors = regressors;
-        commonRows = new CommonRows(orders, request.fitOptions());
         this.request = request;
         timeType = schema.getTimeColumn().type();
         columns = SeriesSchemas.describeColumns(
@@ -78,42 +80,60 @@ final class SequentialSearch {
 
     /** Returns rows of {@code arima_fits}. */
     static ResultTable run(Client client, TableSchema schema, SearchRequest request) throws SQLException, IOException {
-        List<Order> orders = OrderList.parse(request.orders());
+        List<Order> listedOrders = request.hasAutomaticOrders() ? List.of() : OrderList.parse(request.orders());
         SequentialSearch search =
-                new SequentialSearch(request, schema, orders, SeriesReader.readRegressors(client, schema, request));
-        Function<SeriesDescriptor, SequentialSeries> seriesFactory = search.readSeries(client, schema);
+                new SequentialSearch(request, schema, SeriesReader.readRegressors(client, schema, request));
+        BiFunction<SeriesDescriptor, FitOptions, SequentialSeries> seriesFactory = search.readSeries(client, schema);
+        if (!request.hasAutomaticOrders()) {
+            return search.fitOrders(seriesFactory, listedOrders);
+        }
+        OrderSelector.Choice choice = OrderSelector.chooseOrders(
+                (order, action) -> action.apply(seriesFactory
+                        .apply(request.series().resolveFor(order), request.fitOptions())
+                        .toSelectionInput()),
+                request.fitOptions());
+        return new SequentialSearch(
+                        choice.hasDrift() ? request.withArgument(SearchOptions.INCLUDE_MEAN, true) : request,
+                        schema,
+                        search.regressors)
+                .fitOrders(seriesFactory, choice.orders());
+    }
+
+    private ResultTable fitOrders(
+            BiFunction<SeriesDescriptor, FitOptions, SequentialSeries> seriesFactory, List<Order> orders) {
+        CommonRows commonRows = new CommonRows(orders, request.fitOptions());
         List<Outcome> outcomes = orders.stream()
-                .map(order -> search.fitOrder(seriesFactory, order))
+                .map(order -> fitOrder(key -> seriesFactory.apply(key, request.fitOptions()), commonRows, order))
                 .toList();
         List<@Nullable FitResult> results = new ArrayList<>();
         outcomes.forEach(outcome -> results.add(outcome.result));
         int[] ranks = FitResult.computeRanks(results);
         return new ResultTable(IntStream.range(0, ranks.length)
-                .mapToObj(index -> toColumns(search.createRow(outcomes.get(index), ranks[index])))
+                .mapToObj(index -> toColumns(createRow(outcomes.get(index), ranks[index])))
                 .toList());
     }
 
     /** Reads the rows, and returns how to prepare them for an order. */
-    private Function<SeriesDescriptor, SequentialSeries> readSeries(Client client, TableSchema schema)
+    private BiFunction<SeriesDescriptor, FitOptions, SequentialSeries> readSeries(Client client, TableSchema schema)
             throws SQLException, IOException {
         SeriesSelection selection = request.series().selection();
         if (!schema.hasSeriesColumn()) {
             selection.checkNone(request.tableName());
             SortedColumn column =
                     SeriesReader.readSortedColumn(client, request.tableName(), schema, request.valueColumn());
-            return key -> createSeries(column, key);
+            return (key, options) -> createSeries(column, key, options);
         }
         SequencedMap<Object, SortedColumn> series = SeriesReader.readSeries(client, schema, request);
         if (series.isEmpty()) {
             throw new InvalidInputException("table \"%s\" has no rows of the selected series", request.tableName());
         }
-        return key -> selection.mode() instanceof SeriesMode mode
-                ? mergeSeries(series, key, mode)
-                : createSeries(series.firstEntry().getValue(), key);
+        return (key, options) -> selection.mode() instanceof SeriesMode mode
+                ? mergeSeries(series, key, mode, options)
+                : createSeries(series.firstEntry().getValue(), key, options);
     }
 
     private SequentialSeries mergeSeries(
-            SequencedMap<Object, SortedColumn> series, SeriesDescriptor key, SeriesMode mode) {
+            SequencedMap<Object, SortedColumn> series, SeriesDescriptor key, SeriesMode mode, FitOptions options) {
         List<PlannedReadings> parts = new ArrayList<>();
         series.forEach((id, column) -> {
             try {
@@ -133,19 +153,20 @@ final class SequentialSearch {
         return new SequentialSeries(
                 new PreparedSeries(prepared.keys(), prepared.rows(), rows.describePlan(prepared.plan())),
                 merged.findDefaultChunks(),
-                request.fitOptions(),
+                options,
                 regressors);
     }
 
-    private SequentialSeries createSeries(SortedColumn column, SeriesDescriptor key) {
+    private SequentialSeries createSeries(SortedColumn column, SeriesDescriptor key, FitOptions options) {
         return new SequentialSeries(
                 PreparedSeries.create(column.readings(), key.toRowOptions(), columns),
                 column.chunks(),
-                request.fitOptions(),
+                options,
                 regressors);
     }
 
-    private Outcome fitOrder(Function<SeriesDescriptor, SequentialSeries> seriesFactory, Order order) {
+    private Outcome fitOrder(
+            Function<SeriesDescriptor, SequentialSeries> seriesFactory, CommonRows commonRows, Order order) {
         try {
             SequentialSeries series =
                     seriesByKey.computeIfAbsent(request.series().resolveFor(order), seriesFactory);

@@ -1,8 +1,14 @@
 package io.arimadb.coordinator.catalog;
 
+import io.arimadb.common.ErrorCode;
+import io.arimadb.model.Order;
+import io.arimadb.model.selection.OrderSelector;
+import io.arimadb.rpc.proto.ChosenOrders;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
@@ -23,6 +29,13 @@ public record Search(
         @Nullable TableSnapshot regressorTable) {
     /** The option of a search that names a second table to pin. */
     public static final String REGRESSOR_TABLE_OPTION = "regressor_table";
+
+    /** The option whose default the choice of automatic orders can set. */
+    public static final String INCLUDE_MEAN_OPTION = "include_mean";
+
+    /** Stands for the orders of a search whose choice has failed. */
+    public static final ChosenOrders FAILED_CHOICE =
+            ChosenOrders.newBuilder().addOrders(OrderSelector.KEYWORD).build();
 
     public Search(
             long id,
@@ -53,6 +66,11 @@ public record Search(
         return definition.getOrders(Math.toIntExact(fitId - firstFitId));
     }
 
+    /** Returns nothing unless the search {@linkplain #hasOrders has orders}. */
+    public Optional<Order> findOrder(long fitId) {
+        return hasOrders() ? Optional.of(Order.parse(getOrder(fitId))) : Optional.empty();
+    }
+
     public boolean isFinished() {
         return outcomesByFitId.size() == getFitCount();
     }
@@ -77,7 +95,56 @@ public record Search(
                 regressorTable);
     }
 
+    /** Returns false while the orders of an automatic search are not chosen. Its fits then reserve the ids of the most that it can have. */
+    public boolean hasOrders() {
+        return !definition.getOrdersList().contains(OrderSelector.KEYWORD);
+    }
+
+    /** Returns this automatic search with one fit for each order of {@code choice}. It must have no outcome. */
+    public Search withChoice(ChosenOrders choice) {
+        return new Search(
+                id,
+                firstFitId,
+                applyChoice(definition, choice),
+                snapshotVersion,
+                submittedMicros,
+                outcomesByFitId,
+                regressorTable);
+    }
+
+    /** Returns {@code definition}, whose orders are automatic, with those of {@code choice}. */
+    public static SearchDefinition applyChoice(SearchDefinition definition, ChosenOrders choice) {
+        return definition.toBuilder()
+                .clearOrders()
+                .addAllOrders(choice.getOrdersList())
+                .clearResolvedOnGap()
+                .addAllResolvedOnGap(definition.getResolvedOnGapList().subList(0, choice.getOrdersCount()))
+                .putAllDefaults(choice.getHasDrift() ? Map.of(INCLUDE_MEAN_OPTION, "true") : Map.of())
+                .build();
+    }
+
+    /** The first outcome of an automatic search fixes its orders. One without a choice is a failure, and becomes the search's only fit. */
     Search withOutcome(FitOutcome outcome) {
+        if (!outcome.hasChoice()) {
+            return hasOrders()
+                    ? addOutcome(outcome)
+                    : withChoice(FAILED_CHOICE)
+                            .addOutcome(outcome.toBuilder().setFitId(firstFitId).build());
+        }
+        ChosenOrders choice = outcome.getChoice();
+        Search resolved = hasOrders() ? this : withChoice(choice);
+        FitOutcome.Builder stored = outcome.toBuilder().clearChoice();
+        if (!resolved.definition.getOrdersList().equals(choice.getOrdersList())
+                || resolved.definition.containsDefaults(INCLUDE_MEAN_OPTION) != choice.getHasDrift()) {
+            stored.clearResult()
+                    .setErrorCode(ErrorCode.INTERNAL_ERROR.name())
+                    .setErrorMessage(
+                            "two drivers chose different orders for search_id %d; submit it again".formatted(id));
+        }
+        return resolved.addOutcome(stored.build());
+    }
+
+    private Search addOutcome(FitOutcome outcome) {
         PSortedMap<Long, FitOutcome> outcomes = outcomesByFitId.plus(outcome.getFitId(), outcome);
         return new Search(
                 id,

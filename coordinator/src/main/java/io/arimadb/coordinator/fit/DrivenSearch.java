@@ -4,20 +4,20 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Priority;
 import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesSource;
-import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.coordinator.series.ShortSearchRunner;
+import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.ChosenOrders;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
+import io.arimadb.rpc.search.FitRecorder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,21 +74,60 @@ final class DrivenSearch {
     void startTask(SearchRequest request, TableSnapshot snapshot, ShortSearchRunner runner, Duration waitTimeout) {
         WorkerFits fits = new WorkerFits(search, request);
         groups.add(fits);
-        threads.add(Thread.startVirtualThread(() -> addOutcomes(fits.runFits(snapshot, runner, waitTimeout))));
+        threads.add(Thread.startVirtualThread(() -> {
+            List<FitOutcome> outcomes = fits.runFits(snapshot, runner, waitTimeout);
+            setUnfinishedCount(outcomes.size());
+            addOutcomes(outcomes);
+        }));
     }
 
     /** Starts the optimizers on this coordinator. Does not block. */
     void startFits(SearchRequest request, TableSnapshot snapshot, SeriesSource seriesSource, Duration waitTimeout) {
         Priority priority = request.options().getValue(SearchOptions.PRIORITY);
         localPriority = priority;
-        RunningFit.groupBySeries(search, search.getRunningFitIds()).forEach((seriesKey, fits) -> {
-            FitGroup group = new FitGroup(fits, request.createFitter(), outcome -> addOutcomes(List.of(outcome)));
-            Function<Consumer<SeriesPhase>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
-                    SearchDefinitions.toSeriesRequest(request, snapshot, seriesKey, waitTimeout, phaseListener)
-                            .withRegressorTable(search.regressorTable()),
-                    priority);
+        OrderChoice.SeriesOpener opener = (resolved, key, phaseListener) -> seriesSource.open(
+                SearchDefinitions.toSeriesRequest(resolved, snapshot, key, waitTimeout, phaseListener)
+                        .withRegressorTable(search.regressorTable()),
+                priority);
+        if (search.hasOrders()) {
+            startGroups(search, opener, outcome -> outcome);
+        } else {
+            // The choice computes for long stretches, which on a virtual thread would delay all I/O.
+            threads.add(Thread.ofPlatform().daemon().name("order-choice").start(() -> chooseAndStartGroups(opener)));
+        }
+    }
+
+    private void chooseAndStartGroups(OrderChoice.SeriesOpener opener) {
+        OrderChoice choice = new OrderChoice(search);
+        groups.add(choice);
+        try {
+            ChosenOrders orders = choice.chooseOrders(opener);
+            setUnfinishedCount(orders.getOrdersCount());
+            startGroups(
+                    search.withChoice(orders),
+                    opener,
+                    outcome -> outcome.toBuilder().setChoice(orders).build());
+        } catch (RuntimeException | Error e) {
+            setUnfinishedCount(1);
+            addOutcomes(List.of(new FitRecorder(search.firstFitId(), OrderSelector.PLAIN_ORDER).createFailure(e)));
+        } finally {
+            groups.remove(choice);
+        }
+        // A concurrent stop may have missed the new threads.
+        if (isStopped) {
+            stopFits();
+        }
+    }
+
+    private void startGroups(
+            Search resolved, OrderChoice.SeriesOpener opener, UnaryOperator<FitOutcome> outcomeEditor) {
+        SearchRequest request = SearchDefinitions.toRequest(resolved.definition());
+        RunningFit.groupBySeries(resolved, resolved.getRunningFitIds()).forEach((seriesKey, fits) -> {
+            FitGroup group = new FitGroup(
+                    fits, request.createFitter(), outcome -> addOutcomes(List.of(outcomeEditor.apply(outcome))));
             groups.add(group);
-            threads.add(Thread.startVirtualThread(() -> group.runFits(seriesOpener)));
+            threads.add(Thread.startVirtualThread(
+                    () -> group.runFits(phaseListener -> opener.openSeries(request, seriesKey, phaseListener))));
         });
     }
 
@@ -112,6 +151,11 @@ final class DrivenSearch {
 
     void addProgress(ProgressResponse.Builder response, boolean includePasses) {
         groups.forEach(group -> group.addProgress(response, includePasses));
+    }
+
+    /** An automatic search can have fewer fits than it has reserved. */
+    private synchronized void setUnfinishedCount(int count) {
+        unfinishedCount = count;
     }
 
     /** Holds the lock, so that no outcome is queued after the one that ends the search. */

@@ -5,8 +5,10 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Order;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.search.FitResult;
+import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.storage.ColumnType;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestSupplier the owner, source table, value column and options of the fit's search
  * @param ownerName null once the owner is dropped; likewise {@code sourceTableId}
+ * @param orderSupplier null until the orders of an automatic search are chosen
  * @param onGapSupplier the gap policy of the estimation
  * @param phase what a running fit does or waits for; null once it has finished
  * @param error null unless the fit has failed; likewise {@code errorCode}
@@ -27,7 +30,7 @@ public record FitRow(
         Supplier<SearchRequest> requestSupplier,
         @Nullable String ownerName,
         @Nullable Long sourceTableId,
-        Supplier<Order> orderSupplier,
+        @Nullable Supplier<Order> orderSupplier,
         Supplier<OnGap> onGapSupplier,
         ColumnType timeColumnType,
         long snapshotVersion,
@@ -44,8 +47,18 @@ public record FitRow(
         return requestSupplier.get();
     }
 
+    /** Requires an order, which every complete fit has. */
     public Order order() {
-        return orderSupplier.get();
+        return findOrder().orElseThrow();
+    }
+
+    public Optional<Order> findOrder() {
+        return Optional.ofNullable(orderSupplier).map(Supplier::get);
+    }
+
+    /** Returns the name of this fit in messages. */
+    public String formatOrder() {
+        return findOrder().map(Order::toString).orElse(OrderSelector.KEYWORD);
     }
 
     public OnGap onGap() {

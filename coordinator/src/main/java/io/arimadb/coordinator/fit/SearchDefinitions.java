@@ -17,14 +17,16 @@ import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions.InitialValues;
 import io.arimadb.model.Order;
-import io.arimadb.model.OrderList;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.regression.RegressionSpec;
+import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.model.summary.FirstLevelSums;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.storage.ColumnType;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -37,9 +39,14 @@ final class SearchDefinitions {
 
         checkValueColumn(table, request.valueColumn());
         checkSourceRegressors(table, request);
+        List<Order> orders = request.hasAutomaticOrders()
+                ? Collections.nCopies(OrderSelector.MAX_ORDER_COUNT, OrderSelector.PLAIN_ORDER)
+                : request.listOrders();
         return encodeRequest(request)
+                .addAllOrders(Lists.transform(
+                        orders, order -> request.hasAutomaticOrders() ? OrderSelector.KEYWORD : order.toString()))
                 .addAllResolvedOnGap(Lists.transform(
-                        OrderList.parse(request.orders()),
+                        orders,
                         order -> request.series()
                                 .resolveFor(order)
                                 .toRowOptions()
@@ -64,7 +71,8 @@ final class SearchDefinitions {
         SearchRequest stored = toRequest(definition);
         return stored.tableName().equals(request.tableName())
                 && stored.valueColumn().equals(request.valueColumn())
-                && OrderList.parse(stored.orders()).equals(OrderList.parse(request.orders()))
+                && definition.getHasAutomaticOrders() == request.hasAutomaticOrders()
+                && (request.hasAutomaticOrders() || stored.listOrders().equals(request.listOrders()))
                 && stored.options().hasSameArguments(request.options());
     }
 
@@ -78,7 +86,7 @@ final class SearchDefinitions {
                 UserIdentity.ofOwner(definition),
                 definition.getTableName(),
                 definition.getValueColumn(),
-                String.join("; ", definition.getOrdersList()),
+                String.join("; ", new LinkedHashSet<>(definition.getOrdersList())),
                 definition.getRequestId().isEmpty()
                         ? options
                         : options.withArgument(SearchOptions.REQUEST_ID, definition.getRequestId()),
@@ -94,7 +102,10 @@ final class SearchDefinitions {
         return new SeriesRequest(table, key, null, true, request.owner(), waitTimeout, phaseListener)
                 .withDifferencings(
                         key.regression() == null
-                                ? FirstLevelSums.listDifferencings(OrderList.parse(request.orders()))
+                                ? FirstLevelSums.listDifferencings(
+                                        request.hasAutomaticOrders()
+                                                ? OrderSelector.SUMMARIZED_ORDERS
+                                                : request.listOrders())
                                 : List.of());
     }
 
@@ -142,7 +153,7 @@ final class SearchDefinitions {
                 .setRequestId(Strings.nullToEmpty(request.requestId()))
                 .setTableName(request.tableName())
                 .setValueColumn(request.valueColumn())
-                .addAllOrders(Lists.transform(OrderList.parse(request.orders()), Order::toString))
+                .setHasAutomaticOrders(request.hasAutomaticOrders())
                 .putAllArguments(request.options().arguments())
                 .removeArguments(SearchOptions.REQUEST_ID.name())
                 .setEstimatorVersion(request.estimatorVersion().toMessage())

@@ -8,19 +8,22 @@ import io.arimadb.coordinator.option.SearchOption;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.grid.GridOptions;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.search.OrderFitter;
+import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.storage.TimeRange;
 import java.time.ZoneId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An order search as the client submits it.
  *
- * @param orders an order list, such as {@code (0..3,1,0..2); (2,0,1)}
+ * @param orders an order list, such as {@code (0..3,1,0..2); (2,0,1)}, or {@link OrderSelector#KEYWORD}
  */
 public record SearchRequest(
         UserIdentity owner,
@@ -63,6 +66,22 @@ public record SearchRequest(
                 .withInitialValues(options.getValue(SearchOptions.INITIAL_VALUES)));
     }
 
+    public boolean hasAutomaticOrders() {
+        return OrderSelector.isKeyword(orders);
+    }
+
+    /** Returns the orders, or one that stands for them if they are not chosen yet. */
+    List<Order> listOrders() {
+        return hasAutomaticOrders() ? List.of(OrderSelector.PLAIN_ORDER) : OrderList.parse(orders);
+    }
+
+    /** Refuses a request that a node of a cluster of {@code version} may not know. */
+    private void checkSupported(ClusterVersion version) {
+        if (hasAutomaticOrders()) {
+            version.checkAtLeast(ClusterVersion.SECOND, "orders => 'auto'");
+        }
+    }
+
     OrderFitter createFitter() {
         return new OrderFitter(OrderList.parse(orders), fitOptions());
     }
@@ -84,6 +103,7 @@ public record SearchRequest(
 
     /** Pins the latest estimator version that all nodes of a cluster of {@code version} have. */
     SearchRequest withClusterVersion(ClusterVersion version) {
+        checkSupported(version);
         return new SearchRequest(
                 owner,
                 tableName,

@@ -76,7 +76,7 @@ final class SearchRows {
                 request,
                 ownerName,
                 sourceTableId,
-                Suppliers.memoize(() -> Order.parse(search.getOrder(fitId))),
+                search.hasOrders() ? Suppliers.memoize(() -> Order.parse(search.getOrder(fitId))) : null,
                 () -> getOnGap(fitId, isComplete),
                 ColumnType.fromCode(search.definition().getTimeTypeCode()),
                 search.snapshotVersion(),

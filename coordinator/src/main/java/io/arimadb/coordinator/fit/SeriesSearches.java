@@ -11,15 +11,18 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.layout.SeriesSchemas;
 import io.arimadb.coordinator.layout.SeriesSelection;
+import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.model.Order;
-import io.arimadb.model.OrderList;
 import io.arimadb.model.search.FitResult;
 import io.arimadb.model.search.SearchSpec;
+import io.arimadb.model.selection.OrderSelector;
+import io.arimadb.rpc.proto.ChosenOrders;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesResult;
 import io.arimadb.rpc.proto.StoredSeriesModel;
+import io.arimadb.rpc.search.FitRecorder;
 import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.StoredFits;
 import java.time.Duration;
@@ -27,6 +30,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -111,16 +115,19 @@ public final class SeriesSearches {
             this.request = request;
             this.table = table;
             definition = SearchDefinitions.createDefinition(request.withSelection(SeriesSelection.NONE), table);
-            List<Order> orders = OrderList.parse(request.orders());
+            List<Order> orders = request.listOrders();
             spec = new SearchSpec(
                     orders,
                     orders.stream()
                             .map(order -> request.series().resolveFor(order).toRowOptions())
                             .toList(),
                     request.fitOptions(),
-                    request.regression());
+                    request.regression(),
+                    request.hasAutomaticOrders());
             long stateBytes = orders.stream()
-                            .mapToLong(order -> order.getConditioningRowCount() + order.getMaLag())
+                            .mapToLong(order -> request.hasAutomaticOrders()
+                                    ? Order.MAX_LAG
+                                    : order.getConditioningRowCount() + order.getMaLag())
                             .max()
                             .orElse(0)
                     * BYTES_PER_LAG;
@@ -134,18 +141,32 @@ public final class SeriesSearches {
                                     table.schema(), table.schema().getColumnIndex(request.valueColumn())))
                             .setMaxRowCount(batches.getMaxChunkRowCount())
                             .build(),
-                    BYTES_PER_FIT * orders.size() + stateBytes);
+                    BYTES_PER_FIT * definition.getOrdersCount() + stateBytes);
         }
 
         SeriesFits toFits(SeriesResult result) {
             List<FitOutcome> outcomes =
                     result.getIsTooLong() ? fitLongSeries(result.getOrdinal()) : result.getOutcomesList();
+            SearchDefinition resolved = request.hasAutomaticOrders()
+                    ? Search.applyChoice(
+                            definition,
+                            outcomes.getFirst().hasChoice()
+                                    ? outcomes.getFirst().getChoice()
+                                    : Search.FAILED_CHOICE)
+                    : definition;
+            List<Order> orders = request.hasAutomaticOrders()
+                    ? outcomes.getFirst().getChoice().getOrdersList().stream()
+                            .map(Order::parse)
+                            .toList()
+                    : spec.orders();
+            SearchRequest seriesRequest = outcomes.getFirst().getChoice().getHasDrift()
+                    ? request.withArgument(SearchOptions.INCLUDE_MEAN, true)
+                    : request;
             List<@Nullable FitResult> results = new ArrayList<>();
             for (FitOutcome outcome : outcomes) {
                 results.add(
                         outcome.getErrorCode().isEmpty()
-                                ? StoredFits.toResult(
-                                        spec.orders().get(results.size()), StoredFits.parseOutcome(outcome))
+                                ? StoredFits.toResult(orders.get(results.size()), StoredFits.parseOutcome(outcome))
                                 : null);
             }
             int[] ranks = FitResult.computeRanks(results);
@@ -153,16 +174,21 @@ public final class SeriesSearches {
             return new SeriesFits(
                     SeriesSelection.getId(table, result.getOrdinal()),
                     IntStream.range(0, ranks.length)
-                            .mapToObj(index -> createRow(index, outcomes.get(index), results.get(index), ranks[index]))
+                            .mapToObj(index -> createRow(
+                                    seriesRequest,
+                                    orders.isEmpty() ? null : orders.get(index),
+                                    outcomes.get(index),
+                                    results.get(index),
+                                    ranks[index]))
                             .toList(),
                     StoredSeriesModel.newBuilder()
-                            .setDefinition(definition.toBuilder()
+                            .setDefinition(resolved.toBuilder()
                                     .clearOrders()
-                                    .addOrders(definition.getOrders(modelIndex))
+                                    .addOrders(resolved.getOrders(modelIndex))
                                     .clearResolvedOnGap()
                                     .addResolvedOnGap(definition.getResolvedOnGap(modelIndex)))
                             .setSnapshotVersion(table.version())
-                            .setOutcome(outcomes.get(modelIndex))
+                            .setOutcome(outcomes.get(modelIndex).toBuilder().clearChoice())
                             .build());
         }
 
@@ -171,20 +197,33 @@ public final class SeriesSearches {
             SearchRequest single = request.withSelection(SeriesSelection.ofOrdinal(table, ordinal));
             Search search = new Search(
                     0, 0, SearchDefinitions.createDefinition(single, table), table.version(), 0, TreePMap.empty());
+            OrderChoice.SeriesOpener opener = (resolved, key, listener) -> fits.getSeriesSource()
+                    .open(
+                            SearchDefinitions.toSeriesRequest(resolved, table, key, waitTimeout, listener)
+                                    .withRegressorTable(regressors.table()),
+                            Priority.BATCH);
             Map<Long, FitOutcome> outcomes = new ConcurrentSkipListMap<>();
             Blocking.acquire(longSeriesPermits, 1);
             try {
-                RunningFit.groupBySeries(search, search.getRunningFitIds())
+                Optional<ChosenOrders> choice = search.hasOrders()
+                        ? Optional.empty()
+                        : Optional.of(new OrderChoice(search).chooseOrders(opener));
+                Search chosen = choice.map(search::withChoice).orElse(search);
+                SearchRequest resolved = SearchDefinitions.toRequest(chosen.definition());
+                RunningFit.groupBySeries(chosen, chosen.getRunningFitIds())
                         .forEach((key, group) -> new FitGroup(
                                         group,
-                                        single.createFitter(),
-                                        outcome -> outcomes.put(outcome.getFitId(), outcome))
-                                .runFits(listener -> fits.getSeriesSource()
-                                        .open(
-                                                SearchDefinitions.toSeriesRequest(
-                                                                single, table, key, waitTimeout, listener)
-                                                        .withRegressorTable(regressors.table()),
-                                                Priority.BATCH)));
+                                        resolved.createFitter(),
+                                        outcome -> outcomes.put(
+                                                outcome.getFitId(),
+                                                choice.map(orders -> outcome.toBuilder()
+                                                                .setChoice(orders)
+                                                                .build())
+                                                        .orElse(outcome)))
+                                .runFits(listener -> opener.openSeries(resolved, key, listener)));
+            } catch (ArimadbException e) {
+                // Only the choice throws. Its failure is the series' only fit.
+                outcomes.put(0L, new FitRecorder(0, OrderSelector.PLAIN_ORDER).createFailure(e));
             } finally {
                 longSeriesPermits.release();
             }
@@ -198,15 +237,20 @@ public final class SeriesSearches {
             return List.copyOf(outcomes.values());
         }
 
-        private FitRow createRow(int index, FitOutcome outcome, @Nullable FitResult result, int rank) {
+        private FitRow createRow(
+                SearchRequest seriesRequest,
+                @Nullable Order order,
+                FitOutcome outcome,
+                @Nullable FitResult result,
+                int rank) {
             return new FitRow(
                     0,
                     0,
-                    () -> request,
+                    () -> seriesRequest,
                     request.owner().name(),
                     table.id(),
-                    () -> spec.orders().get(index),
-                    () -> spec.rowOptions().get(index).onGap(),
+                    order == null ? null : () -> order,
+                    () -> spec.rowOptions().getFirst().onGap(),
                     table.schema().getTimeColumn().type(),
                     table.version(),
                     result == null ? FitStatus.FAILED : FitStatus.COMPLETE,

@@ -9,9 +9,9 @@ import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.coordinator.series.ShortSearchRunner;
 import io.arimadb.model.Order;
-import io.arimadb.model.OrderList;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.search.SearchSpec;
+import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ProgressResponse;
 import io.arimadb.rpc.search.FitRecorder;
@@ -41,14 +41,13 @@ final class WorkerFits extends FitExecution {
     static boolean isOneTask(SearchRequest request, TableSnapshot table, ShortSearchRunner runner) {
         // A regressor table needs the memory that an open series reserves.
         return runner.isShort(table)
-                && OrderList.parse(request.orders()).stream()
-                        .allMatch(order -> order.getCoefficientCount() <= MAX_COEFFICIENT_COUNT)
+                && request.listOrders().stream().allMatch(order -> order.getCoefficientCount() <= MAX_COEFFICIENT_COUNT)
                 && (!(request.regression() instanceof RegressionSpec spec)
                         || (spec.tableName() == null
                                 && table.sumStoredRows() * spec.columnNames().size() <= MAX_REGRESSOR_VALUE_COUNT));
     }
 
-    /** Returns an outcome for every unfinished fit. */
+    /** Returns an outcome for every unfinished fit, which in an automatic search are those that the worker chooses. */
     List<FitOutcome> runFits(TableSnapshot table, ShortSearchRunner runner, Duration waitTimeout) {
         try {
             return runner
@@ -84,8 +83,7 @@ final class WorkerFits extends FitExecution {
 
     private SearchSpec createSpec() {
         SeriesDescriptor series = request.series();
-        List<Order> orders =
-                search.definition().getOrdersList().stream().map(Order::parse).toList();
+        List<Order> orders = request.listOrders();
         return new SearchSpec(
                 orders,
                 IntStream.range(0, orders.size())
@@ -94,7 +92,8 @@ final class WorkerFits extends FitExecution {
                                 .toRowOptions())
                         .toList(),
                 request.fitOptions(),
-                request.regression());
+                request.regression(),
+                request.hasAutomaticOrders());
     }
 
     private FitOutcome checkOutcome(FitOutcome outcome) {
@@ -109,6 +108,6 @@ final class WorkerFits extends FitExecution {
     }
 
     private FitOutcome createFailure(long fitId, Throwable cause) {
-        return new FitRecorder(fitId, Order.parse(search.getOrder(fitId))).createFailure(cause);
+        return new FitRecorder(fitId, search.findOrder(fitId).orElse(OrderSelector.PLAIN_ORDER)).createFailure(cause);
     }
 }

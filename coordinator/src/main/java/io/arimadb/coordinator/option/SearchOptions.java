@@ -27,7 +27,7 @@ import java.util.Optional;
  */
 public final class SearchOptions {
     public static final SearchOption<Boolean> INCLUDE_MEAN = new SearchOption<>(
-            "include_mean",
+            Search.INCLUDE_MEAN_OPTION,
             OptionTypes.BOOLEAN,
             Scope.SEARCH,
             "Fits a mean, which is a drift after differencing. Default: true for an order without differencing.");

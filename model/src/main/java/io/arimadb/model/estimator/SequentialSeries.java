@@ -7,6 +7,7 @@ import io.arimadb.model.plan.PreparedSeries;
 import io.arimadb.model.plan.SeriesPlan;
 import io.arimadb.model.regression.RegressionInputs;
 import io.arimadb.model.regression.RegressionSeries;
+import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
@@ -45,6 +46,10 @@ public final class SequentialSeries {
                 regression == null
                         ? estimator.fitOrderSequentially(values, chunks, order)
                         : estimator.fitRegressionSequentially(regression, order));
+    }
+
+    public OrderSelector.Input toSelectionInput() {
+        return new OrderSelector.Input(chunks, plan, regression);
     }
 
     public LocalSeries getChunks() {

@@ -60,10 +60,15 @@ public record RankScores(Map<Integer, Double> scoresByStartRow) {
      */
     private static double computeCriterion(int parameterCount, double maRadius, double rowCount, double sumOfSquares) {
         double logRowCount = StrictMath.log(rowCount);
-        double parameterPenalty = 2 * parameterCount * Math.max(StrictMath.log(logRowCount), 1);
         return rowCount * StrictMath.log(sumOfSquares / rowCount)
-                + parameterPenalty * rowCount / Math.max(rowCount - parameterCount - 1, 1)
+                + computePenalty(parameterCount, rowCount)
                 + (maRadius > 1 - 2 / rowCount ? 2 * logRowCount : 0);
+    }
+
+    /** Returns what {@code parameterCount} parameters add to the criterion of {@code rowCount} rows. */
+    public static double computePenalty(int parameterCount, double rowCount) {
+        double penalty = 2 * parameterCount * Math.max(StrictMath.log(StrictMath.log(rowCount)), 1);
+        return penalty * rowCount / Math.max(rowCount - parameterCount - 1, 1);
     }
 
     /** Returns the score by which release 0.1.0 ranked a fit, on the fit's own rows. */

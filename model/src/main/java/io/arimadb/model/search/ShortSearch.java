@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.arimadb.common.Memo;
 import io.arimadb.model.FitListener;
+import io.arimadb.model.Order;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.plan.PlannedReadings;
@@ -11,7 +12,9 @@ import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.regression.RegressionInputs;
 import io.arimadb.model.regression.RegressionSpec;
+import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.model.summary.SeriesSummary;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +76,33 @@ public final class ShortSearch {
                         : 0);
     }
 
+    public List<Order> getOrders() {
+        return spec.orders();
+    }
+
+    /** @throws ArimadbException if the row options or the regression refuse the readings */
+    public OrderSelector.Choice chooseOrders() {
+        OrderSelector.Source source = (order, action) -> {
+            ShortSeries series = createSeries(spec.withOrders(List.of(order), spec.fitOptions())
+                    .rowOptions()
+                    .getFirst());
+            return action.apply(new OrderSelector.Input(
+                    series.getFilledRows(),
+                    series.getPlan(),
+                    series.findRegression().orElse(null)));
+        };
+        return OrderSelector.chooseOrders(source, spec.fitOptions());
+    }
+
+    public ShortSearch withChoice(OrderSelector.Choice choice) {
+        return new ShortSearch(
+                readings,
+                columns,
+                spec.withOrders(choice.orders(), choice.applyTo(spec.fitOptions())),
+                resources,
+                regressors);
+    }
+
     /** @throws ArimadbException if the row options refuse the readings, or the order cannot be fitted to them */
     public FitResult fitOrder(int orderIndex, FitListener listener) {
         return estimateOrder(orderIndex, listener).completion().get();
@@ -82,13 +112,15 @@ public final class ShortSearch {
     public OrderFitter.Estimate estimateOrder(int orderIndex, FitListener listener) {
         RowOptions options = spec.rowOptions().get(orderIndex);
         Group group = groups.computeIfAbsent(options, _ -> new Memo<>())
-                .get(() -> new Group(
-                        new ShortSeries(PlannedReadings.create(readings, options, columns), resources, regressors),
-                        new OrderFitter(spec.orders(), spec.fitOptions())));
+                .get(() -> new Group(createSeries(options), new OrderFitter(spec.orders(), spec.fitOptions())));
         return group.fitter.estimateOrder(
                 group.series.getFilledRows().withListener(listener),
                 group.series,
                 spec.orders().get(orderIndex),
                 listener);
+    }
+
+    private ShortSeries createSeries(RowOptions options) {
+        return new ShortSeries(PlannedReadings.create(readings, options, columns), resources, regressors);
     }
 }

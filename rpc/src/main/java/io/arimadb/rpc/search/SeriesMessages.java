@@ -13,7 +13,9 @@ import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.search.SearchSpec;
+import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.rpc.chunk.RegressionMessages;
+import io.arimadb.rpc.proto.ChosenOrders;
 import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.proto.SearchSpecMessage;
 import io.arimadb.rpc.proto.SeriesColumnsMessage;
@@ -48,6 +50,7 @@ public final class SeriesMessages {
         SearchSpecMessage.Builder message = SearchSpecMessage.newBuilder()
                 .addAllOrders(Lists.transform(spec.orders(), Order::toString))
                 .addAllRowOptions(Lists.transform(spec.rowOptions(), SeriesMessages::toMessage))
+                .setHasAutomaticOrders(spec.hasAutomaticOrders())
                 .setMethod(options.method().name())
                 .setInitialValues(options.initialValues().name())
                 .setLagging(options.lagging().name())
@@ -74,7 +77,15 @@ public final class SeriesMessages {
                         FitOptions.Lagging.valueOf(message.getLagging()),
                         message.getSeedStates(),
                         EstimatorVersion.fromMessage(message.getEstimatorVersion())),
-                message.hasRegression() ? RegressionMessages.toSpec(message.getRegression()) : null);
+                message.hasRegression() ? RegressionMessages.toSpec(message.getRegression()) : null,
+                message.getHasAutomaticOrders());
+    }
+
+    public static ChosenOrders toMessage(OrderSelector.Choice choice) {
+        return ChosenOrders.newBuilder()
+                .addAllOrders(Lists.transform(choice.orders(), Order::toString))
+                .setHasDrift(choice.hasDrift())
+                .build();
     }
 
     public static RowOptionsMessage toMessage(RowOptions options) {

@@ -124,7 +124,7 @@ final class FitEachFunction {
                     .filter(fit -> fit.error() != null)
                     .findFirst()
                     .ifPresent(fit -> (best.error() == null ? partlyFailedSeries : failedSeries)
-                            .addSeries(series.seriesId(), "%s failed: %s".formatted(fit.order(), fit.error())));
+                            .addSeries(series.seriesId(), "%s failed: %s".formatted(fit.formatOrder(), fit.error())));
             Optional.ofNullable(best.getWarning())
                     .ifPresent(warning -> warnedSeries.addSeries(series.seriesId(), warning));
         }

@@ -93,7 +93,7 @@ final class SearchFunctions {
     private static List<FitRow> waitAndReport(StatementScope scope, long searchId) {
         List<FitRow> fits = waitForSearch(scope, searchId);
         SearchMessages.describeSearch(fits.stream()
-                        .map(fit -> new SearchMessages.Fit(fit.order().toString(), fit.error(), fit.getWarning()))
+                        .map(fit -> new SearchMessages.Fit(fit.formatOrder(), fit.error(), fit.getWarning()))
                         .toList())
                 .forEach(scope.getContext()::sendWarning);
         return fits;
@@ -105,7 +105,7 @@ final class SearchFunctions {
         String phase = fits.stream()
                 .filter(fit -> fit.phase() != null)
                 .findFirst()
-                .map(fit -> "; " + fit.order() + ": " + fit.phase())
+                .map(fit -> "; " + fit.formatOrder() + ": " + fit.phase())
                 .orElse("");
         return "search %d: %d of %d fits finished%s".formatted(searchId, finishedCount, fits.size(), phase);
     }

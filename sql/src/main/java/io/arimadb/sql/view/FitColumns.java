@@ -6,6 +6,7 @@ import io.arimadb.coordinator.option.SearchOption;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
 import io.arimadb.model.Order.Factor;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.search.FitResult;
@@ -23,19 +24,19 @@ public final class FitColumns {
                     .withColumn("owner", PgType.TEXT, FitRow::ownerName)
                     .withColumn(
                             "source_table", PgType.TEXT, fit -> fit.request().tableName())
-                    .withColumn("model", PgType.TEXT, fit -> fit.order().toString())
+                    .withColumn("model", PgType.TEXT, FitRow::formatOrder)
                     .withColumn(
                             "p",
                             PgType.INT4,
-                            fit -> fit.order().factors().getFirst().p())
+                            fromOrder(order -> order.factors().getFirst().p()))
                     .withColumn(
                             "d",
                             PgType.INT4,
-                            fit -> fit.order().factors().getFirst().d())
+                            fromOrder(order -> order.factors().getFirst().d()))
                     .withColumn(
                             "q",
                             PgType.INT4,
-                            fit -> fit.order().factors().getFirst().q())
+                            fromOrder(order -> order.factors().getFirst().q()))
                     .withColumn("status", PgType.TEXT, FitRow::status)
                     .withColumn("phase", PgType.TEXT, FitRow::phase)
                     .withColumn("error", PgType.TEXT, FitRow::error)
@@ -104,10 +105,11 @@ public final class FitColumns {
                     .withColumn(
                             "include_mean",
                             PgType.BOOL,
-                            fit -> fit.request()
-                                    .fitOptions()
-                                    .getSpec(fit.order())
-                                    .hasMean()))
+                            fit -> fromOrder(order -> fit.request()
+                                            .fitOptions()
+                                            .getSpec(order)
+                                            .hasMean())
+                                    .getValue(fit)))
             .withColumn(
                     "regressor_names",
                     PgType.TEXT_ARRAY,
@@ -138,6 +140,10 @@ public final class FitColumns {
         return fit -> fit.request().options().formatValue(option, fit.timeColumnType());
     }
 
+    private static RowType.Getter<FitRow> fromOrder(Function<Order, Object> getter) {
+        return fit -> fit.findOrder().map(getter).orElse(null);
+    }
+
     private static RowType.Getter<FitRow> fromResult(RowType.Getter<FitResult> getter) {
         return fit -> fit.result() instanceof FitResult result ? getter.getValue(result) : null;
     }
@@ -147,7 +153,7 @@ public final class FitColumns {
     }
 
     private static RowType.Getter<FitRow> fromSeasonalFactors(Function<Factor, Integer> getter) {
-        return fit -> fit.order().factors().stream().skip(1).map(getter).toList();
+        return fromOrder(order -> order.factors().stream().skip(1).map(getter).toList());
     }
 
     private static RowType.Getter<FitRow> concatenateSeasons(BiFunction<FittedModel, Integer, double[]> getter) {

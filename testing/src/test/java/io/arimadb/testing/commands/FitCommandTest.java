@@ -85,6 +85,19 @@ class FitCommandTest {
         });
     }
 
+    @Test
+    void sequentialFitChoosesTheOrdersOfTheCluster() throws IOException {
+        String command = FIT + "--orders auto --on-duplicate mean --json";
+
+        List<JsonObject> distributed = Arimadb.parseRows(runCommand(command));
+
+        assertThat(Arimadb.parseRows(runCommand(command + " --sequential")))
+                .hasSize(12)
+                .zipSatisfy(
+                        distributed,
+                        (actual, expected) -> assertThat(actual.get("model")).isEqualTo(expected.get("model")));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"--json", "--sequential"})
     void failedSearchNamesCauseAndExitsWithError(String option) throws IOException {

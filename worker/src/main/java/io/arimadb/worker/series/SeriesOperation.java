@@ -73,10 +73,14 @@ final class SeriesOperation {
 
     SeriesResult.Builder computeResult(SeriesItem item, Readings readings, SearchResources resources) {
         if (spec != null) {
+            ShortSearch search = new ShortSearch(readings, columns, spec, resources, createInputs(spec.regression()));
             return SeriesResult.newBuilder()
-                    .addAllOutcomes(RankedSearch.run(
-                            new ShortSearch(readings, columns, spec, resources, createInputs(spec.regression())),
-                            spec.orders()));
+                    .addAllOutcomes(
+                            spec.hasAutomaticOrders()
+                                    ? AutomaticSearch.run(
+                                            search::chooseOrders,
+                                            choice -> RankedSearch.run(search.withChoice(choice), choice.orders()))
+                                    : RankedSearch.run(search, spec.orders()));
         }
         try {
             SeriesResult.Builder result = SeriesResult.newBuilder();

@@ -31,6 +31,7 @@ import io.arimadb.worker.chunk.ReadingsReader;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The worker's side of {@code series_tasks.proto}. */
@@ -99,12 +100,24 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
                     : null;
             ShortSearch search = new ShortSearch(
                     readings, SeriesMessages.toColumns(request.getColumns()), spec, resources, regressors);
-            return TaskGroup.mapConcurrently(
-                    request.getOrderIndexesList(),
-                    threadCount,
-                    index -> slicer.call(
-                            rows.getQueueKey(),
-                            () -> fitOrder(search, index, spec.orders().get(index))));
+            BiFunction<ShortSearch, List<Integer>, List<FitOutcome>> fitter =
+                    (resolved, indexes) -> TaskGroup.mapConcurrently(
+                            indexes,
+                            threadCount,
+                            index -> slicer.call(
+                                    rows.getQueueKey(),
+                                    () -> fitOrder(
+                                            resolved,
+                                            index,
+                                            resolved.getOrders().get(index))));
+            return spec.hasAutomaticOrders()
+                    ? AutomaticSearch.run(
+                            () -> slicer.call(rows.getQueueKey(), search::chooseOrders),
+                            choice -> fitter.apply(
+                                    search.withChoice(choice),
+                                    request.getOrderIndexesList()
+                                            .subList(0, choice.orders().size())))
+                    : fitter.apply(search, request.getOrderIndexesList());
         }
     }
 

@@ -1,0 +1,262 @@
+package io.arimadb.model.selection;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import io.arimadb.model.Arguments;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.ModelSpec;
+import io.arimadb.model.Order;
+import io.arimadb.model.plan.SeriesPlan;
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.regression.LeastSquares;
+import io.arimadb.model.regression.RegressionSeries;
+import io.arimadb.model.selection.OrderScreen.Candidate;
+import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.ReferenceSeries;
+import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.summary.SeriesSummary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the orders of a search with {@code orders => 'auto'} on summaries of the series (docs/automatic-orders.md). The result is a function
+ * of the rows, the row options and the fit options alone. Two drivers must agree on it, so a change needs a new cluster version.
+ */
+public final class OrderSelector {
+    /** The text that stands for an order list. */
+    public static final String KEYWORD = "auto";
+
+    public static final int MAX_ORDER_COUNT = 12;
+
+    /** Stands for the orders before they are chosen, and is the choice for a series that allows no other. */
+    public static final Order PLAIN_ORDER = Order.of(0, 0, 0);
+
+    /** Have the differencings whose summaries every choice reads. */
+    public static final List<Order> SUMMARIZED_ORDERS = List.of(PLAIN_ORDER, Order.of(0, 1, 0));
+
+    private static final int MIN_ROW_COUNT = 4;
+    private static final int MAX_PERIOD_COUNT = 2;
+    private static final int MAX_PLAIN_COEFFICIENT_COUNT = 6;
+
+    /** A period of the calendar competes with a plain factor that is too small to imitate it. */
+    private static final int MAX_COMPETING_COEFFICIENT_COUNT = 2;
+
+    /** What a period must lower the score by: about 1% of the residual variance. */
+    private static final double MIN_PERIOD_GAIN = 0.01;
+
+    /** So few rows cannot exclude a gain of that size, so they keep the periods of the calendar. Tests choose their differences. */
+    private static final int MAX_SHORT_ROW_COUNT = 1000;
+
+    /** Many multiples of a detected period gain a little. */
+    private static final double MIN_DETECTED_SECOND_PERIOD_GAIN = 0.1;
+
+    /** The seasons that the lags of a summary cover, as far as its second level does: to test a period, and to compare its factors. */
+    private static final int TESTED_SEASON_COUNT = 2;
+
+    private static final int COMPARED_SEASON_COUNT = 32;
+
+    /** Stands for the period of a seasonal difference in an order without one. */
+    private static final int NO_PERIOD = 0;
+
+    private final ChunkedSeries series;
+    private final FitOptions options;
+    private final boolean allowsSeasonalDifferences;
+
+    /** The rows that the estimator sees under {@code plan}, and their regression if the search has one. */
+    public record Input(
+            ChunkedSeries rows, SeriesPlan plan, @Nullable RegressionSeries regression) {}
+
+    /**
+     * @param orders the most promising first; empty in a {@link Source} if they must be chosen on rows whose gaps follow {@code periods}
+     * @param hasDrift whether the search fits a mean, although its orders have a difference and its options have no {@code includeMean}
+     */
+    public record Choice(List<Integer> periods, List<Order> orders, boolean hasDrift) {
+        public FitOptions applyTo(FitOptions options) {
+            return hasDrift ? options.withIncludeMean(true) : options;
+        }
+    }
+
+    /** Opens the series of a search. */
+    public interface Source {
+        /** Calls {@code action} with the series that a fit of {@code order} reads. */
+        Choice callWithSeries(Order order, Function<Input, Choice> action);
+    }
+
+    private OrderSelector(Input input, Order fillOrder, FitOptions options) {
+        this.options = options;
+        // Near ties would otherwise depend on the rounding errors of the cluster's chunks.
+        ChunkedSeries rows = ReferenceSeries.of(input.rows);
+        RegressionSeries regression = input.regression;
+        series = regression == null ? rows : computeErrors(regression, rows, fillOrder);
+        // A seasonal difference would remove the Fourier terms.
+        allowsSeasonalDifferences =
+                regression == null || regression.spec().fourier().seasons().isEmpty();
+    }
+
+    public static boolean isKeyword(String orders) {
+        return Ascii.equalsIgnoreCase(orders.strip(), KEYWORD);
+    }
+
+    /** Returns from 1 to {@link #MAX_ORDER_COUNT} orders. */
+    public static Choice chooseOrders(Source source, FitOptions options) {
+        Choice first = source.callWithSeries(PLAIN_ORDER, input -> {
+            if (input.rows.getRowCount() < MIN_ROW_COUNT) {
+                return new Choice(List.of(), List.of(PLAIN_ORDER), false);
+            }
+            OrderSelector selector = new OrderSelector(input, PLAIN_ORDER, options);
+            List<Integer> periods = selector.choosePeriods(input.plan.grid());
+            return periods.isEmpty() || input.plan.statistics().missingCount() == 0
+                    ? selector.chooseOrders(periods)
+                    : new Choice(periods, List.of(), false);
+        });
+        Order fillOrder = createTemplate(0, first.periods, NO_PERIOD);
+        return first.orders.isEmpty()
+                ? source.callWithSeries(
+                        fillOrder, input -> new OrderSelector(input, fillOrder, options).chooseOrders(first.periods))
+                : first;
+    }
+
+    /** Returns the errors of least squares on the undifferenced rows, so that all differencings are compared on one series. */
+    private static ChunkedSeries computeErrors(RegressionSeries regression, ChunkedSeries rows, Order fillOrder) {
+        Arguments.checkRowCount(
+                "a regression",
+                rows.getRowCount() - rows.getFilledRowCount(),
+                regression.spec().listTermNames().size() + 2L);
+        regression.checkReadings(Long.MAX_VALUE);
+        RegressionSeries reference = regression.withRows(rows);
+        return reference.getErrors(
+                LeastSquares.estimate(reference, ModelSpec.ofMean(PLAIN_ORDER)).coefficients(), fillOrder);
+    }
+
+    /** Prefers the periods of the calendar. Only a series that shows none of them gets those of its autocorrelations. */
+    private List<Integer> choosePeriods(TimeGrid grid) {
+        List<Integer> periods = new ArrayList<>();
+        List<Integer> calendarPeriods = Periods.listCalendarPeriods(grid, series.getRowCount());
+        for (int period : calendarPeriods) {
+            if (measureGain(periods, period, MAX_COMPETING_COEFFICIENT_COUNT) > MIN_PERIOD_GAIN) {
+                periods.add(period);
+            }
+        }
+        List<Integer> shownPeriods = periods.isEmpty() ? detectPeriods() : periods;
+        return shownPeriods.isEmpty() && isShort() ? calendarPeriods : shownPeriods;
+    }
+
+    private List<Integer> detectPeriods() {
+        List<Integer> periods = new ArrayList<>();
+        double rowCount = (double) series.getRowCount();
+        // The best of many periods gains this much by chance.
+        double chanceGain = 2 * StrictMath.log(rowCount) / rowCount;
+        for (int count = 0; count < MAX_PERIOD_COUNT && periods.size() == count; count++) {
+            double minGain = chanceGain + (count == 0 ? MIN_PERIOD_GAIN : MIN_DETECTED_SECOND_PERIOD_GAIN);
+            Periods.detectPeriod(series, count == 0 ? 1 : periods.getLast())
+                    .filter(period -> measureGain(periods, period, MAX_PLAIN_COEFFICIENT_COUNT) > minGain)
+                    .ifPresent(periods::add);
+        }
+        return periods;
+    }
+
+    /** Returns how much a factor of {@code period} lowers the one-step score of the differences with {@code periods}. */
+    private double measureGain(List<Integer> periods, int period, int maxPlainCount) {
+        ToDoubleFunction<List<Integer>> scorer = testedPeriods -> getBestScore(new OrderScreen(
+                        series,
+                        options,
+                        createTemplate(Periods.countDifferences(series), testedPeriods, NO_PERIOD),
+                        maxPlainCount,
+                        1,
+                        chooseLevel(TESTED_SEASON_COUNT * period))
+                .listCandidates());
+        return scorer.applyAsDouble(periods)
+                - scorer.applyAsDouble(ImmutableList.<Integer>builder()
+                        .addAll(periods)
+                        .add(period)
+                        .build());
+    }
+
+    private Choice chooseOrders(List<Integer> periods) {
+        List<Integer> differencedPeriods = allowsSeasonalDifferences ? periods : List.of();
+        List<Candidate> candidates = new ArrayList<>();
+        if (isShort()) {
+            double[] values = series.readValues(0, (int) series.getRowCount());
+            int period = DifferencingTests.findDifferencedPeriod(values, differencedPeriods)
+                    .orElse(NO_PERIOD);
+            boolean isStationary = DifferencingTests.isStationary(
+                    Differencing.of(createTemplate(0, periods, period)).apply(values));
+            candidates.addAll(screenDifferences(periods, period, isStationary ? 0 : 1, isStationary ? 0 : 2));
+        } else {
+            for (int period : Iterables.concat(List.of(NO_PERIOD), differencedPeriods)) {
+                candidates.addAll(screenDifferences(periods, period, 0, 2));
+            }
+        }
+        candidates.sort(Comparator.comparing(Candidate::hasUnitRoot).thenComparingDouble(Candidate::score));
+        // The orders of a search share include_mean.
+        Predicate<Candidate> isDrifting = candidate -> options.includeMean() == null
+                && candidate.hasMean()
+                && candidate.order().getDifferencingLag() > 0;
+        boolean hasDrift = !candidates.isEmpty() && isDrifting.test(candidates.getFirst());
+        List<Order> orders = candidates.stream()
+                .filter(candidate -> isDrifting.test(candidate) == hasDrift)
+                .map(Candidate::order)
+                .limit(MAX_ORDER_COUNT)
+                .toList();
+        return new Choice(periods, orders.isEmpty() ? List.of(PLAIN_ORDER) : orders, hasDrift);
+    }
+
+    /** An order has at most two differences, and may have a drift with one. Stops at the first difference that does not lower the score. */
+    private List<Candidate> screenDifferences(List<Integer> periods, int differencedPeriod, int minD, int maxD) {
+        List<Candidate> candidates = new ArrayList<>();
+        for (int d = minD; d <= Math.min(maxD, differencedPeriod == NO_PERIOD ? 2 : 1); d++) {
+            Order template = createTemplate(d, periods, differencedPeriod);
+            List<Candidate> screened = new ArrayList<>(screenOrders(template, options));
+            // Many rows make the drift of a few seasons significant, though it is only part of a longer cycle.
+            if (options.includeMean() == null
+                    && template.listDifferencePeriods().size() == 1
+                    && (d == 1 || isShort())) {
+                screened.addAll(screenOrders(template, options.withIncludeMean(true)));
+            }
+            boolean isBetter = getBestScore(screened) < getBestScore(candidates);
+            candidates.addAll(screened);
+            if (d > minD && !isBetter) {
+                break;
+            }
+        }
+        return candidates;
+    }
+
+    private List<Candidate> screenOrders(Order template, FitOptions fitOptions) {
+        // On few rows, the errors of later steps are too noisy.
+        int stepCount =
+                template.isSeasonal() && !isShort() ? template.factors().get(1).period() : 1;
+        int lagCount =
+                chooseLevel(COMPARED_SEASON_COUNT * template.factors().getLast().period());
+        return new OrderScreen(series, fitOptions, template, MAX_PLAIN_COEFFICIENT_COUNT, stepCount, lagCount)
+                .listCandidates();
+    }
+
+    private boolean isShort() {
+        return series.getRowCount() <= MAX_SHORT_ROW_COUNT;
+    }
+
+    private static int chooseLevel(int lagCount) {
+        return SeriesSummary.LEVELS.get(lagCount <= SeriesSummary.LEVELS.getFirst() ? 0 : 1);
+    }
+
+    private static double getBestScore(List<Candidate> candidates) {
+        return candidates.stream().mapToDouble(Candidate::score).min().orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** @param differencedPeriod the one of {@code periods} that has a difference, or {@link #NO_PERIOD} */
+    private static Order createTemplate(int d, List<Integer> periods, int differencedPeriod) {
+        return new Order(Stream.concat(
+                        Stream.of(new Order.Factor(0, d, 0, 1)),
+                        periods.stream()
+                                .map(period -> new Order.Factor(0, period == differencedPeriod ? 1 : 0, 0, period)))
+                .toList());
+    }
+}

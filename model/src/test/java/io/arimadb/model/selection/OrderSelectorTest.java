@@ -1,0 +1,183 @@
+package io.arimadb.model.selection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.Order;
+import io.arimadb.model.TestSeries;
+import io.arimadb.model.gaps.RowOptions;
+import io.arimadb.model.plan.PlannedReadings;
+import io.arimadb.model.plan.SeriesPlan;
+import io.arimadb.model.readings.OnDuplicate;
+import io.arimadb.model.readings.OnGap;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.model.search.SearchResources;
+import io.arimadb.model.search.SearchSpec;
+import io.arimadb.model.search.ShortSearch;
+import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.summary.SeriesChecks;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OrderSelectorTest {
+    private static final RowOptions ROW_OPTIONS =
+            new RowOptions(Long.MIN_VALUE, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.LIKELIHOOD);
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void longSeriesGetsItsTrueOrderFirst(int d) {
+        double[] values = TestSeries.simulateArma(200_000, 1, List.of(0.5, -0.3), List.of(0.4));
+        for (int i = 0; i < d; i++) {
+            values = TestSeries.integrateValues(values);
+        }
+
+        OrderSelector.Choice choice = chooseOrders(values);
+
+        assertThat(choice.orders())
+                .hasSize(OrderSelector.MAX_ORDER_COUNT)
+                .doesNotHaveDuplicates()
+                .startsWith(Order.of(2, d, 1));
+        assertThat(choice.periods()).isEmpty();
+        assertThat(choice.hasDrift()).isFalse();
+    }
+
+    @Test
+    void persistentStationarySeriesGetsNoDifference() {
+        assertThat(chooseOrders(TestSeries.simulateArma(100_000, 2, List.of(0.99), List.of()))
+                        .orders())
+                .startsWith(Order.of(1, 0, 0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 20_000})
+    void trendGetsADriftUnlessTheOptionsDecide(int rowCount) {
+        double[] values = TestSeries.integrateValues(
+                TestSeries.rescaleValues(TestSeries.simulateArma(rowCount, 3, List.of(), List.of()), 1, 0.5));
+
+        OrderSelector.Choice choice = chooseOrders(values);
+
+        assertThat(choice.hasDrift()).isTrue();
+        assertThat(choice.orders())
+                .allSatisfy(order -> assertThat(order.getDifferencingLag()).isOne());
+        assertThat(createSearch(values, FitOptions.DEFAULT.withIncludeMean(false))
+                        .chooseOrders()
+                        .hasDrift())
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300})
+    void periodsOfIntegerTimesAreDetected(int gapCount) {
+        double[] values = TestSeries.applyFactor(
+                TestSeries.applyFactor(TestSeries.simulateAr1(20_000, 4), 24, 0.7, 0), 168, 0.8, 0);
+
+        OrderSelector.Choice choice = chooseOrders(TestSeries.removeRuns(values, gapCount, 3, 5));
+
+        assertThat(choice.periods()).containsExactly(24, 168);
+        assertThat(choice.orders().getFirst().factors())
+                .extracting(Order.Factor::period)
+                .containsExactly(1, 24, 168);
+    }
+
+    @Test
+    void shortSeriesWithAStableSeasonGetsASeasonalDifference() {
+        double[] noise = TestSeries.simulateAr1(120, 6);
+        double[] values = IntStream.range(0, noise.length)
+                .mapToDouble(row -> noise[row] + row % 12 * (row % 12) / 5.0)
+                .toArray();
+
+        assertThat(chooseOrders(values).orders())
+                .allSatisfy(order -> assertThat(order.listDifferencePeriods()).contains(12));
+    }
+
+    @Test
+    void choiceDependsOnNeitherChunksNorUnits() {
+        double[] values = TestSeries.applyFactor(TestSeries.simulateArma22(6000, 7), 7, 0.6, 0);
+        SeriesPlan plan = PlannedReadings.create(createReadings(values), ROW_OPTIONS, SeriesColumns.INTEGER_KEYS)
+                .plan();
+
+        OrderSelector.Choice chunked = OrderSelector.chooseOrders(
+                (_, action) -> action.apply(new OrderSelector.Input(LocalSeries.of(values, 13), plan, null)),
+                FitOptions.DEFAULT);
+
+        assertThat(chunked.periods()).containsExactly(7);
+        assertThat(chooseOrders(values)).isEqualTo(chunked);
+        assertThat(chooseOrders(TestSeries.rescaleValues(values, 0x1p-40, 0))).isEqualTo(chunked);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 5, 8, 13, 21})
+    void fewRowsGetOnlyOrdersThatTheyCanFit(int rowCount) {
+        List<Order> orders = chooseOrders(TestSeries.simulateAr1(rowCount, 8)).orders();
+
+        assertThat(orders)
+                .isNotEmpty()
+                .filteredOn(order -> !order.equals(OrderSelector.PLAIN_ORDER))
+                .allSatisfy(order -> assertThat(SeriesChecks.getRequiredRowCount(FitOptions.DEFAULT.getSpec(order)))
+                        .isLessThanOrEqualTo(rowCount));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 5000})
+    void constantSeriesGetsThePlainOrder(int rowCount) {
+        assertThat(chooseOrders(TestSeries.rescaleValues(new double[rowCount], 1, 7))
+                        .orders())
+                .containsExactly(OrderSelector.PLAIN_ORDER);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            FIXED    | 1800 | 86400 | 10000 | [48, 336]
+            FIXED    | 1800 | 86400 | 1000  | [48]
+            FIXED    | 60   | 86400 | 99999 | [1440]
+            FIXED    | 1    | 1     | 100   | [7]
+            FIXED    | 7    | 1     | 200   | [52]
+            FIXED    | 1    | 0     | 100   | []
+            WEEKDAYS | 1    | 1     | 100   | [5]
+            MONTHS   | 3    | 1     | 100   | [4]
+            MONTHS   | 12   | 1     | 100   | []
+            """)
+    void calendarGivesThePeriodsThatTheRowsCover(
+            TimeGrid.Kind kind, long step, long keysPerDay, long rowCount, String expected) {
+        assertThat(Periods.listCalendarPeriods(new TimeGrid(kind, step, 0, keysPerDay, 0, ""), rowCount))
+                .hasToString(expected);
+    }
+
+    /** R's {@code ndiffs} gives 0 and 1. */
+    @Test
+    void kpssTestRejectsATrend() {
+        assertThat(DifferencingTests.isStationary(
+                        IntStream.rangeClosed(1, 30).mapToDouble(row -> row % 7).toArray()))
+                .isTrue();
+        assertThat(DifferencingTests.isStationary(
+                        IntStream.rangeClosed(1, 30).asDoubleStream().toArray()))
+                .isFalse();
+    }
+
+    private static OrderSelector.Choice chooseOrders(double[] values) {
+        return createSearch(values, FitOptions.DEFAULT).chooseOrders();
+    }
+
+    private static ShortSearch createSearch(double[] values, FitOptions options) {
+        return new ShortSearch(
+                createReadings(values),
+                SeriesColumns.INTEGER_KEYS,
+                new SearchSpec(List.of(OrderSelector.PLAIN_ORDER), List.of(ROW_OPTIONS), options, null, true),
+                SearchResources.UNLIMITED);
+    }
+
+    private static Readings createReadings(double[] values) {
+        long[] keys = IntStream.range(0, values.length)
+                .filter(row -> !Double.isNaN(values[row]))
+                .asLongStream()
+                .toArray();
+        return new Readings(keys, Arrays.stream(values).filter(Double::isFinite).toArray(), keys.length);
+    }
+}
