@@ -22,3 +22,11 @@ The change log was too coarse for this. It divided a block's keys into 256 bucke
 It now uses up to 16,384.
 
 [The release's measurements](release-0.4.0.md) have the times.
+
+## The statistics of all common orders
+
+The preload added a fixed list of summaries. On the reference cluster, the first two warm searches still took 1.6 and 3.2 s, against 1.05 s later. With 5,000
+short chunks on one machine, a trace showed the causes: the moments that predict states, and a third level for one order with `d = 2`.
+
+The preload now chooses the start of each of the 72 orders, which reads exactly what their searches will. It also runs the optimizer on the series' own summary before
+the first warm search does. It keeps no start.

@@ -11,9 +11,9 @@ import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesSource;
 import io.arimadb.coordinator.layout.TableSeries;
 import io.arimadb.coordinator.table.LoggedTransactions;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
-import io.arimadb.model.summary.Differencing;
-import io.arimadb.model.summary.SeriesSummary;
+import io.arimadb.model.estimator.CommonOrders;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.KeyRangeSet;
@@ -162,7 +162,8 @@ final class SeriesPreloader implements AutoCloseable {
 
     /** Returns whether {@code action} ran to its end. */
     private boolean runUntilLongSearch(Runnable action) throws InterruptedException {
-        Thread thread = Thread.startVirtualThread(action);
+        // The optimizer computes for long stretches, which on a virtual thread would delay I/O.
+        Thread thread = Thread.ofPlatform().daemon().name("preload").start(action);
         try {
             while (!thread.join(INTERVAL.dividedBy(5))) {
                 if (hasLongSearch(catalog.getLocalState())) {
@@ -194,20 +195,14 @@ final class SeriesPreloader implements AutoCloseable {
                     SearchDefinitions.toSeriesRequest(request, table, key, waitTimeout, phaseListener));
             new FitGroup(fits, request.createFitter(), _ -> {}).runFits(seriesOpener);
             if (!plainIds.isEmpty()) {
-                summarizeForPlainOrders(() -> seriesOpener.apply(_ -> {}));
+                prepareCommonOrders(() -> seriesOpener.apply(_ -> {}), request.fitOptions());
             }
         });
     }
 
-    private static void summarizeForPlainOrders(Supplier<TableSeries> seriesOpener) {
+    private static void prepareCommonOrders(Supplier<TableSeries> seriesOpener, FitOptions options) {
         try (TableSeries series = seriesOpener.get()) {
-            for (int differenceCount = 0; differenceCount <= 2; differenceCount++) {
-                // Orders with two differences read the second level of the summary with one.
-                SeriesSummary.of(
-                        series,
-                        Differencing.of(Order.of(0, differenceCount, 0)),
-                        SeriesSummary.LEVELS.get(differenceCount < 2 ? 1 : 0));
-            }
+            CommonOrders.prepareStatistics(series, options);
         } catch (ArimadbException e) {
             LOGGER.debug("Cannot summarize a series ahead of its next search: {}", e.getMessage());
         }

@@ -118,7 +118,9 @@ final class DistributedSeries implements TableSeries {
         return callWithMemory(
                 "a pass",
                 size.byteCount(),
-                () -> task.isSummary() ? runSummaryTask(passTask) : shared.batcher.runTask(passTask, reportListener));
+                () -> task.isSummary()
+                        ? shared.batcher.callSummary(() -> runSummaryTask(passTask))
+                        : shared.batcher.runTask(passTask, reportListener));
     }
 
     @Override

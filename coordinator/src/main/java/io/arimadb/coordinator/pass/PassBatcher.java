@@ -16,6 +16,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Lets the concurrent fits of a series share passes: one scan of the rows and one message per worker. {@linkplain
@@ -41,10 +42,13 @@ public final class PassBatcher {
     private final Map<Kind, Batch> openBatches = new EnumMap<>(Kind.class);
     private volatile CountDownLatch latestPreparationEnded = new CountDownLatch(0);
     private int participantCount;
+    private int runningSummaryCount;
+    private long endedSummaryCount;
 
     /**
      * A pass starts when every participant has a task, or after {@code collectionTimeout}. If a scan times out
-     * during a preparation, its timeout restarts once, at the end of that preparation.
+     * during a preparation, its timeout restarts once, at the end of that preparation. It also restarts while a
+     * summary is computed, and once after that.
      */
     public PassBatcher(Function<List<PassTask>, ListenableFuture<PassResult>> passStarter, Duration collectionTimeout) {
         this.passStarter = passStarter;
@@ -58,6 +62,24 @@ public final class PassBatcher {
     public synchronized void removeParticipant() {
         participantCount--;
         closeBatchIfAllWait();
+    }
+
+    /**
+     * Calls {@code action}, which computes a summary that some fits wait for. A scan that started meanwhile would delay each of its
+     * round trips, and those fits would then need another scan.
+     */
+    public <T> T callSummary(Supplier<T> action) {
+        synchronized (this) {
+            runningSummaryCount++;
+        }
+        try {
+            return action.get();
+        } finally {
+            synchronized (this) {
+                runningSummaryCount--;
+                endedSummaryCount++;
+            }
+        }
     }
 
     public TaskResult runTask(PassTask task, Consumer<PassReport> reportListener) {
@@ -122,6 +144,14 @@ public final class PassBatcher {
         }
     }
 
+    private synchronized long getEndedSummaryCount() {
+        return endedSummaryCount;
+    }
+
+    private synchronized boolean hasRunSummarySince(long earlierEndedCount) {
+        return runningSummaryCount > 0 || endedSummaryCount > earlierEndedCount;
+    }
+
     private synchronized void removeWaiter(Batch batch) {
         if (--batch.waiterCount == 0) {
             closeBatch(batch);
@@ -153,7 +183,14 @@ public final class PassBatcher {
         }
 
         private boolean awaitClose() throws InterruptedException {
-            return closed.await(collectionTimeout.toNanos(), TimeUnit.NANOSECONDS);
+            long endedCount;
+            do {
+                endedCount = getEndedSummaryCount();
+                if (closed.await(collectionTimeout.toNanos(), TimeUnit.NANOSECONDS)) {
+                    return true;
+                }
+            } while (hasRunSummarySince(endedCount));
+            return false;
         }
     }
 }

@@ -3,6 +3,7 @@ package io.arimadb.coordinator.pass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.SettableFuture;
+import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.DerivativeOrder;
@@ -72,6 +73,20 @@ class PassBatcherTest {
         fits.execute(() -> runFit(batcher, List.of(SUMS)));
         assertThat(passes.poll(100, TimeUnit.MILLISECONDS)).isNull();
         preparation.completeAfterCheck(STATES);
+        passes.take().completeAfterCheck(SUMS);
+    }
+
+    @Test
+    void scanOutlastsItsTimeoutWhileAnotherFitWaitsForASummary() throws InterruptedException {
+        PassBatcher batcher = startFits(Duration.ofMillis(1), List.of());
+        batcher.addParticipant();
+        batcher.addParticipant();
+        StartedPass earlyPass = batcher.callSummary(() -> {
+            fits.execute(() -> runFit(batcher, List.of(SUMS)));
+            Blocking.sleep(Duration.ofMillis(100));
+            return passes.poll();
+        });
+        assertThat(earlyPass).isNull();
         passes.take().completeAfterCheck(SUMS);
     }
 

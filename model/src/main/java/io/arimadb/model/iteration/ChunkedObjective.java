@@ -97,6 +97,15 @@ public final class ChunkedObjective implements Objective {
         return Evaluation.fromSums(pass.sums(), coefficients.length, derivativeOrder, lastResiduals, pass.mismatch());
     }
 
+    /** Has the series cache the statistics that a gradient at {@code coefficients} reads before its pass. */
+    public void prepareStatistics(double[] coefficients) {
+        RecurrenceTask task =
+                createTask(DoubleDoubles.fromDoubles(coefficients), DerivativeOrder.GRADIENT, Precision.DOUBLE);
+        if (!hasShortHistory(task.withSeeding(Seeding.CHUNKS))) {
+            var _ = predictStates(task, new GroupedChunks(series, GroupedChunks.chooseGroupLength(series, task)));
+        }
+    }
+
     ResidualPlan planResiduals(double[] coefficients) {
         DD[] numbers = DoubleDoubles.fromDoubles(coefficients);
         // The plan needs the start state of every chunk.
@@ -123,7 +132,7 @@ public final class ChunkedObjective implements Objective {
 
     private CheckedPass convergeStates(RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates) {
         RecurrenceTask seededTask = task.withSeeding(Seeding.CHUNKS);
-        boolean hasShortHistory = seededTask.getHistoryLength() <= getMaxHistoryLength(seededTask);
+        boolean hasShortHistory = hasShortHistory(seededTask);
         // This can wait for another fit, which is not allowed under a reservation.
         Optional<List<double[]>> predictedStates = hasShortHistory ? Optional.empty() : predictStates(task, groups);
         if (options.seedStates()
@@ -156,6 +165,10 @@ public final class ChunkedObjective implements Objective {
         return !order.isSeasonal()
                 && seededTask.getHistoryLength()
                         < series.getRowCount() / series.getChunkCount() / ChunkValues.LANE_COUNT;
+    }
+
+    private boolean hasShortHistory(RecurrenceTask seededTask) {
+        return seededTask.getHistoryLength() <= getMaxHistoryLength(seededTask);
     }
 
     private long getMaxHistoryLength(RecurrenceTask seededTask) {
