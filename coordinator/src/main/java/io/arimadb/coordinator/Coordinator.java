@@ -72,6 +72,8 @@ public final class Coordinator implements AutoCloseable {
                     catalog, membership, workerDirectory, policy, catalog::getCoordinators, memoryBudget);
             catalog.addLeaderService(maintenance);
             ChunkCluster chunkCluster = new ChunkCluster(catalog, membership, new ChunkClient(workerDirectory));
+            ShortSearchClient shortSearches = new ShortSearchClient(chunkCluster, memoryBudget);
+            closeActions.push(shortSearches::close);
             fits = new CatalogFitService(
                     catalog,
                     workerDirectory.getScheduler(),
@@ -83,7 +85,7 @@ public final class Coordinator implements AutoCloseable {
                             getMaintenance().getPlans(),
                             getMaintenance().getSortedRanges(),
                             memoryBudget),
-                    new ShortSearchClient(chunkCluster),
+                    shortSearches,
                     config.fitWaitTimeout(),
                     new CrashHistory(config.dataDirectory()));
             SeriesBatches batches = new SeriesBatches(chunkCluster, memoryBudget);

@@ -1,6 +1,8 @@
 package io.arimadb.coordinator.series;
 
 import com.google.common.collect.Lists;
+import io.arimadb.common.MemoryBudget;
+import io.arimadb.common.Priority;
 import io.arimadb.coordinator.batch.SeriesWorkers;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.ChunkCluster;
@@ -9,24 +11,42 @@ import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesSchemas;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.search.SearchSpec;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ShortSearchRequest;
 import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
+import io.micrometer.core.instrument.Metrics;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** Runs the whole search of a short series as one task on a worker. Any coordinator can use it. Thread-safe. */
-public final class ShortSearchClient implements ShortSearchRunner {
+/**
+ * Runs the whole search of a short series as one task. While there are few, this coordinator computes them: it has compiled the optimizer, and
+ * runs no passes. Otherwise workers do. See journal/analysts-under-load.md. Thread-safe.
+ */
+public final class ShortSearchClient implements ShortSearchRunner, AutoCloseable {
     /** Longer series gain from the summaries that their chunks cache. */
     private static final int MAX_ROW_COUNT = 1 << 18;
 
     private final ChunkCluster cluster;
     private final SeriesWorkers workers;
+    private final LocalShortSearches localSearches;
+    private final int localThreadCount;
+    private final AtomicInteger runningCount = new AtomicInteger();
 
-    public ShortSearchClient(ChunkCluster cluster) {
+    /** Leaves one core to the catalog and the sessions. */
+    public ShortSearchClient(ChunkCluster cluster, MemoryBudget budget) {
+        this(cluster, budget, Runtime.getRuntime().availableProcessors() - 1);
+    }
+
+    /** @param localThreadCount also the most searches, here and on workers together, at which a search is computed here */
+    ShortSearchClient(ChunkCluster cluster, MemoryBudget budget, int localThreadCount) {
         this.cluster = cluster;
+        this.localThreadCount = localThreadCount;
         workers = new SeriesWorkers(cluster);
+        localSearches = new LocalShortSearches(workers, budget, localThreadCount);
     }
 
     @Override
@@ -52,6 +72,30 @@ public final class ShortSearchClient implements ShortSearchRunner {
                                 : List.of())
                 .build();
         context.startPhase(SeriesPhase.Step.FITTING);
+        try {
+            Optional<List<FitOutcome>> outcomes =
+                    runningCount.incrementAndGet() <= localThreadCount && allowsLocalSearch(context)
+                            ? localSearches.tryRunSearch(context, template)
+                            : Optional.empty();
+            Metrics.counter("arimadb.short.searches", "node", outcomes.isPresent() ? "coordinator" : "worker")
+                    .increment();
+            return outcomes.orElseGet(() -> runOnWorker(context, template));
+        } finally {
+            runningCount.decrementAndGet();
+        }
+    }
+
+    @Override
+    public void close() {
+        localSearches.close();
+    }
+
+    private boolean allowsLocalSearch(SeriesContext context) {
+        return context.getPriority() == Priority.INTERACTIVE
+                && cluster.catalog().getLocalState().getClusterVersion().isAtLeast(ClusterVersion.SECOND);
+    }
+
+    private List<FitOutcome> runOnWorker(SeriesContext context, ShortSearchRequest template) {
         return workers.runTask(
                         context,
                         List.of(KeyRange.ALL),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.ChunkCluster;
@@ -33,6 +34,9 @@ import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,7 +52,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares the searches that run as one task on a worker with those that run on chunks. */
+/** Compares the searches that run as one task, on a worker or on the coordinator, with those that run on chunks. */
 class ShortSearchTest {
     private static final int WORKER_COUNT = 3;
     private static final long STEP_MICROS = 1_800_000_000L;
@@ -58,24 +62,28 @@ class ShortSearchTest {
 
     private static InProcessCluster cluster;
     private static SeriesProvider provider;
-    private static ShortSearchClient client;
+    private static ShortSearchClient workerClient;
+    private static ShortSearchClient localClient;
+    private static ChunkCluster chunks;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
         cluster = new InProcessCluster(directory, WORKER_COUNT, 2);
-        ChunkCluster chunks =
-                new ChunkCluster(cluster.catalog, cluster.membership, new ChunkClient(cluster.client.directory()));
+        chunks = new ChunkCluster(cluster.catalog, cluster.membership, new ChunkClient(cluster.client.directory()));
         provider = new SeriesProvider(
                 chunks,
                 new PlanCache(chunks, cluster.budget),
                 new SortedRanges(_ -> Futures.immediateVoidFuture()),
                 cluster.budget);
         provider.setDrivenTables(_ -> true);
-        client = new ShortSearchClient(chunks);
+        workerClient = new ShortSearchClient(chunks, cluster.budget, 0);
+        localClient = new ShortSearchClient(chunks, cluster.budget, 2);
     }
 
     @AfterAll
     static void stopCluster() throws IOException {
+        workerClient.close();
+        localClient.close();
         provider.close();
         cluster.close();
     }
@@ -110,14 +118,39 @@ class ShortSearchTest {
     void survivesEachPausedWorker() {
         TableSnapshot table = createTable(2000, _ -> true);
         SeriesDescriptor key = createKey(table, OnGap.DEFAULT);
-        List<FitOutcome> expected = searchOnWorker(table, key, FitOptions.DEFAULT);
+        List<FitOutcome> expected = runSearch(workerClient, table, key, FitOptions.DEFAULT);
         for (int workerId = 1; workerId <= WORKER_COUNT; workerId++) {
             cluster.setPaused(workerId, true);
             try {
-                assertThat(searchOnWorker(table, key, FitOptions.DEFAULT)).isEqualTo(expected);
+                assertThat(runSearch(workerClient, table, key, FitOptions.DEFAULT))
+                        .isEqualTo(expected);
+                assertThat(runSearch(localClient, table, key, FitOptions.DEFAULT))
+                        .isEqualTo(expected);
             } finally {
                 cluster.setPaused(workerId, false);
             }
+        }
+    }
+
+    @Test
+    void coordinatorComputesASearchOnlyIfItHasAThreadAndTheMemory() {
+        TableSnapshot table = createTable(2000, _ -> true);
+        SeriesDescriptor key = createKey(table, OnGap.DEFAULT);
+        MeterRegistry registry = new SimpleMeterRegistry();
+        Metrics.addRegistry(registry);
+        try (ShortSearchClient smallClient = new ShortSearchClient(chunks, new MemoryBudget(1 << 10), 2)) {
+            List<FitOutcome> expected = runSearch(localClient, table, key, FitOptions.DEFAULT);
+            assertThat(runSearch(smallClient, table, key, FitOptions.DEFAULT)).isEqualTo(expected);
+            assertThat(runSearch(workerClient, table, key, FitOptions.DEFAULT)).isEqualTo(expected);
+
+            assertThat(registry.counter("arimadb.short.searches", "node", "coordinator")
+                            .count())
+                    .isEqualTo(1);
+            assertThat(registry.counter("arimadb.short.searches", "node", "worker")
+                            .count())
+                    .isEqualTo(2);
+        } finally {
+            Metrics.removeRegistry(registry);
         }
     }
 
@@ -141,12 +174,14 @@ class ShortSearchTest {
                 expected.add(recorder.createFailure(e));
             }
         }
-        assertThat(searchOnWorker(table, key, options)).containsExactlyElementsOf(expected);
+        assertThat(runSearch(workerClient, table, key, options)).containsExactlyElementsOf(expected);
+        assertThat(runSearch(localClient, table, key, options)).containsExactlyElementsOf(expected);
         return expected;
     }
 
     /** Returns the outcomes without their passes, whose durations vary. */
-    private static List<FitOutcome> searchOnWorker(TableSnapshot table, SeriesDescriptor key, FitOptions options) {
+    private static List<FitOutcome> runSearch(
+            ShortSearchClient client, TableSnapshot table, SeriesDescriptor key, FitOptions options) {
         List<Order> orders = OrderList.parse(ORDERS);
         SearchSpec spec = new SearchSpec(
                 orders, Lists.transform(orders, order -> key.resolveFor(order).toRowOptions()), options);

@@ -24,6 +24,7 @@ import io.arimadb.rpc.proto.SeriesResult;
 import io.arimadb.rpc.search.AnalysisMessages;
 import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.SeriesRanges;
+import io.arimadb.rpc.search.TaskResources;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;

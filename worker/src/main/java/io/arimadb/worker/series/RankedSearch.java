@@ -11,6 +11,7 @@ import io.arimadb.model.search.ShortSearch;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.search.FitRecorder;
 import io.arimadb.rpc.search.StoredFits;
+import io.arimadb.rpc.search.TaskResources;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

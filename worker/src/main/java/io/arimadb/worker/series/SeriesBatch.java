@@ -18,6 +18,7 @@ import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesBatchResponse;
 import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesResult;
+import io.arimadb.rpc.search.TaskResources;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.worker.chunk.ReadingsReader;

@@ -1,5 +1,6 @@
 package io.arimadb.worker.series;
 
+import io.arimadb.rpc.search.AutomaticSearch;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import io.arimadb.model.FittedModel;
@@ -36,6 +37,7 @@ import io.arimadb.rpc.proto.SeriesResult;
 import io.arimadb.rpc.search.AnalysisMessages;
 import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.StoredFits;
+import io.arimadb.rpc.search.TaskResources;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TimeRange;
 import java.util.List;

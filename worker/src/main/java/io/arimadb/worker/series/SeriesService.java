@@ -1,14 +1,10 @@
 package io.arimadb.worker.series;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
-import io.arimadb.common.TaskGroup;
 import io.arimadb.common.TimeSlicer;
-import io.arimadb.model.Order;
 import io.arimadb.model.readings.Readings;
-import io.arimadb.model.regression.RegressionInputs;
-import io.arimadb.model.regression.RegressionSpec;
-import io.arimadb.model.search.SearchSpec;
 import io.arimadb.model.search.ShortSearch;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
@@ -20,19 +16,18 @@ import io.arimadb.rpc.proto.RowSource;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
 import io.arimadb.rpc.proto.SeriesBatchResponse;
 import io.arimadb.rpc.proto.SeriesServiceGrpc;
+import io.arimadb.rpc.proto.ShortSearchColumns;
 import io.arimadb.rpc.proto.ShortSearchRequest;
 import io.arimadb.rpc.proto.ShortSearchResponse;
-import io.arimadb.rpc.search.FitRecorder;
-import io.arimadb.rpc.search.SeriesMessages;
-import io.arimadb.rpc.search.StoredFits;
+import io.arimadb.rpc.search.ShortSearchTask;
+import io.arimadb.rpc.search.TaskResources;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.worker.chunk.ReadingsReader;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
-import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The worker's side of {@code series_tasks.proto}. */
 public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase implements AutoCloseable {
@@ -60,6 +55,11 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
     }
 
     @Override
+    public void readColumns(ShortSearchRequest request, StreamObserver<ShortSearchColumns> observer) {
+        RpcCalls.respondInterruptibly(observer, () -> encodeColumns(request));
+    }
+
+    @Override
     public void runBatch(SeriesBatchRequest request, StreamObserver<SeriesBatchResponse> observer) {
         RpcCalls.respondInterruptibly(
                 observer,
@@ -83,50 +83,31 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
     }
 
     private List<FitOutcome> fitOrders(ShortSearchRequest request) {
-        SearchSpec spec = SeriesMessages.toSpec(request.getSpec());
+        ShortSearchTask task = new ShortSearchTask(request, coreCount);
         RowSource rows = request.getRows();
-        int threadCount = Math.min(coreCount, request.getOrderIndexesCount());
-        long byteCount = ShortSearch.estimateBytes(request.getMaxRowCount(), spec, threadCount);
-        try (TaskResources resources = new TaskResources(budget, reader.reserveMemory(rows, byteCount))) {
-            Function<Integer, Readings> columnReader = index -> reader.readSeries(
-                            rows, KeyRangeSet.ALL, KeyCodec.IDENTITY, index, Map.of(0, (long) request.getMaxRowCount()))
-                    .getReadings(0);
-            Readings readings = columnReader.apply(request.getColumns().getValueColumnIndex());
-            List<Readings> storedColumns = request.getRegressorColumnIndexesList().stream()
-                    .map(columnReader)
-                    .toList();
-            RegressionInputs regressors = spec.regression() instanceof RegressionSpec regression
-                    ? new RegressionInputs(regression, storedColumns, null)
-                    : null;
-            ShortSearch search = new ShortSearch(
-                    readings, SeriesMessages.toColumns(request.getColumns()), spec, resources, regressors);
-            BiFunction<ShortSearch, List<Integer>, List<FitOutcome>> fitter =
-                    (resolved, indexes) -> TaskGroup.mapConcurrently(
-                            indexes,
-                            threadCount,
-                            index -> slicer.call(
-                                    rows.getQueueKey(),
-                                    () -> fitOrder(
-                                            resolved,
-                                            index,
-                                            resolved.getOrders().get(index))));
-            return spec.hasAutomaticOrders()
-                    ? AutomaticSearch.run(
-                            () -> slicer.call(rows.getQueueKey(), search::chooseOrders),
-                            choice -> fitter.apply(
-                                    search.withChoice(choice),
-                                    request.getOrderIndexesList()
-                                            .subList(0, choice.orders().size())))
-                    : fitter.apply(search, request.getOrderIndexesList());
+        try (TaskResources resources = new TaskResources(budget, reader.reserveMemory(rows, task.estimateBytes()))) {
+            return task.fitOrders(readColumns(request), resources, slicer, rows.getQueueKey());
         }
     }
 
-    private static FitOutcome fitOrder(ShortSearch search, int orderIndex, Order order) {
-        FitRecorder recorder = new FitRecorder(orderIndex, order);
-        try {
-            return recorder.createOutcome(StoredFits.toMessage(search.fitOrder(orderIndex, recorder)));
-        } catch (RuntimeException | Error e) {
-            return recorder.createFailure(TaskResources.checkFinalFailure(e));
+    private ShortSearchColumns encodeColumns(ShortSearchRequest request) {
+        long byteCount =
+                ShortSearch.estimateBytes(request.getMaxRowCount()) * (1 + request.getRegressorColumnIndexesCount());
+        try (var _ = reader.reserveMemory(request.getRows(), byteCount)) {
+            return ShortSearchColumns.newBuilder()
+                    .addAllColumns(Lists.transform(readColumns(request), ShortSearchTask::encodeColumn))
+                    .build();
         }
+    }
+
+    private List<Readings> readColumns(ShortSearchRequest request) {
+        return Stream.concat(
+                        Stream.of(request.getColumns().getValueColumnIndex()),
+                        request.getRegressorColumnIndexesList().stream())
+                .map(index -> reader.readSeries(
+                                request.getRows(), KeyRangeSet.ALL, KeyCodec.IDENTITY, index, Map.of(0, (long)
+                                        request.getMaxRowCount()))
+                        .getReadings(0))
+                .toList();
     }
 }

@@ -1,20 +1,18 @@
-package io.arimadb.worker.series;
+package io.arimadb.rpc.search;
 
 import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.rpc.proto.ChosenOrders;
 import io.arimadb.rpc.proto.FitOutcome;
-import io.arimadb.rpc.search.FitRecorder;
-import io.arimadb.rpc.search.SeriesMessages;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** A search on a short series whose orders the worker chooses. */
-final class AutomaticSearch {
+/** A search on a short series whose orders the task chooses. */
+public final class AutomaticSearch {
     private AutomaticSearch() {}
 
     /** Returns the outcomes of {@code fitter}, each with the choice. If the rows allow no choice, returns one failure without it. */
-    static List<FitOutcome> run(
+    public static List<FitOutcome> run(
             Supplier<OrderSelector.Choice> chooser, Function<OrderSelector.Choice, List<FitOutcome>> fitter) {
         OrderSelector.Choice choice;
         try {

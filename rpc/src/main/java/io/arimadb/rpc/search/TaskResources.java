@@ -1,4 +1,4 @@
-package io.arimadb.worker.series;
+package io.arimadb.rpc.search;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -10,20 +10,20 @@ import io.arimadb.rpc.RpcCalls;
 import java.util.function.Supplier;
 
 /** Grants one task on short series its steps from the process's {@link WorkingMemory}, and its turns on the processor. Thread-safe. */
-final class TaskResources implements SearchResources, AutoCloseable {
+public final class TaskResources implements SearchResources, AutoCloseable {
     private static final ScopedValue<Boolean> IN_STEP = ScopedValue.newInstance();
 
     private final MemoryBudget.Reservation reservation;
     private final long maxStepBytes;
     private boolean isClosed;
 
-    TaskResources(MemoryBudget budget, MemoryBudget.Reservation reservation) {
+    public TaskResources(MemoryBudget budget, MemoryBudget.Reservation reservation) {
         this.reservation = reservation;
         maxStepBytes = budget.getMaxShareBytes();
     }
 
     /** Returns {@code cause} as the result of a series. If the rows do not determine it, this throws, so that the task is repeated. */
-    static ArimadbException checkFinalFailure(Throwable cause) {
+    public static ArimadbException checkFinalFailure(Throwable cause) {
         ArimadbException failure = RpcCalls.toException(cause);
         if (failure.isRetryable() || failure.getCode() == ErrorCode.QUERY_CANCELED) {
             throw new ArimadbException(
