@@ -37,16 +37,19 @@ public final class EstimatorWarmUp {
     /** The seasonal fit takes up to 150 MB outside the memory budget. */
     private static final long MIN_SEASONAL_HEAP_BYTES = 2L << 30;
 
-    private static final Duration SEARCH_POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration SEARCH_POLL_INTERVAL = Duration.ofMillis(250);
 
     /** Above this machine load, the compiler threads would delay users' work, so each fit waits {@link #SATURATED_DELAY}. */
     private static final double SATURATED_CPU_LOAD = 0.85;
 
     private static final Duration SATURATED_DELAY = Duration.ofMillis(500);
 
+    /** One for the warm-up, and one for the compiler. */
+    private static final int MIN_IDLE_CORE_COUNT = 2;
+
     private EstimatorWarmUp() {}
 
-    /** Runs a few seconds of background work, once, when the cluster has grown enough. It pauses during searches. */
+    /** Runs a few seconds of background work, once, when the cluster has grown enough. It pauses during searches, unless cores are idle. */
     public static Catalog.Registration schedule(Catalog catalog) {
         AtomicBoolean isStarted = new AtomicBoolean();
         return catalog.addChangeListener(state -> {
@@ -54,6 +57,10 @@ public final class EstimatorWarmUp {
                 Thread.ofPlatform().name("warm-up").daemon().start(() -> runSearches(catalog));
             }
         });
+    }
+
+    private static double countIdleCores(OperatingSystemMXBean system) {
+        return system.getAvailableProcessors() * (1 - system.getCpuLoad());
     }
 
     private static void runSearches(Catalog catalog) {
@@ -75,7 +82,7 @@ public final class EstimatorWarmUp {
         for (int i = 0; i < searchCount; i++) {
             OrderFitter fitter = new OrderFitter(OrderList.parse(orders), FitOptions.DEFAULT);
             for (var order : OrderList.parse(orders)) {
-                while (!catalog.getLocalState().getPinnedSnapshots().isEmpty()) {
+                while (!catalog.getLocalState().getPinnedSnapshots().isEmpty() && countIdleCores(system) < MIN_IDLE_CORE_COUNT) {
                     Blocking.sleep(SEARCH_POLL_INTERVAL);
                 }
                 if (system.getCpuLoad() > SATURATED_CPU_LOAD) {
