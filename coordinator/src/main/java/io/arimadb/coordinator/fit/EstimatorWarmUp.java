@@ -82,7 +82,8 @@ public final class EstimatorWarmUp {
         for (int i = 0; i < searchCount; i++) {
             OrderFitter fitter = new OrderFitter(OrderList.parse(orders), FitOptions.DEFAULT);
             for (var order : OrderList.parse(orders)) {
-                while (!catalog.getLocalState().getPinnedSnapshots().isEmpty() && countIdleCores(system) < MIN_IDLE_CORE_COUNT) {
+                while (!catalog.getLocalState().getPinnedSnapshots().isEmpty()
+                        && countIdleCores(system) < MIN_IDLE_CORE_COUNT) {
                     Blocking.sleep(SEARCH_POLL_INTERVAL);
                 }
                 if (system.getCpuLoad() > SATURATED_CPU_LOAD) {

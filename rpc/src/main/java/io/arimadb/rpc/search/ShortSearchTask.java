@@ -72,12 +72,19 @@ public final class ShortSearchTask {
         return spec.hasAutomaticOrders()
                 ? AutomaticSearch.run(
                         () -> slicer.call(queueKey, search::chooseOrders),
-                        choice -> fitOrders(search.withChoice(choice), request.getOrderIndexesList().subList(0, choice.orders().size()), slicer, queueKey))
+                        choice -> fitOrders(
+                                search.withChoice(choice),
+                                request.getOrderIndexesList()
+                                        .subList(0, choice.orders().size()),
+                                slicer,
+                                queueKey))
                 : fitOrders(search, request.getOrderIndexesList(), slicer, queueKey);
     }
 
-    private List<FitOutcome> fitOrders(ShortSearch search, List<Integer> orderIndexes, TimeSlicer slicer, String queueKey) {
-        return TaskGroup.mapConcurrently(orderIndexes, threadCount, index -> slicer.call(queueKey, () -> fitOrder(search, index)));
+    private List<FitOutcome> fitOrders(
+            ShortSearch search, List<Integer> orderIndexes, TimeSlicer slicer, String queueKey) {
+        return TaskGroup.mapConcurrently(
+                orderIndexes, threadCount, index -> slicer.call(queueKey, () -> fitOrder(search, index)));
     }
 
     private static FitOutcome fitOrder(ShortSearch search, int orderIndex) {

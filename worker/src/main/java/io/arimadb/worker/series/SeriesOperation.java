@@ -1,6 +1,5 @@
 package io.arimadb.worker.series;
 
-import io.arimadb.rpc.search.AutomaticSearch;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import io.arimadb.model.FittedModel;
@@ -35,6 +34,7 @@ import io.arimadb.rpc.proto.SeriesModel;
 import io.arimadb.rpc.proto.SeriesResiduals;
 import io.arimadb.rpc.proto.SeriesResult;
 import io.arimadb.rpc.search.AnalysisMessages;
+import io.arimadb.rpc.search.AutomaticSearch;
 import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.rpc.search.TaskResources;
