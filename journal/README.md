@@ -17,6 +17,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [A seasonal root next to the unit circle](seasonal-roots.md)
 - [Regression with ARIMA errors](regression.md)
 - [Automatic orders](automatic-orders.md)
+- [Backtests of a search, and names of models](named-models.md)
 - [Ranking a search's fits](rank.md)
 - [The variance of prediction intervals](interval-variance.md)
 - [Leads about fits, tried on real processes](estimator-leads.md)

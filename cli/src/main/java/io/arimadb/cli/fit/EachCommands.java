@@ -4,7 +4,6 @@ import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ResultTable;
 import io.arimadb.common.Blocking;
 import io.arimadb.expression.token.SqlQuoting;
-import java.io.IOException;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -12,7 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
-/** The forms of {@code arimadb fit} and {@code arimadb forecast} for each series of a table. */
+/** The form of {@code arimadb fit} for each series of a table. */
 final class EachCommands {
     private static final Duration NOTICE_INTERVAL = Duration.ofMillis(200);
 
@@ -39,22 +38,6 @@ final class EachCommands {
                 throw Client.describeOutcome(failure, "table \"%s\" was created".formatted(outputTable));
             }
             return Blocking.await(call);
-        }
-    }
-
-    /** Writes the rows of {@code arima_forecast_each} to standard output as CSV, without holding them. */
-    static void printForecasts(Client client, String sqlArguments) throws SQLException, IOException {
-        client.connection().clearWarnings();
-        client.getCopyManager()
-                .copyOut(
-                        "COPY (SELECT * FROM arima_forecast_each(%s)) TO STDOUT (FORMAT csv, HEADER)"
-                                .formatted(sqlArguments),
-                        System.out);
-        System.out.flush();
-        for (SQLWarning warning = client.connection().getWarnings();
-                warning != null;
-                warning = warning.getNextWarning()) {
-            OptionMessages.printMessage(String.valueOf(warning.getMessage()));
         }
     }
 }

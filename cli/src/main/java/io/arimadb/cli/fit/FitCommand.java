@@ -11,6 +11,7 @@ import io.arimadb.sql.function.SearchMessages;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,6 +38,13 @@ public final class FitCommand implements Callable<Integer> {
     @Nullable
     String outputTable;
 
+    @Option(
+            names = "--model-name",
+            paramLabel = "NAME",
+            description = "Gives this name to the best model. If no order completes, the name keeps its model.")
+    @Nullable
+    String modelName;
+
     @Option(names = "--json", description = "Prints the rows of arima_fits as a JSON array.")
     boolean json;
 
@@ -53,6 +61,10 @@ public final class FitCommand implements Callable<Integer> {
             if (sequential && outputTable != null) {
                 throw new InvalidInputException(
                         "--sequential stores nothing, so it takes no --output-table; select one series with --series-ids");
+            }
+            if (modelName != null && (sequential || outputTable != null)) {
+                throw new InvalidInputException(
+                        "--model-name needs a stored search, so it goes with neither --sequential nor --output-table");
             }
             if (outputTable != null) {
                 ResultTable summary = EachCommands.fitEachSeries(client, search.toSqlArguments(schema), outputTable);
@@ -78,6 +90,13 @@ public final class FitCommand implements Callable<Integer> {
                                             fit.get("warning")))
                             .toList())
                     .forEach(OptionMessages::printMessage);
+            List<Number> rankedIds = Searches.getRanking(fits).getColumn("fit_id", Number.class);
+            if (modelName != null && !rankedIds.isEmpty()) {
+                var _ = FunctionCalls.readRows(
+                        client,
+                        "arima_name_model(%s, %s)".formatted(SqlQuoting.quoteString(modelName), rankedIds.getFirst()));
+                System.err.printf("Model \"%s\" is now fit %s%n", modelName, rankedIds.getFirst());
+            }
             return fits.getColumn("status", String.class).contains("complete") ? 0 : 1;
         } catch (SQLException e) {
             throw OptionMessages.rewriteArguments(e);

@@ -14,8 +14,6 @@ import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +29,7 @@ import picocli.CommandLine.Option;
 @Command(name = "forecast", description = "Prints the forecast of a fitted model, and optionally draws it.")
 public final class ForecastCommand implements Callable<Integer> {
     /** The ways to choose the model. */
-    static final class ModelSelection {
+    static final class ModelSelection extends NamedOrNumberedFit {
         @Option(
                 names = "--model-table",
                 required = true,
@@ -40,10 +38,6 @@ public final class ForecastCommand implements Callable<Integer> {
                         "Instead of --fit-id: the output of 'arimadb fit --output-table'. Prints every series as CSV.")
         @Nullable
         String modelTable;
-
-        @Option(names = "--fit-id", required = true, paramLabel = "N", description = "A fit_id from arima_fits.")
-        @Nullable
-        Long fitId;
 
         @Option(
                 names = "--table",
@@ -75,7 +69,8 @@ public final class ForecastCommand implements Callable<Integer> {
 
     @Option(
             names = "--from-newest-rows",
-            description = "Starts after the table's newest row, not where the fit's rows ended.")
+            description =
+                    "Starts after the table's newest row, not where the fit's rows ended. --model-name implies it.")
     boolean fromNewestRows;
 
     @Option(
@@ -115,6 +110,7 @@ public final class ForecastCommand implements Callable<Integer> {
     @Override
     public Integer call() throws SQLException, IOException {
         UsageException.checkOptions(this::validateOptions);
+        fromNewestRows |= selection.modelName != null;
         try (Client client = connectionOptions.connect()) {
             if (selection.modelTable != null) {
                 return forecastEachSeries(
@@ -163,9 +159,9 @@ public final class ForecastCommand implements Callable<Integer> {
             throw new InvalidInputException(
                     "the forecasts of many series are printed as CSV, so --json, --plot and --future-table do not apply");
         }
-        EachCommands.printForecasts(
+        FunctionCalls.printCsv(
                 client,
-                "%s, steps => %s, level => %s, from_newest_rows => %s, variance => %s"
+                "arima_forecast_each(%s, steps => %s, level => %s, from_newest_rows => %s, variance => %s)"
                         .formatted(
                                 modelArgument,
                                 stepCount,
@@ -176,24 +172,27 @@ public final class ForecastCommand implements Callable<Integer> {
     }
 
     private ResultTable computeForecast(Client client, Map<String, @Nullable Object> fit) throws SQLException {
-        try (Statement statement = client.connection().createStatement()) {
-            ResultTable forecast = ResultTable.read(statement.executeQuery(
-                    "SELECT * FROM arima_forecast(%s, steps => %s, level => %s, from_newest_rows => %s, variance => %s, future_table => %s)"
-                            .formatted(
-                                    fit.get("fit_id"),
-                                    stepCount,
-                                    level,
-                                    fromNewestRows,
-                                    varianceMode == null ? "NULL" : quoteString(varianceMode),
-                                    futureTable == null ? "NULL" : quoteString(client.resolveTableName(futureTable)))));
-            for (SQLWarning warning = statement.getWarnings(); warning != null; warning = warning.getNextWarning()) {
-                OptionMessages.printMessage(String.valueOf(warning.getMessage()));
-            }
-            return forecast;
-        }
+        return FunctionCalls.readRows(
+                client,
+                "arima_forecast(%s, steps => %s, level => %s, from_newest_rows => %s, variance => %s, future_table => %s)"
+                        .formatted(
+                                fit.get("fit_id"),
+                                stepCount,
+                                level,
+                                fromNewestRows,
+                                varianceMode == null ? "NULL" : quoteString(varianceMode),
+                                futureTable == null ? "NULL" : quoteString(client.resolveTableName(futureTable))));
     }
 
     private Map<String, @Nullable Object> findFit(Client client) throws SQLException {
+        if (selection.modelName instanceof String name) {
+            return findLatestFit(
+                            client,
+                            "fit_id = (SELECT fit_id FROM arima_models WHERE model_name = %s)"
+                                    .formatted(quoteString(name)))
+                    .orElseThrow(() -> new InvalidInputException(
+                            "model \"%s\" does not exist; arima_models lists the names", name));
+        }
         if (selection.table == null) {
             return findLatestFit(client, "fit_id = " + selection.fitId)
                     .orElseThrow(() -> new InvalidInputException("fit %d does not exist", selection.fitId));

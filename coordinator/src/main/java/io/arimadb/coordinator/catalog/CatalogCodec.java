@@ -87,6 +87,7 @@ public final class CatalogCodec {
         message.getSearchesList().forEach(search -> state.searches = state.searches.addSearch(decodeSearch(search)));
         addTables(state, message.getTablesList());
         message.getViewsList().forEach(state::putView);
+        state.modelNames = ModelNames.fromMessages(message.getModelNamesList());
         return new CatalogState(state);
     }
 
@@ -96,6 +97,7 @@ public final class CatalogCodec {
                 .setClusterId(state.getClusterId())
                 .setLastTableId(state.lastTableId)
                 .addAllViews(state.getViews())
+                .addAllModelNames(state.modelNames.entriesByName().values())
                 .setLastSearchId(state.searches.lastSearchId())
                 .setLastFitId(state.searches.lastFitId());
         for (User user : state.getUsers()) {

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.CatalogCommand;
@@ -12,6 +13,7 @@ import io.arimadb.rpc.proto.StoredTable;
 import io.arimadb.storage.Tombstones;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.pcollections.TreePVector;
 
@@ -116,6 +118,14 @@ public final class CatalogRestore {
         backup.getTablesList().forEach(definition -> restoreDefinition(next, definition, tableIdOffset));
 
         backup.getViewsList().forEach(next::putView);
+        ToLongFunction<UserIdentity> ownerIdMapper = owner -> backupUsers.contains(owner)
+                ? next.users.getUser(owner.name()).identity().id()
+                : owner.id();
+        next.modelNames = ModelNames.fromMessages(Lists.transform(
+                backup.getModelNamesList(),
+                entry -> entry.toBuilder()
+                        .setOwnerId(ownerIdMapper.applyAsLong(ModelNames.getOwner(entry)))
+                        .build()));
         next.searches = SearchRegistry.createEmpty(backup.getLastSearchId(), backup.getLastFitId());
         for (StoredCatalog.Search message : backup.getSearchesList()) {
             long endFitId = message.getFirstFitId() + message.getDefinition().getOrdersCount();
@@ -126,11 +136,8 @@ public final class CatalogRestore {
                             .values());
             search.getDefinitionBuilder()
                     .setTableId(tableIdOffset + message.getDefinition().getTableId());
-            UserIdentity owner = UserIdentity.ofOwner(message.getDefinition());
-            if (backupUsers.contains(owner)) {
-                search.getDefinitionBuilder()
-                        .setOwnerId(next.users.getUser(owner.name()).identity().id());
-            }
+            search.getDefinitionBuilder()
+                    .setOwnerId(ownerIdMapper.applyAsLong(UserIdentity.ofOwner(message.getDefinition())));
             next.searches = next.searches.addSearch(CatalogCodec.decodeSearch(search.build()));
         }
     }

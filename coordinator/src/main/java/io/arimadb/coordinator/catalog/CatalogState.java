@@ -34,6 +34,7 @@ public final class CatalogState {
     final BlockRegistry blocks;
     final UndoRegistry undo;
     final SearchRegistry searches;
+    final ModelNames modelNames;
     /** 0 if searches never expire. */
     final long searchRetentionMicros;
 
@@ -54,6 +55,7 @@ public final class CatalogState {
         blocks = builder.blocks;
         undo = builder.undo;
         searches = builder.searches;
+        modelNames = builder.modelNames;
         searchRetentionMicros = builder.searchRetentionMicros;
     }
 
@@ -300,6 +302,10 @@ public final class CatalogState {
     /** Returns how long a finished search is kept, or 0 if searches never expire. */
     public long getSearchRetentionMicros() {
         return searchRetentionMicros;
+    }
+
+    public ModelNames getModelNames() {
+        return modelNames;
     }
 
     /** Returns all searches in id order. */

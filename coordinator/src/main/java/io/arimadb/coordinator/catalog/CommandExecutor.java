@@ -74,7 +74,9 @@ final class CommandExecutor {
             case SUBMIT_SEARCH -> submitSearch(command.getSubmitSearch());
             case FINISH_FITS -> finishFits(command.getFinishFits());
             case CANCEL_SEARCH -> cancelSearch(command.getCancelSearch());
-            case DELETE_SEARCH -> next.searches = next.searches.deleteSearch(getOwnedSearch(command.getDeleteSearch()));
+            case DELETE_SEARCH -> deleteSearch(getOwnedSearch(command.getDeleteSearch()));
+            case MODEL_NAME ->
+                result = ModelNames.executeCommand(previous, next, command.getModelName(), record.getTimeMicros());
             case SEARCH_CLEANUP ->
                 result = new SearchCleanupExecutor(previous, next, command.getSearchCleanup()).executeCommand();
             case KIND_NOT_SET -> throw new IllegalArgumentException("catalog record has no command");
@@ -229,6 +231,11 @@ final class CommandExecutor {
 
     private void cancelSearch(CatalogCommand.ChangeSearch change) {
         next.searches = next.searches.cancelSearch(getOwnedSearch(change), change.getActor(), record.getTimeMicros());
+    }
+
+    private void deleteSearch(Search search) {
+        previous.modelNames.checkDeletable(search);
+        next.searches = next.searches.deleteSearch(search);
     }
 
     private Search getOwnedSearch(CatalogCommand.ChangeSearch change) {

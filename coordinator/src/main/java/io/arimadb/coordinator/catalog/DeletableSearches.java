@@ -1,17 +1,19 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.collect.Sets;
 import io.arimadb.storage.KeyRange;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Selects the searches that a bulk deletion may remove: the finished ones whose fits no MADlib model table refers to. */
+/** Selects the searches that a bulk deletion may remove: the finished ones whose fits have no name, and are in no MADlib model table. */
 public record DeletableSearches(CatalogState state) {
     /** The time column of MADlib's model and summary tables. Without a series column, its only value is a fit id. */
     public static final String FIT_ID_COLUMN = "_row_id";
 
     Stream<Search> streamFinishedBefore(long timeMicros) {
-        Set<Long> referencedFitIds = collectReferencedFitIds();
+        Set<Long> referencedFitIds = Sets.union(
+                collectReferencedFitIds(), state.modelNames.streamFitIds().collect(Collectors.toSet()));
         return state.getSearches().stream()
                 .filter(search -> search.hasFinishedBefore(timeMicros))
                 .filter(search -> search.getFitIds().noneMatch(referencedFitIds::contains));

@@ -25,6 +25,7 @@ final class StateBuilder {
     UndoRegistry undo = UndoRegistry.EMPTY;
     SearchRegistry searches = SearchRegistry.createEmpty(0, 0);
     long searchRetentionMicros;
+    ModelNames modelNames = ModelNames.EMPTY;
 
     StateBuilder() {}
 
@@ -45,6 +46,7 @@ final class StateBuilder {
         blocks = state.blocks;
         undo = state.undo;
         searches = state.searches;
+        modelNames = state.modelNames;
         searchRetentionMicros = state.searchRetentionMicros;
     }
 

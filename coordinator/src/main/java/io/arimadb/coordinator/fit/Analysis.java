@@ -35,6 +35,7 @@ import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.BlockReservation;
 import io.arimadb.rpc.proto.BlockTarget;
+import io.arimadb.rpc.search.AnalysisMessages;
 import io.arimadb.rpc.search.StoredFits;
 import java.time.Duration;
 import java.util.List;
@@ -145,10 +146,15 @@ final class Analysis {
     }
 
     private <T> T callWithFilterMemory(TableSeries series, long rowCount, Supplier<T> action) {
-        return Forecaster.needsFilter(getFit().model(), series, rowCount)
-                ? series.callWithMemory(
-                        "a Kalman filter", Forecaster.estimateFilterBytes(getFit().model(), series), action)
-                : action.get();
+        long groupBytes = request.hasBacktest()
+                ? (long) Backtest.BYTES_PER_GROUP
+                        * AnalysisMessages.toBacktest(request.getBacktest()).countGroups()
+                : 0;
+        if (Forecaster.needsFilter(getFit().model(), series, rowCount)) {
+            return series.callWithMemory(
+                    "a Kalman filter", Forecaster.estimateFilterBytes(getFit().model(), series) + groupBytes, action);
+        }
+        return groupBytes == 0 ? action.get() : series.callWithMemory("the groups of a backtest", groupBytes, action);
     }
 
     private AnalysisResponse computeForecast(TableSnapshot table, TableSeries series) {
@@ -169,11 +175,7 @@ final class Analysis {
 
     private BacktestResult runBacktest(TableSeries series, long fittedRowCount) {
         AnalysisRequest.Backtest options = request.getBacktest();
-        Backtest backtest = new Backtest(
-                options.getHorizon().getStepCount(),
-                options.getOriginCount(),
-                options.getHorizon().getLevel(),
-                options.getNaivePeriod());
+        Backtest backtest = AnalysisMessages.toBacktest(options);
         return series.runBacktest(
                 backtest,
                 getFit().getForecastModel(),

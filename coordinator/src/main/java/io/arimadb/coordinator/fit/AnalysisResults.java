@@ -83,7 +83,11 @@ final class AnalysisResults {
                 message.getCoverage(),
                 message.getRecentOriginCount(),
                 message.getNaivePeriod(),
-                toAccuracy(message.getNaive()));
+                toAccuracy(message.getNaive()),
+                message.getGroupsList().stream()
+                        .map(group -> new BacktestResult.Group(
+                                group.getOrigin(), group.getStep(), group.getFirstKey(), toBacktest(group.getScores())))
+                        .toList());
     }
 
     static List<CorrelogramLag> toCorrelogram(AnalysisResult.Correlogram message) {

@@ -30,6 +30,7 @@ import io.arimadb.rpc.proto.AnalysisResult;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.rpc.scheduler.Scheduler;
+import io.arimadb.rpc.search.AnalysisMessages;
 import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
@@ -242,14 +243,9 @@ public final class CatalogFitService implements FitService {
             @Nullable VarianceMode varianceMode,
             Consumer<String> warningListener) {
         FitRow fit = getFitWithTimes(fitId);
-        AnalysisRequest.Builder request = buildAnalysis(user, fit, getRangeEnd(fit));
-        request.getBacktestBuilder()
-                .setHorizon(buildHorizon(backtest.stepCount(), backtest.level()))
-                .setOriginCount(backtest.originCount())
-                .setNaivePeriod(backtest.naivePeriod())
-                .setVarianceMode(requireNonNull(fit.result())
-                        .resolveVarianceMode(varianceMode)
-                        .name());
+        AnalysisRequest.Builder request = buildAnalysis(user, fit, getRangeEnd(fit))
+                .setBacktest(AnalysisMessages.toMessage(
+                        backtest, requireNonNull(fit.result()).resolveVarianceMode(varianceMode)));
         BacktestResult result =
                 AnalysisResults.toBacktest(runAnalysis(request, warningListener).getBacktest());
         result.formatWarning().ifPresent(warningListener);

@@ -178,18 +178,10 @@ public final class SeriesAnalyses {
     /** Tests each model's forecasts on its series' rows after the fitted range. */
     public Stream<Result<BacktestResult>> runBacktests(
             Source source, Iterator<Model> models, Backtest backtest, VarianceMode varianceMode) {
-        SeriesBatchRequest.Builder template = createTemplate(source);
-        template.getBacktestBuilder()
-                .setOriginCount(backtest.originCount())
-                .setNaivePeriod(backtest.naivePeriod())
-                .setVarianceMode(varianceMode.name())
-                .getHorizonBuilder()
-                .setStepCount(backtest.stepCount())
-                .setLevel(backtest.level());
         return analyzeSeries(
                 source,
-                template,
-                0,
+                createTemplate(source).setBacktest(AnalysisMessages.toMessage(backtest, varianceMode)),
+                (long) Backtest.BYTES_PER_GROUP * backtest.countGroups(),
                 Iterators.transform(models, model -> createTarget(source, model, false)),
                 result -> AnalysisResults.toBacktest(
                         result.getAnalysis().getResult().getBacktest()));

@@ -90,7 +90,7 @@ public final class SeriesSearches {
     }
 
     /** Returns {@code failure} if it is a result of the series. One that the cluster's state has caused fails the statement instead. */
-    static ArimadbException checkSeriesFailure(ArimadbException failure) {
+    public static ArimadbException checkSeriesFailure(ArimadbException failure) {
         if (failure.isRetryable()
                 || failure.getCode() == ErrorCode.QUERY_CANCELED
                 || failure.getCode() == ErrorCode.SERIALIZATION_FAILURE) {

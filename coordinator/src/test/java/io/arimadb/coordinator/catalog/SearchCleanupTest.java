@@ -46,6 +46,23 @@ class SearchCleanupTest {
     }
 
     @Test
+    void expirySkipsANamedModelInASnapshotToo() {
+        fixture.submitSearch(ADMINISTRATOR, "load");
+        catalog.execute(CatalogCommands.finishFits(List.of(
+                FitOutcome.newBuilder().setFitId(1).build(),
+                FitOutcome.newBuilder().setFitId(2).build())));
+        catalog.execute(ModelNames.nameModel(ADMINISTRATOR, "daily", 2, Optional.empty()));
+        setRetention(RETENTION);
+
+        assertThat(SearchCleanupCommands.planExpiry(
+                        CatalogCodec.decodeState(CatalogCodec.encodeState(catalog.read())), futureTime))
+                .isEmpty();
+
+        catalog.execute(ModelNames.dropName(ADMINISTRATOR, "daily"));
+        assertThat(catalog.execute(planExpiry(futureTime).orElseThrow())).isEqualTo(1);
+    }
+
+    @Test
     void finishedBeforeIsAnExclusiveBoundOnTheLastOutcome() {
         addFinishedSearch(ADMINISTRATOR);
         FitOutcome outcome =

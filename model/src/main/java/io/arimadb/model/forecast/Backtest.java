@@ -17,8 +17,13 @@ import java.util.OptionalLong;
  *
  * @param naivePeriod the period of the naive forecast; 0 for the model's longest period, or {@code stepCount} if it has none
  */
-public record Backtest(int stepCount, int originCount, double level, int naivePeriod) {
+public record Backtest(int stepCount, int originCount, double level, int naivePeriod, Grouping grouping) {
     public static final int MAX_TESTED_ROW_COUNT = 10_000_000;
+
+    /** The sums of a group, its result and its message. */
+    public static final int BYTES_PER_GROUP = 1024;
+
+    private static final int MAX_GROUP_COUNT = 100_000;
 
     private static final int BATCH_ROW_COUNT = 1 << 18;
 
@@ -30,10 +35,38 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
 
     private static final long VARIANCE_OPERATION_COUNT = 1L << 31;
 
+    /** The forecasts that are also scored together. */
+    public enum Grouping {
+        NONE,
+        STEP,
+        ORIGIN,
+        /** Each forecast alone. */
+        TIME
+    }
+
+    public Backtest(int stepCount, int originCount, double level, int naivePeriod) {
+        this(stepCount, originCount, level, naivePeriod, Grouping.NONE);
+    }
+
     public Backtest {
         Forecaster.checkArguments(stepCount, level);
         Arguments.checkRange("origin_count", originCount, 1, MAX_TESTED_ROW_COUNT / stepCount);
         Arguments.checkRange("naive_period", naivePeriod, 0, Forecaster.MAX_STEP_COUNT);
+        Arguments.checkRange(
+                "the number of groups of group_by", countGroups(grouping, stepCount, originCount), 0, MAX_GROUP_COUNT);
+    }
+
+    public int countGroups() {
+        return countGroups(grouping, stepCount, originCount);
+    }
+
+    private static int countGroups(Grouping grouping, int stepCount, int originCount) {
+        return switch (grouping) {
+            case NONE -> 0;
+            case STEP -> stepCount;
+            case ORIGIN -> originCount;
+            case TIME -> stepCount * originCount;
+        };
     }
 
     /** Runs the backtest. The first origin is the last of the first {@code fittedRowCount} readings. */
@@ -94,12 +127,13 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
         naive.skipValues(skippedCount);
         double[] variances = equation.computeInnovationVariances(stepCount);
         double quantile = Forecaster.computeQuantile(level);
-        Accuracy.Builder modelAccuracy = new Accuracy.Builder();
-        Accuracy.Builder naiveAccuracy = new Accuracy.Builder();
-        int coveredCount = 0;
+        BacktestScores scores = new BacktestScores(this, period);
         int batchLength = BATCH_ROW_COUNT / stepCount * stepCount;
         for (int offset = 0; offset < testedCount; offset += batchLength) {
-            double[] values = reader.readValues(Math.min(batchLength, testedCount - offset));
+            int count = Math.min(batchLength, testedCount - offset);
+            long[] keys =
+                    grouping == Grouping.ORIGIN || grouping == Grouping.TIME ? reader.peekKeys(count) : new long[count];
+            double[] values = reader.readValues(count);
             double[] readingValues = readings.equals(series) ? values : readingReader.readValues(values.length);
             for (int origin = 0; origin < values.length; origin += stepCount) {
                 double[] actual = Arrays.copyOfRange(values, origin, origin + stepCount);
@@ -113,33 +147,30 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
                 double[] forecasts = state.predictValues(equation, stepCount);
                 for (int step = 0; step < stepCount; step++) {
                     double effect = transform.apply(actualReadings[step]) - actual[step];
-                    modelAccuracy.addForecast(transform.invert(forecasts[step] + effect), actualReadings[step]);
-                    naiveAccuracy.addForecast(naive.predictValue(step), actualReadings[step]);
+
                     double variance = (variances[step] + state.gapVariances()[step]) * model.getResidualVariance();
                     double halfWidth =
                             quantile * Math.sqrt(variance) * recentVariance.getWidthFactor(step + 1, quantile);
-                    coveredCount += Math.abs(forecasts[step] - actual[step]) <= halfWidth ? 1 : 0;
+                    scores.addForecast(
+                            offset + origin + step,
+                            keys[origin + step],
+                            actualReadings[step],
+                            transform.invert(forecasts[step] + effect),
+                            naive.predictValue(step),
+                            Math.abs(forecasts[step] - actual[step]) <= halfWidth);
                     residuals.addResidual(actual[step], filter.consumeValue(actual[step]));
                 }
                 naive.consumeValues(actualReadings);
             }
         }
-        int readingCount = modelAccuracy.getCount();
-        if (readingCount == 0) {
+        BacktestResult result = scores.toResult(recentOriginCount);
+        if (result.readingCount() == 0) {
             throw new ArimadbException(
                     ErrorCode.INVALID_SERIES,
                     "nothing to score: all " + testedCount + " readings after the fit's range are missing; raise"
                             + " origin_count, or fit with another time_to");
         }
-        return new BacktestResult(
-                originCount,
-                stepCount,
-                readingCount,
-                modelAccuracy.build(),
-                (double) coveredCount / readingCount,
-                recentOriginCount,
-                period,
-                naiveAccuracy.build());
+        return result;
     }
 
     /** Repeats the latest reading in each phase of a season. */

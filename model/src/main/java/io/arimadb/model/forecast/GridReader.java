@@ -3,6 +3,7 @@ package io.arimadb.model.forecast;
 import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.readings.TimeGrid;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /** Reads the values at the grid times that follow one reading, in batches. */
 final class GridReader {
@@ -35,6 +36,15 @@ final class GridReader {
         return series.hasGaps()
                 ? grid.getIndex(series.getPlan().statistics().last().key()) + 1 - gridIndex
                 : series.getValues().getRowCount() - rowIndex;
+    }
+
+    /** Returns the times of the next {@code count} values. */
+    long[] peekKeys(int count) {
+        return series.hasGaps()
+                ? LongStream.range(gridIndex, gridIndex + count)
+                        .map(grid::getKey)
+                        .toArray()
+                : series.readKeys(rowIndex, count);
     }
 
     /** Returns the next {@code count} values, with NaN for a missing reading. */

@@ -3,13 +3,16 @@ package io.arimadb.rpc.search;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.model.forecast.Accuracy;
+import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.Forecaster;
+import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.model.gaps.Defect;
 import io.arimadb.model.grid.Schedule;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.rpc.chunk.GridMessages;
+import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.AnalysisResult;
 import io.arimadb.storage.ColumnType;
@@ -48,10 +51,40 @@ public final class AnalysisMessages {
         return response.build();
     }
 
+    public static AnalysisRequest.Backtest toMessage(Backtest backtest, VarianceMode varianceMode) {
+        return AnalysisRequest.Backtest.newBuilder()
+                .setHorizon(AnalysisRequest.Horizon.newBuilder()
+                        .setStepCount(backtest.stepCount())
+                        .setLevel(backtest.level()))
+                .setOriginCount(backtest.originCount())
+                .setNaivePeriod(backtest.naivePeriod())
+                .setVarianceMode(varianceMode.name())
+                .setGrouping(
+                        backtest.grouping() == Backtest.Grouping.NONE
+                                ? ""
+                                : backtest.grouping().name())
+                .build();
+    }
+
+    public static Backtest toBacktest(AnalysisRequest.Backtest message) {
+        return new Backtest(
+                message.getHorizon().getStepCount(),
+                message.getOriginCount(),
+                message.getHorizon().getLevel(),
+                message.getNaivePeriod(),
+                message.getGrouping().isEmpty()
+                        ? Backtest.Grouping.NONE
+                        : Backtest.Grouping.valueOf(message.getGrouping()));
+    }
+
     public static AnalysisResponse toResponse(BacktestResult backtest) {
-        AnalysisResponse.Builder response = AnalysisResponse.newBuilder();
-        response.getResultBuilder()
-                .getBacktestBuilder()
+        return AnalysisResponse.newBuilder()
+                .setResult(AnalysisResult.newBuilder().setBacktest(toMessage(backtest)))
+                .build();
+    }
+
+    private static AnalysisResult.Backtest.Builder toMessage(BacktestResult backtest) {
+        return AnalysisResult.Backtest.newBuilder()
                 .setOriginCount(backtest.originCount())
                 .setStepCount(backtest.stepCount())
                 .setReadingCount(backtest.readingCount())
@@ -59,8 +92,15 @@ public final class AnalysisMessages {
                 .setCoverage(backtest.coverage())
                 .setRecentOriginCount(backtest.recentOriginCount())
                 .setNaivePeriod(backtest.naivePeriod())
-                .setNaive(toMessage(backtest.naive()));
-        return response.build();
+                .setNaive(toMessage(backtest.naive()))
+                .addAllGroups(Lists.transform(
+                        backtest.groups(),
+                        group -> AnalysisResult.BacktestGroup.newBuilder()
+                                .setOrigin(group.origin())
+                                .setStep(group.step())
+                                .setFirstKey(group.firstKey())
+                                .setScores(toMessage(group.scores()))
+                                .build()));
     }
 
     public static AnalysisResponse toResponse(List<Defect> earliestDefects, long gapCount, long duplicateCount) {

@@ -67,6 +67,23 @@ final class ForecastEachFunctions {
                     List.of(MODEL_TABLE, FIT_ID)),
             ForecastEachFunctions::backtestSeries);
 
+    static final SqlFunction<GroupRow> GROUPED_BACKTEST_EACH = new SqlFunction<>(
+            BACKTEST_EACH.name(),
+            BACKTEST_EACH.access(),
+            BacktestFunctions.appendGrouping(BACKTEST_EACH.parameters()),
+            createGroupType(PgType.TEXT, PgType.TEXT),
+            new SqlFunction.TimeColumns<>(
+                    ForecastEachFunctions::getTimeType,
+                    timeType -> createGroupType(PgType.TEXT, timeType),
+                    call -> createGroupType(openModels(call).getIdType(), getTimeType(call)),
+                    List.of(MODEL_TABLE, FIT_ID)),
+            ForecastEachFunctions::backtestGroups);
+
+    record GroupRow(
+            Object seriesId,
+            BacktestFunctions.@Nullable ScoreRow scores,
+            @Nullable String error) {}
+
     record StepRow(
             Object seriesId,
             ForecastFunctions.@Nullable ForecastRow step,
@@ -100,7 +117,7 @@ final class ForecastEachFunctions {
         ZoneId zone = scope.getContext().getTimeZone();
         return new SqlFunction.Rows<>(
                 models.estimateSeriesCount() * stepCount,
-                () -> models.analyzeModels(rows -> call.arguments().containsKey(FIT_ID.name())
+                () -> models.analyzeModels(rows -> hasMergedFit(call)
                                 ? analysis.apply(rows)
                                 : addRegressions(call, models, rows, analysis))
                         .flatMap(result -> listSteps(result, zone)));
@@ -144,7 +161,11 @@ final class ForecastEachFunctions {
 
     /** A merged fit does not store where each series ends. */
     private static boolean readsRows(FunctionCall call) {
-        return ForecastFunctions.isFromNewestRows(call) || call.arguments().containsKey(FIT_ID.name());
+        return ForecastFunctions.isFromNewestRows(call) || hasMergedFit(call);
+    }
+
+    private static boolean hasMergedFit(FunctionCall call) {
+        return call.arguments().containsKey(FIT_ID.name()) || ForecastFunctions.hasModelName(call);
     }
 
     private static Stream<StepRow> listSteps(SeriesAnalyses.Result<Forecast> result, ZoneId zone) {
@@ -166,6 +187,31 @@ final class ForecastEachFunctions {
                         () -> models.analyzeModels(
                                 rows -> analyses.runBacktests(source, rows, backtest, varianceMode))))
                 .orElseGet(() -> SqlFunction.Rows.of(List.of()));
+    }
+
+    private static SqlFunction.Rows<GroupRow> backtestGroups(FunctionCall call) {
+        SqlFunction.Rows<SeriesAnalyses.Result<BacktestResult>> results = backtestSeries(call);
+        TimeConverter converter = new TimeConverter(
+                openModels(call)
+                        .findFirstModel()
+                        .map(model -> ColumnType.fromCode(model.getDefinition().getTimeTypeCode()))
+                        .orElse(ColumnType.BIGINT),
+                call.scope().getContext().getTimeZone());
+        return new SqlFunction.Rows<>(
+                results.estimatedCount()
+                        * Math.max(1, ForecastFunctions.createBacktest(call).countGroups()),
+                () -> results.opener()
+                        .get()
+                        .flatMap(result -> result.value() instanceof BacktestResult scores
+                                ? BacktestFunctions.listRows(scores, converter)
+                                        .map(row -> new GroupRow(result.seriesId(), row, null))
+                                : Stream.of(new GroupRow(result.seriesId(), null, result.error()))));
+    }
+
+    private static RowType<GroupRow> createGroupType(PgType idType, PgType timeType) {
+        return SeriesIds.appendColumn(new RowType<GroupRow>(), idType, GroupRow::seriesId)
+                .withColumns(BacktestFunctions.createScoreType(timeType), _ -> true, GroupRow::scores)
+                .withColumn("error", PgType.TEXT, GroupRow::error);
     }
 
     private static Optional<String> findChangeWarning(ReadView tables, StoredSeriesModel model) {
@@ -190,7 +236,7 @@ final class ForecastEachFunctions {
 
     private static SeriesModels openModels(FunctionCall call) {
         Optional<String> tableName = call.findArgument(MODEL_TABLE.name(), String.class);
-        if (tableName.isPresent() == call.arguments().containsKey(FIT_ID.name())) {
+        if (tableName.isPresent() == hasMergedFit(call)) {
             throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "pass either model_table or fit_id");
         }
         return tableName.isPresent()

@@ -94,7 +94,13 @@ final class ForecastFunctions {
     private ForecastFunctions() {}
 
     static long getFitId(FunctionCall call) {
-        return call.getArgument(FIT_ID.name(), Long.class);
+        return call.findArgument(ModelNameFunctions.MODEL_NAME.name(), String.class)
+                .map(call.scope()::getNamedFitId)
+                .orElseGet(() -> call.getArgument(FIT_ID.name(), Long.class));
+    }
+
+    static boolean hasModelName(FunctionCall call) {
+        return call.arguments().containsKey(ModelNameFunctions.MODEL_NAME.name());
     }
 
     static String getFittedTableName(FunctionCall call) {
@@ -110,7 +116,8 @@ final class ForecastFunctions {
                 call.getArgument("steps", Integer.class),
                 call.getArgument("origin_count", Integer.class),
                 getLevel(call),
-                call.findArgument("naive_period", Integer.class).orElse(0));
+                call.findArgument("naive_period", Integer.class).orElse(0),
+                BacktestFunctions.getGrouping(call));
     }
 
     static int getStepCount(FunctionCall call) {
@@ -118,7 +125,7 @@ final class ForecastFunctions {
     }
 
     static boolean isFromNewestRows(FunctionCall call) {
-        return call.findArgument("from_newest_rows", Boolean.class).orElse(false);
+        return call.findArgument("from_newest_rows", Boolean.class).orElse(hasModelName(call));
     }
 
     static double getLevel(FunctionCall call) {
@@ -139,7 +146,7 @@ final class ForecastFunctions {
                 .withColumn("upper_bound", PgType.FLOAT8, row -> row.step().upperBound());
     }
 
-    private static PgType getTimeType(FunctionCall call) {
+    static PgType getTimeType(FunctionCall call) {
         try (Stream<FitRow> fits = call.scope().getFits().listFits(new FitFilter(getFitId(call), null))) {
             return fits.findFirst()
                     .map(fit -> ColumnTypes.toPgType(fit.timeColumnType()))

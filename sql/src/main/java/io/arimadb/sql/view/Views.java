@@ -85,7 +85,8 @@ public final class Views {
 
     private static final ImmutableMap<String, View<?>> VIEWS_BY_NAME = Maps.uniqueIndex(
             Iterables.concat(
-                    List.<View<?>>of(FITS, ITERATIONS, TABLES, RestorePointView.RESTORE_POINTS), ClusterViews.VIEWS),
+                    List.<View<?>>of(FITS, ITERATIONS, ModelNameView.MODELS, TABLES, RestorePointView.RESTORE_POINTS),
+                    ClusterViews.VIEWS),
             View::name);
 
     private Views() {}

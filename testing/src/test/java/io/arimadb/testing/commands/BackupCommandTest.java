@@ -46,6 +46,7 @@ class BackupCommandTest {
             "ALTER TABLE names ADD size real; ALTER TABLE names RENAME TO feeders",
             "CREATE VIEW feeder_names AS SELECT name FROM feeders",
             "SELECT * FROM arima_fit('series', 'value', '(0..2,0..1,0..1)', request_id => 'weekly')",
+            "SELECT arima_name_model('nightly', 12)",
             "SELECT * FROM arima_fit('dropped', 'value', '(1,0,0)')",
             "DROP TABLE dropped");
 
@@ -66,6 +67,8 @@ class BackupCommandTest {
             "SELECT * FROM \"Typed\" ORDER BY n",
             "SELECT * FROM arima_fits ORDER BY fit_id",
             "SELECT * FROM arima_iterations ORDER BY fit_id, pass",
+            "SELECT * FROM arima_models",
+            "SELECT * FROM arima_forecast(model_name => 'nightly')",
             "SELECT * FROM arima_forecast(12)",
             "SELECT * FROM arima_forecast(12, from_newest_rows => true)",
             "SELECT * FROM arima_forecast(13)");

@@ -110,6 +110,24 @@ class FitCommandTest {
     }
 
     @Test
+    void namesForecastsAndBacktestsAModel() throws IOException {
+        List<JsonObject> fits = Arimadb.parseRows(runCommand(
+                FIT + "--orders (0..1,0,0) --time-from 2024-01-11 --time-to 2024-02-01 --model-name command --json"));
+        String backtest = "backtest --steps 3 --origin-count 4 --json ";
+
+        assertThat(Arimadb.parseRows(runCommand("forecast --model-name command --json")))
+                .isEqualTo(Arimadb.parseRows(runCommand("forecast --from-newest-rows --json --fit-id "
+                        + fits.getLast().get("fit_id"))));
+        assertThat(Arimadb.parseRows(runCommand(backtest + "--group-by step --search-id "
+                        + fits.getFirst().get("search_id"))))
+                .extracting(row -> row.get("rank") + " " + row.get("step"))
+                .containsExactly("1 1", "1 2", "1 3", "2 1", "2 2", "2 3");
+        assertThat(Arimadb.parseRows(runCommand(backtest + "--model-name command")))
+                .hasSize(1);
+        assertThat(runCommand("forecast --model-name absent").stderr()).contains("model \"absent\" does not exist");
+    }
+
+    @Test
     void fitsAndForecastsATableOfManySeries() throws IOException, SQLException {
         try (Connection connection = ProcessCluster.getShared().connect();
                 Statement statement = connection.createStatement()) {

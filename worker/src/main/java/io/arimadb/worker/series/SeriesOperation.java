@@ -161,11 +161,7 @@ final class SeriesOperation {
     private AnalysisResponse runBacktest(
             FittedModel model, ShortSeries series, SeriesPlan fittedRange, long rangeEndKey) {
         AnalysisRequest.Backtest options = request.getBacktest();
-        Backtest backtest = new Backtest(
-                options.getHorizon().getStepCount(),
-                options.getOriginCount(),
-                options.getHorizon().getLevel(),
-                options.getNaivePeriod());
+        Backtest backtest = AnalysisMessages.toBacktest(options);
         return AnalysisMessages.toResponse(callWithFilterMemory(
                 model,
                 series,

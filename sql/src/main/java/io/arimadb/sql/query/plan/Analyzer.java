@@ -221,7 +221,12 @@ final class Analyzer {
             if (hasOrdinality) {
                 throw createUnsupportedError("WITH ORDINALITY on " + name);
             }
-            compiler.replaceCall(table, () -> FunctionSource.create(function.get(), call, compiler, commonTables));
+            SqlFunction<?> overload = Functions.selectOverload(
+                    function.get(),
+                    call.getNodes("arguments").stream()
+                            .map(argument -> argument.getText("name"))
+                            .toList());
+            compiler.replaceCall(table, () -> FunctionSource.create(overload, call, compiler, commonTables));
         }
     }
 

@@ -5,6 +5,7 @@ import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.FitService;
+import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.SqlLimits;
@@ -16,6 +17,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ public final class StatementScope implements AutoCloseable {
     private final List<MemoryBudget.Reservation> reservations = new ArrayList<>();
     private final Set<PgType> timeTypes = EnumSet.noneOf(PgType.class);
     private final Map<Long, ReadView> laterViewsBySearchId = new HashMap<>();
+    private final Map<String, Long> fitIdsByModelName = new HashMap<>();
     private @Nullable ReadView tables;
     private boolean pinsAllTables;
 
@@ -53,6 +56,29 @@ public final class StatementScope implements AutoCloseable {
                         tableName -> pinTable(getTables(), tableName),
                         fit -> pinTable(
                                 getTablesForFit(fit), fit.request().series().tableName()));
+    }
+
+    /** As {@link #getFits} for the fits of the search of {@code fit}. It has pinned their tables, so any thread may use it. */
+    public FitService getPinnedFits(FitRow fit) {
+        TableSnapshot source = pinTable(getTablesForFit(fit), fit.request().tableName());
+        Optional<TableSnapshot> regressors = fit.request()
+                .options()
+                .findValue(SearchOptions.REGRESSOR_TABLE)
+                .map(name -> pinTable(getTables(), name));
+        return coordinator.getFits().withTables(_ -> regressors.orElseThrow(), _ -> source);
+    }
+
+    /** Returns the fit that has {@code modelName} at the first such call, so that a concurrent move does not split the statement. */
+    public long getNamedFitId(String modelName) {
+        return fitIdsByModelName.computeIfAbsent(
+                modelName,
+                _ -> coordinator
+                        .getCatalog()
+                        .read(state -> Optional.ofNullable(
+                                state.getModelNames().entriesByName().get(modelName)))
+                        .getModelNames()
+                        .getEntry(modelName)
+                        .getFitId());
     }
 
     private static TableSnapshot pinTable(ReadView view, String tableName) {
