@@ -115,8 +115,10 @@ public record Client(Connection connection) implements AutoCloseable {
         }
         return new PrimaryKey(
                 schema.getColumnIndex(seriesColumns.getFirst()),
-                TimeResolution.valueOf(Ascii.toUpperCase(
-                        table.getColumn("time_resolution", String.class).getFirst())));
+                // A lookup table has none.
+                TimeResolution.valueOf(Ascii.toUpperCase(table.getColumn("time_resolution", String.class).stream()
+                        .findFirst()
+                        .orElse("second"))));
     }
 
     @Override

@@ -180,9 +180,8 @@ final class CellForms {
     /** Returns a hash of the hours and minutes in 01:00-02:00 or 01:00:00-02:00, or 0 for other text. */
     private static long hashClockTimes(String text) {
         int colonIndex = text.indexOf(':');
-        int dashIndex = text.lastIndexOf('-');
-        if (colonIndex < 1
-                || dashIndex < colonIndex + 3
+        int dashIndex = colonIndex < 1 || text.indexOf('-', colonIndex) < 0 ? -1 : text.lastIndexOf('-');
+        if (dashIndex < colonIndex + 3
                 || dashIndex > colonIndex + 6
                 || text.length() - dashIndex > "-00:00:00".length()) {
             return 0;

@@ -19,8 +19,11 @@ import java.util.Optional;
  * thread-safe.
  */
 final class SeriesRegistrar {
-    /** Keeps a record of the longest ids at a quarter of its limit. */
-    private static final int MAX_RECORD_ID_COUNT = 4096;
+    /** A quarter of a record's limit. */
+    private static final int MAX_RECORD_BYTES = 1 << 20;
+
+    /** Covers an id's length in a record, and bounds the ids that the catalog applies at once. */
+    private static final int OVERHEAD_BYTES_PER_ID = 8;
 
     private final Catalog catalog;
     private TableSnapshot table;
@@ -53,7 +56,9 @@ final class SeriesRegistrar {
             table = table.withSeries(table.series().plus(encodedIds));
             return table.series();
         }
-        for (List<byte[]> ids : Lists.partition(findMissingIds(encodedIds), MAX_RECORD_ID_COUNT)) {
+        List<byte[]> missingIds = findMissingIds(encodedIds);
+        int maxIdBytes = missingIds.stream().mapToInt(id -> id.length).max().orElse(0);
+        for (List<byte[]> ids : Lists.partition(missingIds, MAX_RECORD_BYTES / (maxIdBytes + OVERHEAD_BYTES_PER_ID))) {
             registerIds(ids);
         }
         if (!findMissingIds(encodedIds).isEmpty()) {

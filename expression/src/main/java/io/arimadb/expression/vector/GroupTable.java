@@ -44,6 +44,11 @@ public final class GroupTable {
     private long[] slots;
 
     private int groupCount;
+
+    /** The dictionary of the last text column that was added. If the next one shares it, each element's code plus 1 is kept once known. */
+    private String[] lastDictionary = ValueVector.NO_TEXTS;
+
+    private int[] lastDictionaryCodes = {};
     private long dictionaryBytes;
 
     /** @param distinguishesBits whether 0 and -0 are different keys */
@@ -226,6 +231,16 @@ public final class GroupTable {
         long[] codes = new long[rowCount];
         long[] values = column.longs();
         boolean isText = column.isText();
+        if (isText && inserts && repeatsDictionary(column)) {
+            for (int row = 0; row < rowCount; row++) {
+                int element = (int) values[row];
+                if (lastDictionaryCodes[element] == 0) {
+                    lastDictionaryCodes[element] = getCode(lastDictionary[element], /* inserts= */ true) + 1;
+                }
+                codes[row] = lastDictionaryCodes[element] - 1;
+            }
+            return codes;
+        }
         for (int row = 0; row < rowCount; row++) {
             codes[row] = !isText
                     ? column.getRank(row)
@@ -234,6 +249,15 @@ public final class GroupTable {
                             : getCode(column.getText(row), inserts);
         }
         return codes;
+    }
+
+    private boolean repeatsDictionary(ValueVector column) {
+        boolean isRepeated = column.dictionary() == lastDictionary;
+        lastDictionary = column.dictionary();
+        if (!isRepeated || lastDictionaryCodes.length == 0) {
+            lastDictionaryCodes = new int[isRepeated ? lastDictionary.length : 0];
+        }
+        return isRepeated;
     }
 
     private int getCode(String text, boolean inserts) {

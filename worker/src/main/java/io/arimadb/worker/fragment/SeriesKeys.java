@@ -43,6 +43,7 @@ final class SeriesKeys {
     private final BatchBuilder idsByGroup = new BatchBuilder();
     private final BitSet usedGroups = new BitSet();
     private int @Nullable [] ordinalsByGroup;
+    private int maxIdBytes;
     private OptionalLong invalidTime = OptionalLong.empty();
 
     SeriesKeys(SeriesOrdinals message, int timeColumnIndex) {
@@ -104,14 +105,9 @@ final class SeriesKeys {
                 .replaceColumn(getColumnIndex(), ValueVector.ofLongs(ColumnType.BIGINT, numbers, ValueVector.NO_NULLS));
     }
 
-    /** Returns about the encoded size of the ids of {@code rows}, beyond that of their numbers. */
-    long estimateIdBytes(VectorBatch rows) {
-        ValueVector ids = rows.getColumn(getColumnIndex());
-        long byteCount = 0;
-        for (int row = 0; ids.isText() && row < rows.getRowCount(); row++) {
-            byteCount += Utf8.encodedLength(ids.getText(row));
-        }
-        return byteCount;
+    /** Returns a bound of the encoded size of an id that has an ordinal, beyond that of its number. */
+    int getMaxIdBytes() {
+        return maxIdBytes;
     }
 
     VectorBatch restoreIds(VectorBatch encodedRows) {
@@ -146,10 +142,12 @@ final class SeriesKeys {
 
     private int[] getOrdinalsByGroup() {
         if (ordinalsByGroup == null) {
+            ValueVector ids = getExpectedIds().getColumn(0);
             int[] idGroups = addGroups(getExpectedIds());
             ordinalsByGroup = new int[groups.getGroupCount()];
             for (int index = 0; index < idGroups.length; index++) {
                 ordinalsByGroup[idGroups[index]] = message.getOrdinals(index);
+                maxIdBytes = Math.max(maxIdBytes, ids.isText() ? Utf8.encodedLength(ids.getText(index)) : 0);
             }
         }
         return ordinalsByGroup;

@@ -42,7 +42,6 @@ final class TableOutput implements TaskOutput {
     private final BatchBuilder rows = new BatchBuilder(MAX_BUFFER_BYTES);
 
     private final @Nullable SeriesKeys series;
-    private long bufferedIdBytes;
 
     private record PendingBlock(EncodedBlock block, BlockTarget target, KeyRangeSet occupiedKeys, KeyBounds bounds) {}
 
@@ -72,7 +71,6 @@ final class TableOutput implements TaskOutput {
         });
         VectorBatch stored = series == null ? batch : series.encodeRows(batch);
         if (stored != null) {
-            bufferedIdBytes += series == null ? 0 : series.estimateIdBytes(batch);
             bufferRows(stored);
         } else {
             requireNonNull(series).findInvalidTime().ifPresent(result::setInvalidTime);
@@ -82,8 +80,8 @@ final class TableOutput implements TaskOutput {
     private void bufferRows(VectorBatch batch) {
         int fittingCount = Math.min(batch.getRowCount(), BlockEncoder.MAX_ROW_COUNT - rows.getRowCount());
         rows.appendBatch(batch.sliceRows(0, fittingCount));
-        if (rows.getRowCount() == BlockEncoder.MAX_ROW_COUNT
-                || rows.getByteCount() + bufferedIdBytes >= MAX_BUFFER_BYTES) {
+        long idBytes = series == null ? 0 : (long) series.getMaxIdBytes() * rows.getRowCount();
+        if (rows.getRowCount() == BlockEncoder.MAX_ROW_COUNT || rows.getByteCount() + idBytes >= MAX_BUFFER_BYTES) {
             encodeBufferedRows();
         }
         rows.appendBatch(batch.sliceRows(fittingCount, batch.getRowCount()));
@@ -92,7 +90,6 @@ final class TableOutput implements TaskOutput {
     @Override
     public void encodeBufferedRows() {
         VectorBatch batch = rows.takeBatch();
-        bufferedIdBytes = 0;
         int targetIndex = result.getBlocksCount() + pendingBlocks.size();
         if (series != null && series.lacksOrdinals()) {
             result.setSeriesIds(series.encodeUsedIds());

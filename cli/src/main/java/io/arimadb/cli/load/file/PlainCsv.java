@@ -87,14 +87,25 @@ final class PlainCsv {
             cells = ObjectArrays.concat(cells, "");
             cellOffsets = Arrays.copyOf(cellOffsets, cells.length);
         }
-        int previousStart = cellOffsets[column];
         int length = end - start;
-        if (length != cells[column].length()
-                || (length > 0 && bytes[end - 1] != bytes[previousStart + length - 1])
-                || !Arrays.equals(bytes, start, end, bytes, previousStart, previousStart + length)) {
+        if (length != cells[column].length() || !hasEqualBytes(start, cellOffsets[column], length)) {
             cells[column] = createString(start, length);
             cellOffsets[column] = start;
         }
+    }
+
+    /** {@link Arrays#equals} takes longer to start than these few words take to compare. */
+    private boolean hasEqualBytes(int start, int earlierStart, int length) {
+        if (start + length + Long.BYTES > bytes.length) {
+            return false;
+        }
+        for (int offset = 0; offset < length; offset += Long.BYTES) {
+            long differences = (long) WORDS.get(bytes, start + offset) ^ (long) WORDS.get(bytes, earlierStart + offset);
+            if (Long.numberOfTrailingZeros(differences) < Byte.SIZE * Math.min(Long.BYTES, length - offset)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** This constructor only copies, and unlike the one with a charset it is small enough to be inlined. */
