@@ -45,6 +45,22 @@ public final class DifferencedChunk {
         }
     }
 
+    /** As {@link #readLanes}. After the lanes' length, the last lane continues with the chunk's remaining rows, and the others are not written. */
+    public void readSteps(int firstStep, int stepCount, double[] target) {
+        int laneLength = chunkRows.getLaneLength();
+        int laneStepCount = Math.clamp((long) laneLength - firstStep, 0, stepCount);
+        if (laneStepCount > 0) {
+            readLanes(firstStep, laneStepCount, target);
+        }
+        if (laneStepCount < stepCount) {
+            double[] remaining =
+                    readRows((LANE_COUNT - 1) * laneLength + firstStep + laneStepCount, stepCount - laneStepCount);
+            for (int i = 0; i < remaining.length; i++) {
+                target[(laneStepCount + i + 1) * LANE_COUNT - 1] = remaining[i];
+            }
+        }
+    }
+
     public double[] readRows(int firstRow, int rowCount) {
         double[] values = new double[rowCount];
         copySteps(rows, firstRow, rowCount, values);

@@ -1,6 +1,7 @@
 package io.arimadb.rpc.chunk;
 
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSpec;
@@ -26,7 +27,8 @@ final class LikelihoodMessages {
                         RecurrenceMessage.Precision.valueOf(task.precision().name()))
                 .setMode(FilterTaskMessage.Mode.valueOf(task.mode().name()))
                 .setHistoryLength(task.historyLength())
-                .setSeriesRowCount(task.seriesRowCount());
+                .setSeriesRowCount(task.seriesRowCount())
+                .setEstimatorVersion(task.version().toMessage());
         task.candidates().forEach(candidate -> message.addCandidatesBuilder().addAllCoefficients(candidate.asList()));
         return message.build();
     }
@@ -38,7 +40,8 @@ final class LikelihoodMessages {
                 Precision.valueOf(message.getPrecision().name()),
                 FilterTask.Mode.valueOf(message.getMode().name()),
                 message.getHistoryLength(),
-                message.getSeriesRowCount());
+                message.getSeriesRowCount(),
+                EstimatorVersion.fromMessage(message.getEstimatorVersion()));
     }
 
     static SegmentTaskMessage toMessage(SegmentTask task) {

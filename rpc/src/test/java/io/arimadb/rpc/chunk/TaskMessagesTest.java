@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.ImmutableDoubleArray;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.GapProducts;
 import io.arimadb.model.forecast.GapResiduals;
@@ -99,7 +100,8 @@ class TaskMessagesTest {
                     Precision.DOUBLE,
                     mode,
                     100,
-                    1L << 33);
+                    1L << 33,
+                    EstimatorVersion.SECOND);
             assertThat(copyThroughBytes(task)).isEqualTo(task);
         }
     }

@@ -48,6 +48,11 @@ record Boundary(DD[] vector, DD[][] matrix) {
         return packed;
     }
 
+    /** Returns this boundary padded with zeros, or without its last elements. */
+    Boundary resize(int size) {
+        return new Boundary(Matrices.resize(vector, size), Matrices.resize(matrix, size));
+    }
+
     Boundary subtract(Boundary other) {
         return new Boundary(
                 DoubleDoubles.subtractVectors(vector, other.vector), Matrices.subtract(matrix, other.matrix));

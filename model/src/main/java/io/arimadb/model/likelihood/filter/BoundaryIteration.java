@@ -5,6 +5,7 @@ import com.google.common.primitives.Doubles;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -33,9 +34,10 @@ final class BoundaryIteration {
     private static final int MAX_ROUND_COUNT = 6;
 
     private final Precision precision;
+    private final Precision encoding;
     private final int size;
 
-    // Encoded as they are sent, which also rounds them to the precision.
+    // Encoded as they are sent, which also rounds them.
     private final List<double[]> startStates;
     private final List<double[]> endAdjoints;
 
@@ -45,8 +47,10 @@ final class BoundaryIteration {
     private boolean isConverged;
 
     /** Takes the state before the first range and the adjoint after the last one. The other boundaries start at zero. */
-    BoundaryIteration(Precision precision, int rangeCount, Boundary startState, Boundary endAdjoint) {
+    BoundaryIteration(
+            Precision precision, Precision encoding, int rangeCount, Boundary startState, Boundary endAdjoint) {
         this.precision = precision;
+        this.encoding = encoding;
         size = startState.vector().length;
         List<double[]> zeros = Collections.nCopies(rangeCount, encodeBoundary(Boundary.createZero(size)));
         startStates = new ArrayList<>(zeros);
@@ -70,9 +74,12 @@ final class BoundaryIteration {
         return Lists.transform(endAdjoints, this::decodeBoundary);
     }
 
-    /** Returns the start state of the range at {@code index}, and optionally its end adjoint, in the precision's encoding. */
-    double[] encodeBoundaries(int index, boolean hasAdjoint) {
-        return hasAdjoint ? Doubles.concat(startStates.get(index), endAdjoints.get(index)) : startStates.get(index);
+    /** Encodes the first {@code count} of the start state, the end adjoint and the end state of the range at {@code index}. */
+    double[] encodeBoundaries(int index, int count) {
+        // The last range has no later rows, so that any end state serves.
+        double[] endState = startStates.get(Math.min(index + 1, startStates.size() - 1));
+        return Doubles.concat(
+                Arrays.copyOf(new double[][] {startStates.get(index), endAdjoints.get(index), endState}, count));
     }
 
     /** Scans the {@code transfers} of all ranges forward for the states, and then backward for the adjoints. */
@@ -125,10 +132,10 @@ final class BoundaryIteration {
     }
 
     private double[] encodeBoundary(Boundary boundary) {
-        return precision.encodeNumbers(boundary.pack());
+        return encoding.encodeNumbers(boundary.pack());
     }
 
     private Boundary decodeBoundary(double[] encoded) {
-        return Boundary.unpack(size, index -> precision.readNumber(encoded, index));
+        return Boundary.unpack(size, index -> encoding.readNumber(encoded, index));
     }
 }

@@ -36,13 +36,13 @@ final class ChunkLanes {
     }
 
     ChunkSweep sweep(Boundary startState, Boundary endAdjoint) {
-        BoundaryIteration iteration = new BoundaryIteration(model.precision, rangeCount, startState, endAdjoint);
+        BoundaryIteration iteration = createIteration(startState, endAdjoint);
         return sweepUntilFinished(iteration, () -> computeTransfers(iteration.getStartStates()));
     }
 
     /** As {@link #sweep(Boundary, Boundary)} after a pass that has {@linkplain #computeTransfer(LaneTransferCache) filled} {@code cache}. */
     ChunkSweep sweep(Boundary startState, Boundary endAdjoint, LaneTransferCache cache) {
-        BoundaryIteration iteration = new BoundaryIteration(model.precision, rangeCount, startState, endAdjoint);
+        BoundaryIteration iteration = createIteration(startState, endAdjoint);
         return sweepUntilFinished(iteration, () -> cache.removeTransfers().orElseGet(this::computeZeroTransfers));
     }
 
@@ -57,8 +57,7 @@ final class ChunkLanes {
 
     /** Returns the chunk's transfer with its lanes started from their true states, which takes a sweep. */
     Transfer computeRefinedTransfer(Boundary startState) {
-        BoundaryIteration iteration = new BoundaryIteration(
-                model.precision, rangeCount, startState, Boundary.createZero(model.shape.getSize()));
+        BoundaryIteration iteration = createIteration(startState, Boundary.createZero(model.shape.getSize()));
         if (rangeCount > 1) {
             sweepUntilFinished(iteration, () -> computeTransfers(iteration.getStartStates()));
         }
@@ -91,6 +90,10 @@ final class ChunkLanes {
                         sweep.startAdjoints().getFirst());
             }
         }
+    }
+
+    private BoundaryIteration createIteration(Boundary startState, Boundary endAdjoint) {
+        return new BoundaryIteration(model.precision, model.precision, rangeCount, startState, endAdjoint);
     }
 
     private List<Transfer> computeZeroTransfers() {

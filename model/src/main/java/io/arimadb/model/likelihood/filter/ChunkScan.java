@@ -33,7 +33,7 @@ final class ChunkScan {
         Candidate(DD[] coefficients) {
             this.coefficients = coefficients;
             Boundary zero = Boundary.createZero(shape.getSize());
-            iteration = new BoundaryIteration(precision, series.getChunkCount(), zero, zero);
+            iteration = new BoundaryIteration(precision, getEncoding(), series.getChunkCount(), zero, zero);
             sums = LikelihoodSums.createZero(coefficients.length);
         }
     }
@@ -57,7 +57,7 @@ final class ChunkScan {
         long doubleCount = (long) BOUNDARY_COPY_COUNT
                         * coefficients.size()
                         * (Boundary.getPackedLength(shape.getSize()) + coefficients.getFirst().length)
-                        * precision.getWidth()
+                        * getEncoding().getWidth()
                 + FilterTask.MATRICES_PER_RANGE * FilterTask.DOUBLES_PER_OBJECT * size * (size + 1);
         return series.callWithMemory(
                 "the correction of boundary states",
@@ -84,7 +84,7 @@ final class ChunkScan {
 
     private void runTransferPass(List<Candidate> candidates, Mode mode) {
         FilterTask task = createTask(candidates, mode);
-        List<double[]> inputs = mode == Mode.TRANSFER ? List.of() : encodeInputs(candidates, false);
+        List<double[]> inputs = mode == Mode.TRANSFER ? List.of() : encodeInputs(candidates, 1);
         List<double[]> outputs = series.runTask(task, inputs).chunkOutputs();
         for (int index = 0; index < candidates.size(); index++) {
             int part = index;
@@ -97,8 +97,8 @@ final class ChunkScan {
 
     private void runSumPass(List<Candidate> candidates) {
         FilterTask task = createTask(candidates, Mode.SUMS);
-        List<double[]> outputs =
-                series.runTask(task, encodeInputs(candidates, true)).chunkOutputs();
+        List<double[]> outputs = series.runTask(task, encodeInputs(candidates, task.usesSparseSolver() ? 3 : 2))
+                .chunkOutputs();
         double maxMismatch = 0;
         for (int index = 0; index < candidates.size(); index++) {
             int part = index;
@@ -124,14 +124,18 @@ final class ChunkScan {
         listener.onPass(candidates.getFirst().sums.sse().hi(), maxMismatch);
     }
 
+    private Precision getEncoding() {
+        return taskFactory.apply(List.of(), Mode.SUMS).getEncoding();
+    }
+
     private FilterTask createTask(List<Candidate> candidates, Mode mode) {
         return taskFactory.apply(Lists.transform(candidates, candidate -> candidate.coefficients), mode);
     }
 
-    private List<double[]> encodeInputs(List<Candidate> candidates, boolean hasAdjoints) {
+    private List<double[]> encodeInputs(List<Candidate> candidates, int boundaryCount) {
         return IntStream.range(0, series.getChunkCount())
                 .mapToObj(chunk -> Doubles.concat(candidates.stream()
-                        .map(candidate -> candidate.iteration.encodeBoundaries(chunk, hasAdjoints))
+                        .map(candidate -> candidate.iteration.encodeBoundaries(chunk, boundaryCount))
                         .toArray(double[][]::new)))
                 .toList();
     }

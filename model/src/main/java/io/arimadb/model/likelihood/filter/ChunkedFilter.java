@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.filter;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
@@ -39,6 +40,7 @@ public final class ChunkedFilter implements Likelihood {
     private final LikelihoodSpec spec;
     private final FilterShape shape;
     private final boolean seedsStates;
+    private final EstimatorVersion version;
     private final PassListener listener;
 
     /** The longest history whose seeds have failed their check, which is not tried again. */
@@ -50,6 +52,7 @@ public final class ChunkedFilter implements Likelihood {
         this.listener = listener;
         shape = FilterShape.of(spec.order());
         seedsStates = options.seedStates();
+        version = options.version();
     }
 
     @Override
@@ -58,7 +61,10 @@ public final class ChunkedFilter implements Likelihood {
                 .map(coefficients -> new Conditioning(spec.order(), coefficients, series.getRowCount()))
                 .toList();
         Batch batch = new Batch(candidates);
-        IntPredicate allowsDoubles = index -> conditions.get(index).raisePrecision(minPrecision) == Precision.DOUBLE
+        IntPredicate allowsDoubles = index -> (SparseBatch.isAvailable(shape, version)
+                                ? conditions.get(index).raiseSparsePrecision(minPrecision)
+                                : conditions.get(index).raisePrecision(minPrecision))
+                        == Precision.DOUBLE
                 && !Conditioning.exceedsRoundingLimit(batch.results.get(index));
         for (int historyLength : HISTORY_LENGTHS) {
             if (allowsHistory(historyLength)) {
@@ -147,6 +153,6 @@ public final class ChunkedFilter implements Likelihood {
         List<ImmutableDoubleArray> encoded = Lists.transform(
                 candidates,
                 coefficients -> ImmutableDoubleArray.copyOf(Precision.COMPENSATED.encodeNumbers(coefficients)));
-        return new FilterTask(spec, encoded, precision, mode, historyLength, series.getRowCount());
+        return new FilterTask(spec, encoded, precision, mode, historyLength, series.getRowCount(), version);
     }
 }

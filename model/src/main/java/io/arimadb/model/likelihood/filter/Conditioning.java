@@ -13,6 +13,8 @@ final class Conditioning {
     /** The largest variance gain of the inverse AR or MA polynomial that runs in doubles. */
     private static final double MAX_VARIANCE_GAIN = 1e8;
 
+    private static final double MAX_SPARSE_MA_GAIN = 1e13;
+
     /** A Newton step's error has been up to 50,000 times this estimate, and typically 100 times. */
     private static final double MAX_ROUNDING_ERROR_PER_ROW = 1e-11;
 
@@ -21,16 +23,16 @@ final class Conditioning {
     private final Order order;
     private final DD[] inverseMaWeights;
     private final long rowCount;
-    private final double varianceGain;
+    private final double arGain;
+    private final double maGain;
 
     Conditioning(Order order, DD[] coefficients, long rowCount) {
         this.order = order;
         this.rowCount = rowCount;
         ExpandedModel model = new ExpandedModel(order, coefficients);
         inverseMaWeights = Arrays.stream(model.getMaWeights()).map(DD::negate).toArray(DD[]::new);
-        varianceGain = Math.max(
-                computeVarianceGain(model.getArWeights(), order.getArLag()),
-                computeVarianceGain(inverseMaWeights, order.getMaLag()));
+        arGain = computeVarianceGain(model.getArWeights(), order.getArLag());
+        maGain = computeVarianceGain(inverseMaWeights, order.getMaLag());
     }
 
     /** Returns whether {@code sums} were computed in doubles, and show that those do not suffice. */
@@ -40,7 +42,12 @@ final class Conditioning {
     }
 
     Precision raisePrecision(Precision minPrecision) {
-        return varianceGain > MAX_VARIANCE_GAIN ? Precision.COMPENSATED : minPrecision;
+        return Math.max(arGain, maGain) > MAX_VARIANCE_GAIN ? Precision.COMPENSATED : minPrecision;
+    }
+
+    /** As {@link #raisePrecision} for the sparse solver, which allows slower MA roots because it checks its own rounding errors. */
+    Precision raiseSparsePrecision(Precision minPrecision) {
+        return arGain > MAX_VARIANCE_GAIN || maGain > MAX_SPARSE_MA_GAIN ? Precision.COMPENSATED : minPrecision;
     }
 
     /** Returns whether the powers of all inverse MA roots are negligible after {@code length} rows. */

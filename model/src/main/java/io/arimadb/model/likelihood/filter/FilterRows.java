@@ -3,6 +3,8 @@ package io.arimadb.model.likelihood.filter;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import com.google.common.primitives.Bytes;
+import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.RowMask;
@@ -75,6 +77,13 @@ final class FilterRows {
     /** The rows must be in the range. */
     SeriesRows readRows(long first, int count) {
         return count == 0 ? SeriesRows.EMPTY : reader.readRows(first, count);
+    }
+
+    /** Returns whether the row before {@code row} is in a segment, and not one of its lag rows. The range must have as many rows before it. */
+    boolean followsLagRows(LikelihoodSpec spec, long row) {
+        int count = spec.getLagRowCount(false) + 1;
+        return row > spec.getLagRowCount(true)
+                && !Bytes.contains(readRows(row - count, count).mask(), RowMask.LONG_GAP);
     }
 
     /** Interleaves {@code stepCount} steps. More than one lane must be the chunk's own. Negative steps precede a lane. */

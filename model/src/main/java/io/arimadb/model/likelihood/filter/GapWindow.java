@@ -67,17 +67,7 @@ final class GapWindow {
 
     /** Writes the filled rows of {@code stepCount} steps to the start of {@code target}. */
     void readSteps(int firstStep, int stepCount, double[] target) {
-        int laneStepCount = Math.clamp((long) laneLength - firstStep, 0, stepCount);
-        if (laneStepCount > 0) {
-            differences.readLanes(firstStep, laneStepCount, target);
-        }
-        if (laneStepCount < stepCount) {
-            double[] rows =
-                    differences.readRows(getRow(LANE_COUNT - 1, firstStep + laneStepCount), stepCount - laneStepCount);
-            for (int i = 0; i < rows.length; i++) {
-                target[(laneStepCount + i + 1) * LANE_COUNT - 1] = rows[i];
-            }
-        }
+        differences.readSteps(firstStep, stepCount, target);
         if (model.hasMean()) {
             RowBlock.subtractMean(model.getMean(), target, stepCount * LANE_COUNT);
         }

@@ -82,6 +82,61 @@ final class Matrices {
         return product;
     }
 
+    /** Returns {@code factor matrix factor'}. */
+    static DD[][] computeCongruence(DD[][] factor, DD[][] matrix) {
+        return computeMaxNorm(matrix) == 0 ? matrix : multiplyByTranspose(multiply(factor, matrix), factor);
+    }
+
+    static DD[][] negate(DD[][] matrix) {
+        return subtract(DoubleDoubles.createZeroMatrix(matrix.length), matrix);
+    }
+
+    /** Returns {@code vector} padded with zeros, or without its last elements. */
+    static DD[] resize(DD[] vector, int length) {
+        DD[] resized = DoubleDoubles.createZeros(length);
+        System.arraycopy(vector, 0, resized, 0, Math.min(length, vector.length));
+        return resized;
+    }
+
+    static DD[][] resize(DD[][] matrix, int dimension) {
+        DD[][] resized = new DD[dimension][];
+        Arrays.setAll(resized, i -> resize(i < matrix.length ? matrix[i] : new DD[0], dimension));
+        return resized;
+    }
+
+    /** Returns the largest magnitude of an element, or NaN. */
+    static double computeMaxNorm(DD[][] matrix) {
+        double norm = 0;
+        for (DD[] row : matrix) {
+            for (DD element : row) {
+                norm = Math.max(norm, Math.abs(element.hi()));
+            }
+        }
+        return norm;
+    }
+
+    /** Gaussian elimination with partial pivoting. */
+    static DD computeDeterminant(DD[][] matrix) {
+        DD[][] rows = matrix.clone();
+        DD determinant = DD.ONE;
+        for (int column = 0; column < rows.length; column++) {
+            int pivot = column;
+            for (int row = column + 1; row < rows.length; row++) {
+                pivot = Math.abs(rows[row][column].hi()) > Math.abs(rows[pivot][column].hi()) ? row : pivot;
+            }
+            DD[] pivotRow = rows[pivot];
+            rows[pivot] = rows[column];
+            determinant = determinant.multiply(pivot == column ? pivotRow[column] : pivotRow[column].negate());
+            for (int row = column + 1; row < rows.length; row++) {
+                rows[row] = addMultiple(
+                        rows[row],
+                        pivotRow,
+                        rows[row][column].divide(pivotRow[column]).negate());
+            }
+        }
+        return determinant;
+    }
+
     static DD[][] transpose(DD[][] matrix) {
         DD[][] transposed = new DD[matrix.length][matrix.length];
         for (int i = 0; i < matrix.length; i++) {

@@ -60,7 +60,8 @@ record MissingRows(int[] rows, int[] longGapRows) {
         return findIndex(endRow) - findIndex(firstRow);
     }
 
-    private int findIndex(int row) {
+    /** Returns the index of the first missing row from {@code row} on. */
+    int findIndex(int row) {
         int index = Arrays.binarySearch(rows, row);
         return index >= 0 ? index : ~index;
     }

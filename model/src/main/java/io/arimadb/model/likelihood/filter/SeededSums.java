@@ -2,12 +2,14 @@ package io.arimadb.model.likelihood.filter;
 
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.likelihood.filter.FilterRows.Lanes;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.TaskInput;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.apache.commons.numbers.core.DD;
@@ -32,37 +34,53 @@ final class SeededSums {
 
     private record OwnRows(LikelihoodSums sums, BoundaryMismatch laneMismatch, Supplier<Boundary> endState) {}
 
-    private SeededSums() {}
+    private final FilterTask task;
+    private final FilterModel model;
+    private final FilterRows rows;
+    private final long firstRow;
+
+    /** {@code rows} ends with the chunk that starts at {@code firstRow}. */
+    SeededSums(FilterTask task, FilterModel model, FilterRows rows, long firstRow) {
+        this.task = task;
+        this.model = model;
+        this.rows = rows;
+        this.firstRow = firstRow;
+    }
 
     static int getSumCount(int coefficientCount) {
         return ChunkSweep.getSumCount(coefficientCount) + CHECK_COUNT;
     }
 
-    /** Returns the sums of {@code chunk} after an overlap of at most {@code maxOverlapLength} rows. */
-    static double[] computeSums(
-            FilterModel model,
-            FilterRows rows,
-            ChunkValues chunk,
-            TaskInput input,
-            int maxOverlapLength,
-            long seriesRowCount) {
-        long firstRow = input.firstRowIndex();
-        Boundary zero = Boundary.createZero(model.shape.getSize());
-        long overlapLength = Math.min(firstRow, maxOverlapLength);
-        LaneFilter overlap = new LaneFilter(model, rows, new Lanes(firstRow - overlapLength, 1, overlapLength));
-        Transfer seed = overlap.computeTransfers(List.of(zero)).getFirst();
-        OwnRows own = SparseGapSums.computeSums(model, rows, chunk, input, maxOverlapLength)
-                .map(sums -> new OwnRows(sums, BoundaryMismatch.NONE, () -> filterTail(model, rows, maxOverlapLength)))
-                .orElseGet(() -> filterChunk(new ChunkLanes(model, rows, firstRow), overlap, seed));
+    /** Returns the chunk's sums, given the sparse solver's result on its two windows. */
+    double[] packResult(SparseEvaluation.Result result) {
+        ChunkSweep sweep = result.sweep();
+        return packSums(result.transfers().getLast(), new OwnRows(sweep.sums(), sweep.laneMismatch(), sweep::endState));
+    }
 
+    /** Returns the chunk's sums without the sparse solver. */
+    double[] filterChunk(ChunkValues chunk, TaskInput input) {
+        long overlapLength = Math.min(firstRow, task.getOverlapLength());
+        LaneFilter overlap = new LaneFilter(model, rows, new Lanes(firstRow - overlapLength, 1, overlapLength));
+        Transfer seed = overlap.computeTransfers(List.of(Boundary.createZero(model.shape.getSize())))
+                .getFirst();
+        Optional<LikelihoodSums> sums = task.version().isAtLeast(EstimatorVersion.SECOND)
+                ? Optional.empty()
+                : SparseGapSums.computeSums(model, rows, chunk, input, task.getOverlapLength());
+        return packSums(
+                task.passesState(rows, firstRow) ? seed : seed.withoutEnd(),
+                sums.map(own -> new OwnRows(own, BoundaryMismatch.NONE, this::filterTail))
+                        .orElseGet(() -> filterLanes(new ChunkLanes(model, rows, firstRow), overlap, seed)));
+    }
+
+    private double[] packSums(Transfer seed, OwnRows own) {
         double[] checks = new double[CHECK_COUNT];
-        boolean isDecayed = overlapLength == firstRow
+        boolean isDecayed = firstRow <= task.getOverlapLength()
                 || Arrays.stream(seed.transition())
                         .flatMap(Arrays::stream)
                         .allMatch(element -> Math.abs(element.hi()) <= MAX_OVERLAP_TRANSITION);
         checks[UNDECAYED_COUNT] = isDecayed ? 0 : 1;
         addProjection(seed.end(), firstRow, -1, checks);
-        if (rows.getEndRow() < seriesRowCount) {
+        if (rows.getEndRow() < task.seriesRowCount() && task.passesState(rows, rows.getEndRow())) {
             addProjection(own.endState.get(), rows.getEndRow(), 1, checks);
         }
         BoundaryMismatch mismatch = own.laneMismatch;
@@ -72,7 +90,7 @@ final class SeededSums {
         return Doubles.concat(DoubleDoubles.getHighParts(sums), checks);
     }
 
-    /** Takes the total of {@link #computeSums} over all chunks. The mismatch is at least 1 if a chunk is undecayed. */
+    /** Takes the total of the chunks' sums. The mismatch is at least 1 if a chunk is undecayed. */
     static LikelihoodSums unpackTotals(int coefficientCount, DD[] totals) {
         LikelihoodSums sums = ChunkSweep.unpackSums(coefficientCount, totals);
         double[] checks =
@@ -84,7 +102,7 @@ final class SeededSums {
                 Math.max(mismatch.toRelativeError(sums), Math.min(1, checks[UNDECAYED_COUNT])));
     }
 
-    private static OwnRows filterChunk(ChunkLanes lanes, LaneFilter overlap, Transfer seed) {
+    private static OwnRows filterLanes(ChunkLanes lanes, LaneFilter overlap, Transfer seed) {
         Boundary zero = seed.start();
         ChunkSweep sweep = lanes.sweep(seed.end(), zero);
         LikelihoodSums throughSeed = overlap.sweep(List.of(zero), List.of(sweep.startAdjoint()))
@@ -93,8 +111,9 @@ final class SeededSums {
         return new OwnRows(sweep.sums().add(throughSeed), sweep.laneMismatch(), sweep::endState);
     }
 
-    /** Returns the end state from the last {@code rowCount} rows. The next chunk checks that it depends on no others. */
-    private static Boundary filterTail(FilterModel model, FilterRows rows, int rowCount) {
+    /** Returns the end state from as many rows as an overlap has. The next chunk checks that it depends on no others. */
+    private Boundary filterTail() {
+        int rowCount = task.getOverlapLength();
         return new LaneFilter(model, rows, new Lanes(rows.getEndRow() - rowCount, 1, rowCount))
                 .computeTransfers(List.of(Boundary.createZero(model.shape.getSize())))
                 .getFirst()

@@ -3,6 +3,7 @@ package io.arimadb.model.likelihood.filter;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.LaneSweep;
 import io.arimadb.model.kernel.Precision;
@@ -22,7 +23,8 @@ import org.apache.commons.numbers.core.DD;
 /**
  * The sums of a seeded chunk with few missing rows, as a least-squares problem in their corrections. Only those rows update a covariance,
  * and the others run the recurrence of CSS. It treats a long gap as a short one, so the row filter replaces its sums on a <i>patch</i> of rows
- * around each long gap and the series' start. See journal/gap-search-speed.md. Not thread-safe.
+ * around each long gap and the series' start. See journal/gap-search-speed.md. Only {@link EstimatorVersion#FIRST} uses it, with {@link GapWindow}, {@link GapScores}, {@link DualModel} and {@link DualFilter}: {@link SparseBatch}
+ * has replaced them, and they remain for the bits of a rolling upgrade. Not thread-safe.
  */
 final class SparseGapSums {
     /** With more events, the row filter is about as fast, and needs less memory. */
@@ -111,7 +113,7 @@ final class SparseGapSums {
                         .evaluateChunk(chunk, input.history()));
     }
 
-    static boolean supportsShape(FilterShape shape) {
+    private static boolean supportsShape(FilterShape shape) {
         return shape.arLag() <= GapScores.MAX_P
                 && shape.maLag() <= GapScores.MAX_Q
                 && shape.getSize() <= MAX_STATE_SIZE;

@@ -59,6 +59,12 @@ record Transfer(Boundary start, Boundary end, DD[][] transition, Boundary adjoin
                 new Boundary(multiply(transpose(damping), score), multiply(adjoint.matrix(), damping)));
     }
 
+    /** Returns this transfer with an end state of 0 from any start. */
+    Transfer withoutEnd() {
+        Boundary zero = Boundary.createZero(transition.length);
+        return new Transfer(start, zero, zero.matrix(), adjoint);
+    }
+
     /** Returns the transfer of these rows followed by those of {@code next}. */
     Transfer append(Transfer next) {
         Transfer continued = next.withStart(end);

@@ -151,7 +151,7 @@ class ChunkedFilterTest {
     @EnumSource(Precision.class)
     void scanWithCachedTransfersHasTheBitsOfAMiss(Precision precision) {
         FilterCase testCase =
-                FilterCase.simulate("(1,1,1)", "0.5 -0.9999", 40_000).withGaps(0.01, 3);
+                FilterCase.simulate("(1,1,1)", "0.5 -0.9999", 40_000).withGaps(0.15, 3);
         SeriesRows rows = testCase.getRows();
         BudgetedCache cache = new BudgetedCache(new MemoryBudget(1 << 24), "the test", 1 << 20);
         ChunkValues firstChunk = ChunkValues.copyOf(rows.slice(0, 20_000)).withCache(cache, 0);

@@ -3,6 +3,7 @@ package io.arimadb.model.likelihood.filter;
 import static io.arimadb.model.likelihood.filter.FilterCase.assertSumsMatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.series.ChunkValues;
@@ -95,7 +96,8 @@ class SparseGapSumsTest {
                 Precision.DOUBLE,
                 FilterTask.Mode.SEEDED_SUMS,
                 historyLength,
-                rows.getRowCount());
+                rows.getRowCount(),
+                EstimatorVersion.FIRST);
         TaskInput input = new TaskInput(
                 task, firstRow, rows.slice(Math.max(0, firstRow - historyLength), firstRow), new double[0]);
         ChunkValues chunk = ChunkValues.copyOf(rows.slice(firstRow, endRow));

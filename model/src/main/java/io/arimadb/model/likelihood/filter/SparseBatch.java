@@ -1,0 +1,208 @@
+package io.arimadb.model.likelihood.filter;
+
+import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
+
+import io.arimadb.common.Blocking;
+import io.arimadb.model.EstimatorVersion;
+import io.arimadb.model.kernel.DifferencedChunk;
+import io.arimadb.model.likelihood.filter.BlockSweep.Tile;
+import io.arimadb.model.likelihood.filter.SparseEvaluation.Request;
+import io.arimadb.model.likelihood.filter.SparseEvaluation.Result;
+import io.arimadb.model.likelihood.filter.WindowLayout.Range;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.SeriesRows;
+import io.arimadb.model.series.TaskInput;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Runs the {@link SparseEvaluation}s of one chunk. Those with the same differences and history share both reads of the rows. No result depends on the
+ * other evaluations. See journal/sparse-solver.md. Not thread-safe.
+ */
+final class SparseBatch {
+    private static final int MIN_ROW_COUNT = 16 * LANE_COUNT;
+
+    // The limits below count a chunk's rows within this range.
+    private static final int MIN_BUDGET_ROW_COUNT = 1 << 14;
+    private static final int MAX_BUDGET_ROW_COUNT = 1 << 20;
+
+    // Beyond these limits the row filter is about as fast, and needs less memory.
+    private static final int MIN_ROWS_PER_MISSING_ROW = 12;
+    private static final int MIN_ROWS_PER_RANGE = 4096;
+    private static final int MAX_TAPE_LENGTH_PER_ROW = 1;
+
+    /** The evaluations that share a read hold at most one double for this many rows, unless one alone has more. */
+    private static final int ROWS_PER_HELD_DOUBLE = 2;
+
+    private static final int MAX_SHARING_COUNT = 32;
+
+    private final ChunkValues chunk;
+    private final int budgetRowCount;
+    /** Has the longest history of the batch. */
+    private final TaskInput input;
+
+    private final List<Integer> differencePeriods;
+    private final Optional<MissingRows> missing;
+    private final List<Request> requests = new ArrayList<>();
+    private final Map<List<Range>, WindowLayout> layouts = new HashMap<>();
+    private int maxTapeLength;
+
+    private SparseBatch(ChunkValues chunk, Request first) {
+        this.chunk = chunk;
+        budgetRowCount = getBudgetRowCount(chunk.getRowCount());
+        input = first.input();
+        differencePeriods = first.model().spec.order().listDifferencePeriods();
+        missing = MissingRows.find(chunk, input.historyRows(), budgetRowCount / MIN_ROWS_PER_MISSING_ROW);
+    }
+
+    static boolean isAvailable(FilterShape shape, EstimatorVersion version) {
+        return version.isAtLeast(EstimatorVersion.SECOND) && supportsShape(shape);
+    }
+
+    static boolean supportsShape(FilterShape shape) {
+        return shape.arLag() <= BlockSweep.MAX_P && ResidualBasis.supportsShape(shape);
+    }
+
+    /** Returns a bound on the doubles that {@link #evaluateAll} holds, without those of the row filter. */
+    static long estimateDoubleCount(FilterShape shape, int rowCount, int historyLength) {
+        if (!supportsShape(shape) || rowCount < MIN_ROW_COUNT) {
+            return 0;
+        }
+        long budgetRowCount = getBudgetRowCount(rowCount);
+        int blockLength = WindowLayout.chooseBlockLength(rowCount);
+        int blockCount = (int) (2 * budgetRowCount / MIN_ROWS_PER_RANGE)
+                + (rowCount / LANE_COUNT + historyLength) / blockLength
+                + 4;
+        // The lists of the missing rows and the plans of four sizes take three doubles for each.
+        return budgetRowCount * MAX_TAPE_LENGTH_PER_ROW
+                + budgetRowCount / ROWS_PER_HELD_DOUBLE
+                + 3 * (budgetRowCount / MIN_ROWS_PER_MISSING_ROW + historyLength)
+                + 2L * LANE_COUNT * PieceBoundaries.DOUBLE_COUNT * blockCount
+                + 3L * LANE_COUNT * (blockLength + PaddedMatrices.WIDTH)
+                + ResponseTables.estimateDoubleCount(blockLength, blockCount);
+    }
+
+    /** Returns the results of those {@code requests} for which the row filter is neither faster nor more accurate, by identity. */
+    static Map<Request, Result> evaluateAll(ChunkValues chunk, List<Request> requests) {
+        Map<Request, Result> results = new IdentityHashMap<>();
+        List<Request> remaining = requests.stream()
+                .filter(request -> chunk.getRowCount() >= MIN_ROW_COUNT)
+                .sorted(Comparator.comparingInt(
+                        request -> -request.input().historyRows().getRowCount()))
+                .collect(Collectors.toCollection(ArrayList::new));
+        while (!remaining.isEmpty()) {
+            SparseBatch batch = new SparseBatch(chunk, remaining.getFirst());
+            remaining.removeIf(request -> batch.sharesRows(request) && batch.requests.add(request));
+            batch.missing.ifPresent(missing -> batch.evaluateRequests(missing, results));
+        }
+        return results;
+    }
+
+    private static int getBudgetRowCount(int rowCount) {
+        return Math.clamp(rowCount, MIN_BUDGET_ROW_COUNT, MAX_BUDGET_ROW_COUNT);
+    }
+
+    /** The history differs for a snapshot with other rows before the chunk. */
+    private boolean sharesRows(Request request) {
+        SeriesRows history = request.input().historyRows();
+        int length = input.historyRows().getRowCount();
+        if (!request.model().spec.order().listDifferencePeriods().equals(differencePeriods)
+                || request.input().firstRowIndex() != input.firstRowIndex()) {
+            return false;
+        }
+        SeriesRows suffix = input.historyRows().slice(length - history.getRowCount(), length);
+        return Arrays.equals(history.values(), suffix.values()) && Arrays.equals(history.mask(), suffix.mask());
+    }
+
+    private void evaluateRequests(MissingRows missingRows, Map<Request, Result> results) {
+        Map<SparseEvaluation, Request> pending = new LinkedHashMap<>();
+        long heldCount = 0;
+        for (Request request : requests) {
+            Optional<ResidualBasis> basis = ResidualBasis.of(request.model(), request.seriesRowCount());
+            List<WindowLayout> windowLayouts =
+                    basis.map(found -> findLayouts(request, found, missingRows)).orElse(List.of());
+            if (windowLayouts.isEmpty()) {
+                continue;
+            }
+            long doubleCount = windowLayouts.stream()
+                    .mapToLong(SparseWindow::estimateDoubleCount)
+                    .sum();
+            if (heldCount + doubleCount > budgetRowCount / ROWS_PER_HELD_DOUBLE
+                    || pending.size() == MAX_SHARING_COUNT) {
+                runEvaluations(pending, results);
+                heldCount = 0;
+            }
+            pending.put(new SparseEvaluation(request, basis.get(), windowLayouts), request);
+            heldCount += doubleCount;
+        }
+        runEvaluations(pending, results);
+    }
+
+    /** Returns one for each window and makes room on the tape, or returns none if a window exceeds a limit. */
+    private List<WindowLayout> findLayouts(Request request, ResidualBasis basis, MissingRows missingRows) {
+        List<WindowLayout> windowLayouts = new ArrayList<>();
+        long tapeLength = 0;
+        for (SparseWindow.Request window : request.windows()) {
+            List<Range> ranges = WindowLayout.listRanges(
+                    request.model().spec, missingRows, input.firstRowIndex(), window.firstRow(), window.endRow());
+            if (ranges.size() > budgetRowCount / MIN_ROWS_PER_RANGE) {
+                return List.of();
+            }
+            WindowLayout layout =
+                    layouts.computeIfAbsent(ranges, _ -> new WindowLayout(ranges, missingRows, chunk.getRowCount()));
+            windowLayouts.add(layout);
+            for (int index = 0; index < ranges.size(); index++) {
+                tapeLength = Math.max(tapeLength, layout.getPlan(index, basis).getTapeLength(basis.size));
+            }
+        }
+        if (tapeLength > (long) budgetRowCount * MAX_TAPE_LENGTH_PER_ROW) {
+            return List.of();
+        }
+        maxTapeLength = Math.max(maxTapeLength, (int) tapeLength);
+        return windowLayouts;
+    }
+
+    /** Removes the evaluations from {@code pending}. */
+    private void runEvaluations(Map<SparseEvaluation, Request> pending, Map<Request, Result> results) {
+        sweepWindows(pending.keySet().stream(), SparseWindow::computeScores);
+        double[] tape = new double[maxTapeLength];
+        pending.keySet().forEach(evaluation -> evaluation.solveWindows(tape));
+        sweepWindows(pending.keySet().stream().filter(SparseEvaluation::needsSums), SparseWindow::addSums);
+        pending.forEach(
+                (evaluation, request) -> evaluation.computeResult().ifPresent(result -> results.put(request, result)));
+        pending.clear();
+    }
+
+    private void sweepWindows(Stream<SparseEvaluation> evaluations, BiConsumer<SparseWindow, Tile> sweep) {
+        List<SparseWindow> windows = evaluations
+                .flatMap(evaluation -> evaluation.getWindows().stream())
+                .toList();
+        int blockLength = WindowLayout.chooseBlockLength(chunk.getRowCount());
+        int endStep = chunk.getRowCount() - (LANE_COUNT - 1) * chunk.getLaneLength();
+        DifferencedChunk differences = new DifferencedChunk(chunk, input.history(), differencePeriods);
+        double[] values = new double[blockLength * LANE_COUNT];
+        double[] signals = new double[(blockLength + PaddedMatrices.WIDTH) * LANE_COUNT];
+        for (int step = windows.stream()
+                        .mapToInt(SparseWindow::getFirstStep)
+                        .min()
+                        .orElse(endStep);
+                step < endStep; ) {
+            Blocking.checkInterrupted();
+            Tile tile = new Tile(
+                    step, Math.min(endStep, (Math.floorDiv(step, blockLength) + 1) * blockLength), values, signals);
+            differences.readSteps(step, tile.endStep() - step, values);
+            windows.forEach(window -> sweep.accept(window, tile));
+            step = tile.endStep();
+        }
+    }
+}
