@@ -13,8 +13,10 @@ import java.util.Optional;
 public final class SqlServer implements AutoCloseable {
     private final Backend backend;
     private final ConnectionListener listener;
+    private final ServerWarmUp warmUp;
 
-    private SqlServer(Backend backend, ConnectionListener listener) {
+    private SqlServer(Backend backend, ConnectionListener listener, ServerWarmUp warmUp) {
+        this.warmUp = warmUp;
         this.backend = backend;
         this.listener = listener;
     }
@@ -28,7 +30,8 @@ public final class SqlServer implements AutoCloseable {
                 new DuckDbQueryEngine(coordinator, budget, coordinator.getDataDirectory()),
                 budget);
         try {
-            return new SqlServer(backend, new ConnectionListener(config, backend));
+            return new SqlServer(
+                    backend, new ConnectionListener(config, backend), new ServerWarmUp(backend, config.tlsFiles()));
         } catch (RuntimeException e) {
             backend.close();
             throw e;
@@ -51,6 +54,7 @@ public final class SqlServer implements AutoCloseable {
 
     @Override
     public void close() {
+        warmUp.close();
         listener.close();
         backend.close();
     }
