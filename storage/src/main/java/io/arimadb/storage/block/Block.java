@@ -12,8 +12,8 @@ import io.arimadb.storage.codec.ByteReader;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable block file in memory, usually memory-mapped; {@link BlockReader} decodes its rows. Thread-safe.
@@ -28,10 +28,10 @@ public final class Block {
     private final int headerSize;
 
     /**
-     * For each page, its last key once a reader has decoded it, and until then the largest long. A sort asks every block about
-     * every range, and a block of a load that is shuffled in runs has no row in most.
+     * For each page, the keys without a row that a reader last found after one of its rows. An exchange asks every block about every
+     * range, and a block that is shuffled in runs, or has a few series, has no row in most. Races only lose entries.
      */
-    private final AtomicLongArray pageKeyBounds;
+    private final @Nullable KeyRange[] gapsByPage;
 
     private final Consumer<CorruptDataException> corruptionListener;
 
@@ -57,9 +57,7 @@ public final class Block {
         this.byteCount = (int) file.byteSize();
         this.headerSize = byteCount - header.getPagesByteCount();
         this.corruptionListener = corruptionListener;
-        long[] bounds = new long[header.pageFirstKeys().length];
-        Arrays.fill(bounds, Long.MAX_VALUE);
-        pageKeyBounds = new AtomicLongArray(bounds);
+        gapsByPage = new KeyRange[header.pageFirstKeys().length];
     }
 
     public static Block wrap(byte[] bytes) {
@@ -140,13 +138,11 @@ public final class Block {
         if (keys.overlaps(getKeyRange())) {
             long[] firstKeys = getPageFirstKeys();
             int startPage = Math.max(0, BlockReader.countKeysBelow(firstKeys, firstKeys.length, keys.firstKey()) - 1);
-            startPage += getPageKeyBound(startPage) < keys.firstKey() ? 1 : 0;
+
             int endPage = keys.lastKey() == Long.MAX_VALUE
                     ? firstKeys.length
                     : BlockReader.countKeysBelow(firstKeys, firstKeys.length, keys.lastKey() + 1);
-            if (startPage == endPage) {
-                return;
-            }
+
             for (int columnIndex : Ints.concat(new int[] {getKeyColumnIndex()}, columnIndexes)) {
                 int offset = getPageOffset(columnIndex, startPage);
                 visitor.visitRun(offset, getPageOffset(columnIndex, endPage) - offset);
@@ -168,13 +164,13 @@ public final class Block {
         return header.pageFirstKeys();
     }
 
-    /** Returns an upper bound of a page's keys. */
-    long getPageKeyBound(int pageIndex) {
-        return pageKeyBounds.getOpaque(pageIndex);
+    @Nullable
+    KeyRange findGap(int pageIndex) {
+        return gapsByPage[pageIndex];
     }
 
-    void setPageLastKey(int pageIndex, long key) {
-        pageKeyBounds.setOpaque(pageIndex, key);
+    void setGap(int pageIndex, KeyRange gap) {
+        gapsByPage[pageIndex] = gap;
     }
 
     int getPageRowCount(int pageIndex) {

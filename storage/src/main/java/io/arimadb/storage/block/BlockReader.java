@@ -35,6 +35,41 @@ public final class BlockReader {
         return RowRange.countRows(findVisibleRows(block, range, deletedKeys));
     }
 
+    /** Returns those of {@code keys}' ranges in which the block has a row, even a deleted one. A repeated call mostly reads no page. */
+    public KeyRangeSet selectRangesWithRows(Block block, KeyRangeSet keys) {
+        List<KeyRange> ranges = keys.ranges();
+        List<KeyRange> selected = new ArrayList<>();
+        int endIndex = KeyRange.findEndIndex(ranges, block.getKeyRange());
+        for (int index = KeyRange.findStartIndex(ranges, block.getKeyRange()); index < endIndex; ) {
+            KeyRange range = ranges.get(index);
+            long key = findKeyFrom(block, range);
+            if (key <= range.lastKey()) {
+                selected.add(range);
+            }
+            index = skipRanges(ranges, index + 1, key);
+        }
+        return selected.isEmpty() ? KeyRangeSet.EMPTY : new KeyRangeSet(selected);
+    }
+
+    /** Returns the block's first key after {@code range} if it has none in it. Otherwise returns a key of the range. They must overlap. */
+    private long findKeyFrom(Block block, KeyRange range) {
+        long[] firstKeys = block.getPageFirstKeys();
+        int nextPageIndex = countKeysBelow(firstKeys, firstKeys.length, range.firstKey());
+        if (nextPageIndex == 0 || (nextPageIndex < firstKeys.length && firstKeys[nextPageIndex] <= range.lastKey())) {
+            return range.firstKey();
+        }
+        if (block.findGap(nextPageIndex - 1) instanceof KeyRange gap && gap.contains(range.firstKey())) {
+            return gap.lastKey() + 1;
+        }
+        block.prefetchPages(range);
+        int row = countRowsBelow(block, range.firstKey());
+        long key = getKey(block, row);
+        if (key > range.lastKey()) {
+            block.setGap(nextPageIndex - 1, new KeyRange(getKey(block, row - 1) + 1, key - 1));
+        }
+        return key;
+    }
+
     /** Adds the rows that are not deleted to the count of each of the sorted, disjoint {@code intervals}, skipping empty ones. */
     public void addRowCounts(
             Block block, List<KeyRange> intervals, KeyRangeSet deletedKeys, AtomicLongArray rowCounts) {
@@ -145,9 +180,6 @@ public final class BlockReader {
         if (pageIndex < 0) {
             return 0;
         }
-        if (key > block.getPageKeyBound(pageIndex)) {
-            return block.getPageStartRow(pageIndex + 1);
-        }
         return block.getPageStartRow(pageIndex)
                 + countKeysBelow(getPageKeys(block, pageIndex), block.getPageRowCount(pageIndex), key);
     }
@@ -165,7 +197,6 @@ public final class BlockReader {
         if (!page.hasKeys) {
             pageCodec.decodeKeys(page.getPayload(), block.getPageRowCount(pageIndex), page.keys);
             page.hasKeys = true;
-            block.setPageLastKey(pageIndex, page.keys[block.getPageRowCount(pageIndex) - 1]);
         }
         return page.keys;
     }

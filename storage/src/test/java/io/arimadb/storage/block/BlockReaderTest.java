@@ -12,7 +12,9 @@ import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -62,6 +64,33 @@ class BlockReaderTest {
                 .isEqualTo(expected.stream()
                         .map(row -> row.get(numericColumnIndex) instanceof Number number ? number.doubleValue() : null)
                         .toList());
+    }
+
+    /** The later rounds find the gaps that the earlier ones left in the block. */
+    @Property(seed = "3", tries = 100)
+    void selectsExactlyTheRangesWithRows(@ForAll @IntRange(min = 1, max = 2000) int rowCount, @ForAll Random random) {
+        RowBatch.Builder rows = RowBatch.builder(List.of(ColumnType.BIGINT));
+        NavigableSet<Long> keys = new TreeSet<>();
+        long key = 0;
+        for (int index = 0; index < rowCount; index++) {
+            key += random.nextInt(100) == 0 ? random.nextInt(1000) : random.nextInt(2);
+            keys.add(key);
+            rows.appendLong(0, key);
+            rows.endRow();
+        }
+        Block block = Block.wrap(
+                BlockEncoder.encode(SampleRows.BLOCK_ID, rows.build(), 0).bytes());
+
+        for (int round = 0; round < 4; round++) {
+            KeyRangeSet ranges = new KeyRangeSet(random.longs(60, -100, key + 100)
+                    .mapToObj(firstKey -> new KeyRange(firstKey, firstKey + random.nextInt(30)))
+                    .toList());
+            assertThat(reader.selectRangesWithRows(block, ranges).ranges())
+                    .isEqualTo(ranges.ranges().stream()
+                            .filter(range -> !keys.subSet(range.firstKey(), range.lastKey() + 1)
+                                    .isEmpty())
+                            .toList());
+        }
     }
 
     @Example

@@ -2,6 +2,7 @@ package io.arimadb.worker.chunk;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.FairExecutor;
@@ -65,10 +66,13 @@ final class BlockSliceReader {
         Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
         List<Callable<SourceBlock>> tasks = Lists.transform(listBlocks(request.getBlocksList()), source -> () -> {
             Block block = blockOpener.apply(source.id);
-            prefetchPages(block, keys);
-            KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
             try (Scratch scratch = Scratch.acquireForReading()) {
-                scratch.reader().addRowCounts(block, intervals, deletedKeys, rowCounts);
+                KeyRangeSet usedKeys = scratch.reader().selectRangesWithRows(block, keys);
+                if (!usedKeys.isEmpty()) {
+                    prefetchPages(block, usedKeys);
+                    KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
+                    scratch.reader().addRowCounts(block, intervals, deletedKeys, rowCounts);
+                }
             }
             return source;
         });
@@ -115,21 +119,22 @@ final class BlockSliceReader {
         });
     }
 
-    /** Returns the blocks that may have a row in the ranges. Of a load that is shuffled in runs, most have none. */
+    /** Returns the blocks that have a row in the ranges. Of a load that is shuffled in runs, most have none. */
     private Selection selectBlocks(FetchRowsRequest request) {
         KeyRangeSet keys = new KeyRangeSet(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
         int[] columnIndexes = Ints.toArray(request.getColumnIndexesList());
-        List<SourceBlock> blocks = new ArrayList<>();
+        List<SelectedBlock> blocks = new ArrayList<>();
         long byteCount = 0;
-        for (SourceBlock source : listBlocks(request.getBlocksList())) {
-            Block block = blockOpener.apply(source.id);
-            long blockBytes = 0;
-            for (KeyRange range : listOverlappingRanges(block, keys)) {
-                blockBytes += block.sumPageBytes(range, columnIndexes);
-            }
-            if (blockBytes > 0) {
-                blocks.add(source);
-                byteCount += blockBytes;
+        try (Scratch scratch = Scratch.acquireForReading()) {
+            for (SourceBlock source : listBlocks(request.getBlocksList())) {
+                Block block = blockOpener.apply(source.id);
+                KeyRangeSet usedKeys = scratch.reader().selectRangesWithRows(block, keys);
+                for (KeyRange range : usedKeys.ranges()) {
+                    byteCount += block.sumPageBytes(range, columnIndexes);
+                }
+                if (!usedKeys.isEmpty()) {
+                    blocks.add(new SelectedBlock(source, usedKeys));
+                }
             }
         }
         return new Selection(blocks, byteCount);
@@ -138,7 +143,7 @@ final class BlockSliceReader {
     /** Reads all ranges of a block together, so that a page that two of them share is verified and searched once. */
     private FetchRowsResponse sliceBlocks(
             FetchRowsRequest request,
-            List<SourceBlock> blocks,
+            List<SelectedBlock> blocks,
             BufferLease lease,
             RewriteMemory memory,
             Scratch scratch)
@@ -148,14 +153,14 @@ final class BlockSliceReader {
                 .limit(ranges.size())
                 .toList();
         int[] columnIndexes = Ints.toArray(request.getColumnIndexesList());
-        KeyRangeSet keys = new KeyRangeSet(ranges);
         int[] byteCounts = new int[ranges.size()];
         ByteWriter output = scratch.output();
         Tombstones tombstones = BlockMessages.fromMessage(request.getTombstones());
-        for (SourceBlock source : blocks) {
+        for (SelectedBlock selected : blocks) {
+            SourceBlock source = selected.source;
             Block block = blockOpener.apply(source.id);
             KeyRangeSet deletedKeys = tombstones.getDeletedKeys(block.getKeyRange(), source.order);
-            prefetchPages(block, keys, columnIndexes);
+            prefetchPages(block, selected.keys, columnIndexes);
             // The send queue has bounded the other columns by the size of their pages.
             boolean hasText = Arrays.stream(columnIndexes)
                     .anyMatch(index -> block.getColumnTypes().get(index).isStoredAsText());
@@ -167,7 +172,7 @@ final class BlockSliceReader {
             };
             KeyRange blockKeys = block.getKeyRange();
             for (int i = 0; i < ranges.size(); i++) {
-                if (!ranges.get(i).overlaps(blockKeys)) {
+                if (!ranges.get(i).overlaps(blockKeys) || !selected.keys.overlaps(ranges.get(i))) {
                     continue;
                 }
                 int offset = output.size();
@@ -182,8 +187,12 @@ final class BlockSliceReader {
         }
         FetchRowsResponse.Builder response = FetchRowsResponse.newBuilder();
         for (int i = 0; i < ranges.size(); i++) {
-            InputStream slices = new SequenceInputStream(Collections.enumeration(slicesByRange.get(i)));
-            response.addEncodedRows(lease.readBytes(slices, byteCounts[i]));
+            response.addEncodedRows(
+                    byteCounts[i] == 0
+                            ? ByteString.EMPTY
+                            : lease.readBytes(
+                                    new SequenceInputStream(Collections.enumeration(slicesByRange.get(i))),
+                                    byteCounts[i]));
         }
         return response.build();
     }
@@ -198,14 +207,7 @@ final class BlockSliceReader {
     }
 
     private static void prefetchPages(Block block, KeyRangeSet keys, int... columnIndexes) {
-        listOverlappingRanges(block, keys).forEach(range -> block.prefetchPages(range, columnIndexes));
-    }
-
-    private static List<KeyRange> listOverlappingRanges(Block block, KeyRangeSet keys) {
-        List<KeyRange> ranges = keys.ranges();
-        return ranges.subList(
-                KeyRange.findStartIndex(ranges, block.getKeyRange()),
-                KeyRange.findEndIndex(ranges, block.getKeyRange()));
+        keys.ranges().forEach(range -> block.prefetchPages(range, columnIndexes));
     }
 
     private static List<SourceBlock> listBlocks(List<BlockRun> runs) {
@@ -221,6 +223,9 @@ final class BlockSliceReader {
 
     private record SourceBlock(BlockId id, CommitOrder order) {}
 
+    /** {@code keys} are the requested ranges in which the block has rows. */
+    private record SelectedBlock(SourceBlock source, KeyRangeSet keys) {}
+
     /** Slices are about as large as their pages, unless deletions make them repeat a page's texts. */
-    private record Selection(List<SourceBlock> blocks, long pageBytes) {}
+    private record Selection(List<SelectedBlock> blocks, long pageBytes) {}
 }

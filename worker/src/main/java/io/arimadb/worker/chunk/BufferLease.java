@@ -34,6 +34,9 @@ final class BufferLease {
 
     /** As {@link #readBytes}, for the bytes that {@code filler} supplies. */
     ByteString fillBuffers(Filler filler, int byteCount) throws IOException {
+        if (byteCount == 0) {
+            return ByteString.EMPTY;
+        }
         sizeListener.accept(byteCount);
         List<ByteString> pieces = new ArrayList<>();
         for (int offset = 0; offset < byteCount; offset += BUFFER_BYTES) {
