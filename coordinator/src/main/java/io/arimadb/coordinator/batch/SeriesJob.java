@@ -27,6 +27,9 @@ final class SeriesJob<R> implements Job {
     private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
     private static final long MAX_IDLE_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** An owner waits for its sources during an exchange, and a hedge would fetch all its series again. */
+    private static final long MAX_OWNER_IDLE_NANOS = Duration.ofSeconds(4).toNanos();
+
     private final SeriesWorkers workers;
     private final SeriesContext context;
     private final List<KeyRange> keys;
@@ -134,7 +137,7 @@ final class SeriesJob<R> implements Job {
                 probe = startActivityProbe().orElseThrow();
                 probeNanos = elapsedNanos;
             }
-            return activityNanos + MAX_IDLE_NANOS;
+            return activityNanos + (getWorkerId() == ownerId ? MAX_OWNER_IDLE_NANOS : MAX_IDLE_NANOS);
         }
     }
 }

@@ -151,6 +151,8 @@ final class ChunkBalancer {
                 Integer workerId = isPrimary ? chunk.primaryWorkerId : chunk.standbyWorkerId;
                 if (workerId == null
                         || chunk.bootIdsByHolder.isEmpty()
+                        // Its many sources would slow the search that is using it.
+                        || (chunk.isDerived() && chunk.useCount > 0)
                         || !workers.isPreferred(workerId)
                         || buildingWorkerIds.contains(workerId)
                         || chunk.isHeldBy(workers.getStatus(workerId))) {

@@ -36,6 +36,7 @@ public final class ChunkMaintenance implements AutoCloseable {
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
     private final ChunkBalancer balancer;
+    private final Runnable roundListener;
     private final Runnable removalListener;
     private final GuardedTask round = new GuardedTask("chunk maintenance", this::runRound);
     private final Set<Integer> listedWorkerIds = new HashSet<>();
@@ -47,9 +48,14 @@ public final class ChunkMaintenance implements AutoCloseable {
     private volatile LongPredicate isDriven = _ -> false;
     private volatile boolean isClosed;
 
-    /** Starts the work, on no table and without blocking. {@code removalListener} runs after chunks have left {@code registry}. */
+    /** Starts the work, on no table and without blocking. {@code roundListener} runs four times a second, and {@code removalListener} after chunks have left {@code registry}. */
     public ChunkMaintenance(
-            ChunkCluster cluster, ChunkRegistry registry, SortedRanges sortedRanges, Runnable removalListener) {
+            ChunkCluster cluster,
+            ChunkRegistry registry,
+            SortedRanges sortedRanges,
+            Runnable roundListener,
+            Runnable removalListener) {
+        this.roundListener = roundListener;
         this.removalListener = removalListener;
         this.cluster = cluster;
         this.registry = registry;
@@ -98,6 +104,7 @@ public final class ChunkMaintenance implements AutoCloseable {
     }
 
     private void runRound() {
+        roundListener.run();
         WorkerSet workers = cluster.getWorkers();
         adoptChunksOfNewWorkers(workers);
         if (registry.forgetChunks(isDriven.negate())) {

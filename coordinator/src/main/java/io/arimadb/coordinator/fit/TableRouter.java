@@ -46,14 +46,16 @@ final class TableRouter {
 
     /**
      * Returns the driver of {@code table}, which is the leader or one of {@code driverIds}. The leader drives an unsorted
-     * table, since its searches read the blocks that the leader's clustering has not committed yet.
+     * table, since its searches read the blocks that the leader's clustering has not committed yet. Searches of many series never do.
      *
      * @param mayMove whether the table may leave an available driver for a less loaded one
      */
     int routeTable(TableSnapshot table, Set<Integer> driverIds, boolean mayMove) {
         Integer currentId = driverIdsByTableId.remove(table.id());
         int driverId;
-        if (driverIds.isEmpty() || !isSortedBySnapshot.computeIfAbsent(table, TableRouter::isSorted)) {
+        if (driverIds.isEmpty()
+                || !(table.schema().hasSeriesColumn()
+                        || isSortedBySnapshot.computeIfAbsent(table, TableRouter::isSorted))) {
             driverId = leaderId;
         } else {
             Multiset<Integer> loads = countActiveTables();

@@ -54,6 +54,11 @@ final class DerivedLayouts {
         extents = new SeriesExtents(new SeriesBatches(cluster, budget), cache);
     }
 
+    /** See {@link SeriesExtents#trackChanges}. */
+    void trackChanges() {
+        extents.trackChanges();
+    }
+
     DerivedLayout getLayout(SeriesContext context, SeriesRequest request) {
         TableSnapshot table = request.snapshot();
         SeriesSelection selection = request.key().selection();

@@ -7,6 +7,8 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.MapMaker;
+import com.google.common.collect.Maps;
 import com.google.common.collect.RangeMap;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
@@ -33,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,6 +61,10 @@ final class SeriesExtents {
     private final SeriesBatches batches;
     private final BudgetedCache cache;
 
+    /** Those of the cached entries, each of which has the only strong reference. */
+    private final Map<Key, TrackedChanges> changesByKey =
+            new MapMaker().weakValues().makeMap();
+
     private final long nonce = new SecureRandom().nextLong();
 
     /**
@@ -74,14 +81,14 @@ final class SeriesExtents {
     private record Key(long tableId, int columnIndex, RowOptionsMessage options) {}
 
     /** {@code extents} is by ordinal, and null for a series that no search has selected. */
-    private record Entry(long version, List<@Nullable Extent> extents) {
+    private record Entry(long version, List<@Nullable Extent> extents, TrackedChanges changes) {
         @Nullable
         Extent findExtent(int ordinal) {
             return ordinal < extents.size() ? extents.get(ordinal) : null;
         }
 
         long sumBytes() {
-            long byteCount = (long) Long.BYTES * extents.size();
+            long byteCount = TrackedChanges.MAX_BYTE_COUNT + (long) Long.BYTES * extents.size();
             for (Extent extent : extents) {
                 byteCount += extent == null
                         ? 0
@@ -96,6 +103,16 @@ final class SeriesExtents {
         this.cache = cache;
     }
 
+    /** Reads the change logs of the described tables. It must run before they have overflowed, or all their series are read again. */
+    void trackChanges() {
+        if (!changesByKey.isEmpty()) {
+            Map<Long, TableSnapshot> tables = Maps.uniqueIndex(
+                    batches.getCluster().catalog().getLocalState().getTables(), TableSnapshot::id);
+            changesByKey.forEach((key, changes) ->
+                    Optional.ofNullable(tables.get(key.tableId)).ifPresent(changes::advanceTo));
+        }
+    }
+
     SeriesSnapshotId createSnapshotId(TableSnapshot table) {
         return SeriesSnapshotId.newBuilder()
                 .setDriverNonce(nonce)
@@ -108,10 +125,10 @@ final class SeriesExtents {
     List<Extent> describeSeries(SeriesContext context, int columnIndex, RowOptionsMessage options, int[] ordinals) {
         TableSnapshot table = context.getSnapshot();
         Key key = new Key(table.id(), columnIndex, options);
-        Entry earlier = (Entry) cache.findValue(key).orElse(new Entry(0, List.of()));
         TimeRange times = new TimeRange(options.getFirstTime(), options.getLastTime());
+        Entry earlier = (Entry) cache.findValue(key).orElse(new Entry(0, List.of(), new TrackedChanges(0, times)));
         RangeMap<Integer, Long> changedPartitions = SeriesRanges.findFirstPartitions(
-                table.schema().getKeyCodec(), table.getRangesChangedSince(earlier.version, times), times);
+                table.schema().getKeyCodec(), earlier.changes.getChangedKeys(table), times);
         int[] ownerIds = assignOwners(table, ordinals, earlier);
         List<@Nullable Extent> extents = new ArrayList<>();
         for (int ordinal = 0; ordinal < table.series().size(); ordinal++) {
@@ -131,7 +148,7 @@ final class SeriesExtents {
                 .setMaxRowCount(MAX_ROW_COUNT);
         template.getModelBuilder().setOrder(Order.of(0, 0, 0).toString()).setRowOptions(options);
         describeItems(new SeriesBatches.Operation(context, template.build(), BYTES_PER_SERIES), itemsByOwner, extents);
-        Entry entry = new Entry(table.version(), extents);
+        Entry entry = new Entry(table.version(), extents, new TrackedChanges(table.version(), times));
         int[] finalOwnerIds = assignOwners(table, ordinals, entry);
         List<Extent> selected = new ArrayList<>();
         for (int index = 0; index < ordinals.length; index++) {
@@ -140,6 +157,7 @@ final class SeriesExtents {
         }
         if (table.version() >= earlier.version) {
             cache.replaceValue(key, entry.sumBytes(), entry);
+            changesByKey.put(key, entry.changes);
         }
         return selected;
     }

@@ -73,7 +73,7 @@ public final class SeriesProvider implements SeriesSource {
         registry = new ChunkRegistry(cluster.catalog(), budget);
         dispatcher = new ChunkDispatcher(cluster, registry, sortedRanges);
 
-        maintenance = new ChunkMaintenance(cluster, registry, sortedRanges, () -> {
+        maintenance = new ChunkMaintenance(cluster, registry, sortedRanges, derivedLayouts::trackChanges, () -> {
             SeriesMemory.removeObsoleteStatistics(statistics);
             plans.removeDroppedTables();
         });

@@ -40,7 +40,8 @@ final class SimulatedLeader {
         maintenance = new Maintenance(
                 cluster.catalog, cluster, cluster.directory, policy, List::of, new MemoryBudget(1L << 30));
         dispatcher = new ChunkDispatcher(chunkCluster, registry, maintenance.getSortedRanges(), treeMergeWorkerCount);
-        chunkMaintenance = new ChunkMaintenance(chunkCluster, registry, maintenance.getSortedRanges(), () -> {});
+        chunkMaintenance =
+                new ChunkMaintenance(chunkCluster, registry, maintenance.getSortedRanges(), () -> {}, () -> {});
         chunkMaintenance.setDrivenTables(_ -> true);
     }
 
