@@ -118,3 +118,10 @@ first part were the TLS handshake and the planning of the process's first statem
 | Not waiting for `fsync` | Workers waited 0.02 to 0.13 s for their disks |
 | Direct writes of sorted blocks | Up to 0.4 s at full precision, but only with the previous idea, and not on every file system |
 | Hedging a slow batch sooner | A worker that loses a hedge is avoided, and its sorted blocks have no other replica yet. The search would sort them again |
+
+## Second round: questions for clusters
+
+| Question | Workers |
+|---|---|
+| At full precision, do slow sources limit the sort, and does dividing the sending by latency help? | 100 |
+| What do the calls of a merged series cost, when each chunk has 26 sources on other machines? | 100 |

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,11 @@ public final class BlockSources {
      * Neighbouring workers build neighbouring keys and choose alike, so a replica reads one contiguous part of a block.
      */
     public Selection selectForReader(int readerId, KeyRangeSet ranges) {
+        return selectForReader(readerId, ranges, _ -> 1);
+    }
+
+    /** As {@link #selectForReader(int, KeyRangeSet)}, where the replicas of a block share its readers in proportion to {@code weights}. */
+    public Selection selectForReader(int readerId, KeyRangeSet ranges, IntToDoubleFunction weights) {
         List<BlockSource> sources = new ArrayList<>();
         List<BlockEntry> selected = new ArrayList<>();
         // This runs for every batch of a sort, over all blocks of a load, which mostly has no tombstone.
@@ -122,7 +128,7 @@ public final class BlockSources {
             if (!overlapping.isEmpty()) {
                 int firstIndex = replicas.contains(readerId)
                         ? replicas.indexOf(readerId)
-                        : readerId * replicas.size() / workers.getLiveWorkers().size();
+                        : chooseReplica(replicas, readerId, weights);
                 BlockSource.Builder source = selectsAll ? group.message.get().toBuilder() : toMessage(overlapping);
                 sources.add(addRelay(source.addAllWorkerIds(orderReplicas(replicas, firstIndex)), readerId)
                         .build());
@@ -136,6 +142,20 @@ public final class BlockSources {
                 sources,
                 BlockMessages.toMessage(
                         hasTombstones ? snapshot.selectTombstones(selected, ranges) : Tombstones.EMPTY));
+    }
+
+    private int chooseReplica(List<Integer> replicas, int readerId, IntToDoubleFunction weights) {
+        double totalWeight = 0;
+        for (int workerId : replicas) {
+            totalWeight += weights.applyAsDouble(workerId);
+        }
+        int workerCount = workers.getLiveWorkers().size();
+        double position = totalWeight * (readerId % workerCount) / workerCount;
+        int index = 0;
+        for (; index + 1 < replicas.size() && position >= weights.applyAsDouble(replicas.get(index)); index++) {
+            position -= weights.applyAsDouble(replicas.get(index));
+        }
+        return index;
     }
 
     private BlockSource.Builder addRelay(BlockSource.Builder source, int readerId) {

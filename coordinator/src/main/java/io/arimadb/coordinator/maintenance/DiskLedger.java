@@ -1,7 +1,5 @@
 package io.arimadb.coordinator.maintenance;
 
-import com.google.common.collect.Lists;
-import io.arimadb.storage.BlockId;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -12,9 +10,6 @@ final class DiskLedger {
     private final RangePlacement placement;
     private final double bytesPerRow;
     private final Map<Integer, Double> freeBytesByWorker = new HashMap<>();
-
-    /** Choosing the replicas takes time in proportion to the square of the worker count. */
-    private final Map<List<Integer>, List<Integer>> replicasByFirstIds = new HashMap<>();
 
     private final Map<TableRange, List<Integer>> replicasByRange = new HashMap<>();
     private final boolean hasRoomForAll;
@@ -41,9 +36,7 @@ final class DiskLedger {
         if (hasRoomForAll) {
             return true;
         }
-        List<Integer> replicas = replicasByFirstIds.computeIfAbsent(
-                Lists.asList(workerId, range.getWorkerIds(placement.state()).toArray(Integer[]::new)),
-                _ -> placement.chooseTarget(new BlockId(0, 0), range, workerId).getReplicaWorkerIdsList());
+        List<Integer> replicas = placement.estimateReplicas(range, workerId);
         List<Integer> earlier = replicasByRange.getOrDefault(range, List.of());
         double byteCount = bytesPerRow * range.rowCount();
         if (!replicas.stream()

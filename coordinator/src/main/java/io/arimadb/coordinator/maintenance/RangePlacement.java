@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,7 +34,12 @@ import java.util.stream.Stream;
  * is. The others go in consecutive runs to the workers with the smallest share of the table. In a table of many series,
  * each worker has a range of ordinals instead, so that a series has the same replicas in old and new partitions.
  */
-record RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPolicy policy, TableSnapshot table) {
+record RangePlacement(
+        CatalogState state,
+        List<WorkerStatus> workers,
+        ReplicaPolicy policy,
+        TableSnapshot table,
+        Map<List<Integer>, List<Integer>> replicasByFirstIds) {
     /** The search for workers with room drops this share of them in each step. */
     private static final int OMITTED_WORKER_DIVISOR = 16;
 
@@ -42,6 +48,10 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPol
 
     /** The ranges that each worker sorts, and the placement that chooses the other replicas of their blocks. */
     record Assignment(RangePlacement placement, Map<Integer, List<TableRange>> rangesByWorker) {}
+
+    RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPolicy policy, TableSnapshot table) {
+        this(state, workers, policy, table, new ConcurrentHashMap<>());
+    }
 
     /** As {@link #assignRanges}, but without the fullest workers if the others have room for all of {@code chosen}. */
     Assignment assignWithoutFullWorkers(List<TableRange> allRanges, List<TableRange> chosen) {
@@ -90,6 +100,13 @@ record RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPol
                 .toBuilder()
                 .setKeepsDiskReserve(true)
                 .build();
+    }
+
+    /** Returns the replicas of an earlier {@link #chooseTarget}, which takes time in proportion to the square of the worker count. */
+    List<Integer> estimateReplicas(TableRange range, int workerId) {
+        return replicasByFirstIds.computeIfAbsent(
+                Lists.asList(workerId, range.getWorkerIds(state).toArray(Integer[]::new)),
+                _ -> chooseTarget(new BlockId(0, 0), range, workerId).getReplicaWorkerIdsList());
     }
 
     /** Returns whether {@link #chooseTarget} needs no substitute now. */

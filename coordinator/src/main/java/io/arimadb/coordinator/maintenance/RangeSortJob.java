@@ -66,6 +66,7 @@ final class RangeSortJob implements Job {
     private final Set<Integer> placedWorkerIds;
     private final DiskLedger ledger;
     private final BatchSizer sizer;
+    private final SourceWeights sourceWeights = new SourceWeights();
     /** The time from which each worker that failed or straggled gets no ranges, until it completes an attempt. */
     private final Map<Integer, Long> exclusionNanosByWorker = new HashMap<>();
 
@@ -281,6 +282,7 @@ final class RangeSortJob implements Job {
             exclusionNanosByWorker.remove(workerId);
             finishedCount++;
             finishedNanos += elapsedNanos;
+            sourceWeights.addLatencies(response.getSourceLatenciesMap());
             fetchedByteCount.add(response.getFetchedByteCount());
             long newRowCount = 0;
             for (int i = 0; i < indexes.size(); i++) {
@@ -319,8 +321,8 @@ final class RangeSortJob implements Job {
 
         private SortRangesRequest createRequest() {
             List<TableRange> batch = Lists.transform(indexes, ranges::get);
-            BlockSources.Selection selection =
-                    batchSources.selectForReader(workerId, new KeyRangeSet(Lists.transform(batch, TableRange::keys)));
+            BlockSources.Selection selection = batchSources.selectForReader(
+                    workerId, new KeyRangeSet(Lists.transform(batch, TableRange::keys)), sourceWeights::getWeight);
             SortRangesRequest.Builder request = SortRangesRequest.newBuilder()
                     .setQueueKey(TableClusterer.getQueueKey(table))
                     .setWorkerId(workerId)

@@ -54,6 +54,9 @@ record TableClusterer(MaintenanceContext context, PlanCache plans, SortedRanges 
 
     private static final long POLL_NANOS = Duration.ofMillis(50).toNanos();
 
+    /** The ranges of {@code assignment.placement().table()}, and the workers that should sort them. */
+    record Plan(ClusteringPlanner planner, RangePlacement.Assignment assignment) {}
+
     static String getQueueKey(TableSnapshot table) {
         return table.id() + ":(clustering)";
     }
@@ -70,13 +73,16 @@ record TableClusterer(MaintenanceContext context, PlanCache plans, SortedRanges 
     }
 
     /** Returns the ranges that are due and that the disks have room for, by the worker that should sort them. */
-    RangePlacement.Assignment assignRanges(TableSnapshot table, ClusteringPlanner planner) {
+    Plan assignRanges(TableSnapshot table, ClusteringPlanner planner) {
         RangePlacement targets = createPlacement(table, context.listWritableWorkers());
         List<TableRange> chosen = planner.chooseRanges();
         RangePlacement.Assignment assignment = targets.assignWithoutFullWorkers(planner.getRanges(), chosen);
-        return chosen.isEmpty()
-                ? new RangePlacement.Assignment(assignment.placement(), assignMovesToAnsweringWorkers(targets, planner))
-                : assignment;
+        return new Plan(
+                planner,
+                chosen.isEmpty()
+                        ? new RangePlacement.Assignment(
+                                assignment.placement(), assignMovesToAnsweringWorkers(targets, planner))
+                        : assignment);
     }
 
     private Map<Integer, List<TableRange>> assignMovesToAnsweringWorkers(
@@ -102,9 +108,20 @@ record TableClusterer(MaintenanceContext context, PlanCache plans, SortedRanges 
     CatalogCommand clusterRanges(long transactionId, TableSnapshot table, Runnable sortListener) {
         ClusteringPlanner planner = createPlanner(table)
                 .orElseThrow(() -> new ArimadbException(ErrorCode.SERIALIZATION_FAILURE, "the table has shrunk"));
-        List<KeyRange> emptyRanges = verifyEmptyRanges(table, planner);
+        return runPlan(transactionId, table, assignRanges(table, planner), sortListener);
+    }
+
+    /** As {@link #clusterRanges(long, TableSnapshot, Runnable)}, with {@code earlierPlan} unless it is for another snapshot. */
+    CatalogCommand clusterRanges(long transactionId, TableSnapshot table, Plan earlierPlan, Runnable sortListener) {
+        return earlierPlan.assignment.placement().table().equals(table)
+                ? runPlan(transactionId, table, earlierPlan, sortListener)
+                : clusterRanges(transactionId, table, sortListener);
+    }
+
+    private CatalogCommand runPlan(long transactionId, TableSnapshot table, Plan plan, Runnable sortListener) {
+        List<KeyRange> emptyRanges = verifyEmptyRanges(table, plan.planner);
         Predicate<WrittenBlock> isIntact = context.watchReplicas();
-        RangePlacement.Assignment assignment = assignRanges(table, planner);
+        RangePlacement.Assignment assignment = plan.assignment;
         RangePlacement targets = assignment.placement();
         RangeSortJob job = new RangeSortJob(context, targets, transactionId, assignment.rangesByWorker());
         Runnable untrackAction =

@@ -188,17 +188,16 @@ final class TableCompactor implements AutoCloseable {
         }
         failedClusterings.endDelayIfSpaceGrew(table, context.listWritableWorkers());
         CompactionBackoff backoff = needsClustering ? failedClusterings : failedMoves;
-        if (planner.isPresent()
-                && !backoff.isDelayed(table)
-                && !clusterer
-                        .assignRanges(table, planner.get())
-                        .rangesByWorker()
-                        .isEmpty()) {
+        Optional<TableClusterer.Plan> plan = planner.filter(_ -> !backoff.isDelayed(table))
+                .map(present -> clusterer.assignRanges(table, present))
+                .filter(assigned -> !assigned.assignment().rangesByWorker().isEmpty());
+        if (plan.isPresent()) {
             run.clusteringStart.set(true);
             return runCompaction(
                     backoff,
                     table,
-                    (transactionId, base) -> clusterer.clusterRanges(transactionId, base, run::releaseSearches));
+                    (transactionId, base) ->
+                            clusterer.clusterRanges(transactionId, base, plan.get(), run::releaseSearches));
         }
         if (isRequested) {
             run.releaseSearches();

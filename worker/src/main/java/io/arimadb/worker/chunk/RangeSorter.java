@@ -42,7 +42,9 @@ record RangeSorter(RangeExchange exchange, Consumer<byte[]> blockSink) {
                         > exchange.budget().getMaxStepBytes()) {
             rangeCount = Math.ceilDiv(rangeCount, 2);
         }
-        return sortInBatches(request, rangeCount, this::sortBatchOrEachRange);
+        return sortInBatches(request, rangeCount, this::sortBatchOrEachRange).toBuilder()
+                .putAllSourceLatencies(exchange.fetcher().takeLatencyReport())
+                .build();
     }
 
     /** Sorts the ranges together, or one at a time if together they need more memory than the estimate allowed for. */

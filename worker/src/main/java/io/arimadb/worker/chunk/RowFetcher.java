@@ -14,6 +14,7 @@ import io.arimadb.rpc.proto.FetchRowsResponse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ final class RowFetcher {
     RowFetcher(ChunkClient peers, @Nullable BulkRows bulk) {
         this.bulk = bulk;
         this.peers = peers;
+    }
+
+    /** See {@link SourceSelector#takeLatencyReport}. */
+    Map<Integer, Float> takeLatencyReport() {
+        return selector.takeLatencyReport();
     }
 
     /** Returns the rows of all {@code sources} for the queue key, column and ranges of {@code template}. */

@@ -7,6 +7,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.arimadb.rpc.proto.BlockRun;
 import io.arimadb.rpc.proto.BlockSource;
@@ -36,6 +37,7 @@ final class SourceSelector {
     private static final int AVERAGED_COUNT = 16;
 
     private final Cache<Integer, Long> nanosByWorker;
+    private final Map<Integer, Long> unreportedNanosByWorker = new HashMap<>();
 
     /** The moving average of the logarithm, which a busy network raises, but hardly a few slow sources. */
     private double meanLogNanos = Math.log((double) MIN_HEDGE_DELAY.toNanos() / 2);
@@ -49,12 +51,28 @@ final class SourceSelector {
 
     synchronized void recordLatency(int workerId, long nanos) {
         nanosByWorker.asMap().merge(workerId, nanos, (average, latest) -> (average + latest) / 2);
+        unreportedNanosByWorker.put(workerId, nanos);
         meanLogNanos += (Math.log1p((double) nanos) - meanLogNanos) / AVERAGED_COUNT;
     }
 
     /** Records a call that failed or was canceled after {@code nanos}, which is only a lower bound of its latency. */
     synchronized void recordLowerBound(int workerId, long nanos) {
         nanosByWorker.asMap().merge(workerId, nanos, Math::max);
+        if (Math.log1p((double) nanos) > meanLogNanos) {
+            unreportedNanosByWorker.merge(workerId, nanos, Math::max);
+        }
+    }
+
+    /** Returns the latest latency of each source that was called since the last report, relative to their geometric mean. */
+    synchronized Map<Integer, Float> takeLatencyReport() {
+        double typicalNanos = Math.exp(unreportedNanosByWorker.values().stream()
+                .mapToDouble(nanos -> Math.log1p((double) nanos))
+                .average()
+                .orElse(0));
+        Map<Integer, Float> report = Map.copyOf(
+                Maps.transformValues(unreportedNanosByWorker, nanos -> (float) ((1 + nanos) / typicalNanos)));
+        unreportedNanosByWorker.clear();
+        return report;
     }
 
     /** Returns {@code workerIds} in their order, except that slow sources come last, the slowest at the end. */
