@@ -110,7 +110,8 @@ record FilterGraph(
         int[] maxLags = new int[Program.FIRST_FILTER_SIGNAL + exact.getFeedbackFactors().length];
         // Forecasts start from the residuals in the state that the series ends with.
         maxLags[exact.getResidualSignal()] = shape.order().getMaLag();
-        Stream.concat(steady.getProgram().streamOperands(), exact.getProgram().streamOperands())
+        Stream.concat(Stream.of(steady.getProgram(), exact.getProgram()), exact.getSections().stream())
+                .flatMap(Program::streamOperands)
                 .forEach(operand -> maxLags[operand.signal()] = Math.max(maxLags[operand.signal()], operand.lag()));
         FilterGraph steadyGraph = buildGraph(steady, maxLags, shape);
         return new Variants(

@@ -1,4 +1,5 @@
 package io.arimadb.model.kernel;
+import java.util.function.UnaryOperator;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -62,6 +63,25 @@ record Program(List<Filter> filters, List<Product> products) {
         return new Program(
                 filters.subList(Math.min(firstIndex, filterCount), Math.min(endIndex, filterCount)),
                 products.subList(Math.max(0, firstIndex - filterCount), Math.max(0, endIndex - filterCount)));
+    }
+
+    /** Returns this program without the filter of {@code signal}, whose readers read {@code replacement} instead. */
+    Program replaceSignal(int signal, int replacement) {
+        UnaryOperator<Operand> replace =
+                operand -> operand.signal() == signal ? new Operand(replacement, operand.lag()) : operand;
+        return new Program(
+                filters.stream()
+                        .filter(filter -> filter.signal() != signal)
+                        .map(filter -> new Filter(
+                                filter.signal(),
+                                replace.apply(filter.input()),
+                                filter.terms().stream()
+                                        .map(term -> new Term(replace.apply(term.operand()), term.weightIndex()))
+                                        .toList()))
+                        .toList(),
+                products.stream()
+                        .map(product -> new Product(replace.apply(product.left()), replace.apply(product.right())))
+                        .toList());
     }
 
     boolean definesSignal(int signal) {

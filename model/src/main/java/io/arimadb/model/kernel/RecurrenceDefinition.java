@@ -37,6 +37,9 @@ final class RecurrenceDefinition {
     /** The number of filters, each with one product, that share a loop in the exact form of a common shape. */
     private static final int FILTERS_PER_EXACT_SECTION = 2;
 
+    /** The compiler spills only weights of a loop that needs this many more registers, which costs less than a second loop. */
+    private static final int MAX_SPILLED_REGISTER_COUNT = 6;
+
     /** A loop's current values, besides its weights, lags and sums. */
     private static final int TEMPORARY_REGISTER_COUNT = 3;
 
@@ -111,8 +114,16 @@ final class RecurrenceDefinition {
         return new Program(List.copyOf(filters.values()), List.copyOf(productIndexes.keySet()));
     }
 
+    /** Returns the parts of the program that each have a vector loop. They depend on the vector width, and compute the same bits. */
     List<Program> getSections() {
-        return List.copyOf(sections);
+        if (shape.spec().hasMean() || isCenteringFused()) {
+            return List.copyOf(sections);
+        }
+        // Subtracting a mean of 0 changes no bit.
+        return sections.stream()
+                .map(section -> section.replaceSignal(centered.signal(), Program.INPUT))
+                .filter(section -> section.getLength() > 0)
+                .toList();
     }
 
     List<Summand> getSummands() {
@@ -131,21 +142,26 @@ final class RecurrenceDefinition {
     /**
      * Arranges a gradient so that its main loop depends on {@code p} and {@code q} alone: it sums the residuals even without
      * a mean, and the exact form appends its filters in loops that depend on {@code q} alone. A main loop that would
-     * spill registers is split after the residuals, and if necessary after the AR derivatives.
+     * spill many registers is split before the MA derivatives, or with the longest AR polynomial after the residuals, and if necessary at both.
      */
     private void defineCommonSections() {
         internProduct(residual.operand(), residual.operand());
         internProduct(residual.operand(), ONE);
         int p = getFactor(0).p();
         int q = getFactor(0).q();
-        boolean isSplit = isSteady && p > 0 && q > 0 && countMainRegisters() >= LoopLayout.REGISTER_COUNT;
-        if (isSplit) {
+        boolean isSplit = isSteady
+                && p > 0
+                && q > 0
+                && countMainRegisters() > LoopLayout.REGISTER_COUNT + MAX_SPILLED_REGISTER_COUNT;
+        boolean isResidualSeparate = isSplit && p == RecurrenceShape.MAX_COMMON_P;
+        if (isResidualSeparate) {
             endSection();
         }
         for (Coefficient coefficient : listCoefficients()) {
             if (isSplit
                     && coefficient.equals(new Coefficient(Kind.MA, 0, 1))
-                    && countDerivativeRegisters() + TEMPORARY_REGISTER_COUNT > LoopLayout.REGISTER_COUNT) {
+                    && (!isResidualSeparate
+                            || countDerivativeRegisters() + TEMPORARY_REGISTER_COUNT > LoopLayout.REGISTER_COUNT)) {
                 endSection();
             }
             internProduct(
@@ -205,16 +221,21 @@ final class RecurrenceDefinition {
     private Operand defineCenteredSeries() {
         Operand series = new Operand(Program.INPUT, 0);
         Term mean = new Term(ONE, order.getCoefficientCount());
-        return shape.spec().hasMean() || isCenteringFused() ? addFilter(series, List.of(mean)) : series;
+        return shape.spec().hasMean() || isAlwaysCentered() ? addFilter(series, List.of(mean)) : series;
     }
 
     /**
-     * Returns whether the main loop subtracts the mean, which is 0 if the order has none. It then reads each row once, and keeps
-     * the lags in registers. The vector width must not decide this, since the program's length affects the summation order.
+     * Returns whether the program subtracts the mean even if that is 0. The vector width must not decide this, since the program's
+     * length affects the summation order.
      */
-    private boolean isCenteringFused() {
+    private boolean isAlwaysCentered() {
         int p = getFactor(0).p();
         return shape.isCommon() && countMainRegisters() + p + 1 <= MAX_FUSED_CENTERING_REGISTER_COUNT;
+    }
+
+    /** Returns whether the main loop subtracts the mean. It then reads each row once, and keeps the lags in registers. */
+    private boolean isCenteringFused() {
+        return isAlwaysCentered() && LoopLayout.REGISTER_COUNT >= MAX_FUSED_CENTERING_REGISTER_COUNT;
     }
 
     /** Counts the weights, lags and sums of the derivatives of a common shape. */

@@ -27,7 +27,7 @@ class KernelWarmUpTest {
             allLoops.addAll(listLoops(recurrence.getGraphs().exact()));
         }
         allLoops.addAll(steadyLoops);
-        assertThat(steadyLoops).hasSize(LoopLayout.REGISTER_COUNT == 32 ? 25 : 37);
+        assertThat(steadyLoops).hasSize(LoopLayout.REGISTER_COUNT == 32 ? 25 : 29);
         assertThat(allLoops).hasSizeLessThanOrEqualTo(52);
     }
 
