@@ -1,4 +1,5 @@
 package io.arimadb.coordinator.fit;
+import com.google.common.base.Stopwatch;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
@@ -41,6 +42,10 @@ import org.slf4j.LoggerFactory;
 final class SeriesPreloader implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SeriesPreloader.class);
     private static final Duration INTERVAL = Duration.ofMillis(100);
+
+    /** Searches often follow each other at once, and a preload that one cancels has slowed its start for nothing. */
+    private static final Duration MIN_IDLE_DURATION = Duration.ofMillis(500);
+
     private static final Duration MAX_SEARCH_AGE = Duration.ofDays(7);
     private static final int MAX_SEARCH_COUNT = 1000;
     private static final int MAX_PLAIN_ORDER_COUNT = 12;
@@ -56,6 +61,7 @@ final class SeriesPreloader implements AutoCloseable {
     private final Supplier<Set<Long>> drivenTableIds;
     private final BackgroundLoop loop;
     private final Map<ColumnId, Long> preloadedVersions = new HashMap<>();
+    private final Stopwatch idleTime = Stopwatch.createStarted();
 
     private record ColumnId(long tableId, String name) {
         static ColumnId ofSearch(Search search) {
@@ -92,7 +98,10 @@ final class SeriesPreloader implements AutoCloseable {
         CatalogState state = catalog.getLocalState();
         Set<Long> tableIds = drivenTableIds.get();
         preloadedVersions.keySet().removeIf(id -> !tableIds.contains(id.tableId));
-        if (tableIds.isEmpty() || hasLongSearch(state)) {
+        if (hasLongSearch(state)) {
+            idleTime.reset().start();
+        }
+        if (tableIds.isEmpty() || idleTime.elapsed().compareTo(MIN_IDLE_DURATION) < 0) {
             return;
         }
         Map<ColumnId, Search> searches = findLatestSearches(state);
@@ -167,6 +176,7 @@ final class SeriesPreloader implements AutoCloseable {
         try {
             while (!thread.join(INTERVAL.dividedBy(5))) {
                 if (hasLongSearch(catalog.getLocalState())) {
+                    idleTime.reset().start();
                     return false;
                 }
             }

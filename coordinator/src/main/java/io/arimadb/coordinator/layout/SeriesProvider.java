@@ -41,6 +41,10 @@ public final class SeriesProvider implements SeriesSource {
     private static final long SCAN_NANOS_PER_ROW = 3;
     private static final long MIN_COLLECTION_NANOS = Duration.ofMillis(1).toNanos();
     private static final long MAX_COLLECTION_NANOS = Duration.ofMillis(200).toNanos();
+
+    /** The round trip of a pass of several chunks, with the reads of their histories. */
+    private static final long ROUND_TRIP_NANOS = Duration.ofMillis(8).toNanos();
+
     private static final long MESSAGE_NANOS = 100_000;
     private static final Duration WORKER_JOIN_TIMEOUT = Duration.ofSeconds(20);
 
@@ -266,7 +270,7 @@ public final class SeriesProvider implements SeriesSource {
     private static Duration estimatePassDuration(long rowCount, int chunkCount, Collection<WorkerStatus> workers) {
         int coreCount = countCores(workers);
         long scanNanos = SCAN_NANOS_PER_ROW * rowCount / Math.max(1, Math.min(coreCount, chunkCount));
-        long fanOutNanos = MESSAGE_NANOS * Math.min(workers.size(), chunkCount);
+        long fanOutNanos = MESSAGE_NANOS * Math.min(workers.size(), chunkCount) + (chunkCount > 1 ? ROUND_TRIP_NANOS : 0);
         return Duration.ofNanos(Math.clamp(scanNanos + fanOutNanos, MIN_COLLECTION_NANOS, MAX_COLLECTION_NANOS));
     }
 }
