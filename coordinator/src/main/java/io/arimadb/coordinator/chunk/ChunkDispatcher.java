@@ -139,6 +139,11 @@ public final class ChunkDispatcher {
         return placement.findHolder(chunk, cluster.getWorkers());
     }
 
+    /** Returns the number of workers that now run a pass or a build of another search than that of {@code context}. */
+    public int countContendedWorkers(SeriesContext context) {
+        return loads.countWorkersWithOtherSearch(context);
+    }
+
     /** Returns whether a worker is now live, not draining, and was not recently a straggler. */
     public IntPredicate getWorkerFilter() {
         return cluster.getWorkers()::isPreferred;

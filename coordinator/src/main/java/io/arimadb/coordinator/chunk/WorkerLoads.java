@@ -30,6 +30,12 @@ final class WorkerLoads {
         return loadsByWorker.get(workerId).stream().anyMatch(load -> !load.context.equals(context));
     }
 
+    synchronized int countWorkersWithOtherSearch(SeriesContext context) {
+        return (int) loadsByWorker.keySet().stream()
+                .filter(workerId -> runsOtherSearch(workerId, context))
+                .count();
+    }
+
     synchronized void recordStraggler(int workerId, long nanos) {
         stragglerNanosByWorker.put(workerId, nanos);
     }

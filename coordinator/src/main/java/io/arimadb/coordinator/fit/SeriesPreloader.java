@@ -1,6 +1,6 @@
 package io.arimadb.coordinator.fit;
-import com.google.common.base.Stopwatch;
 
+import com.google.common.base.Stopwatch;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.coordinator.catalog.Catalog;

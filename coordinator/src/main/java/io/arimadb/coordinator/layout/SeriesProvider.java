@@ -172,7 +172,8 @@ public final class SeriesProvider implements SeriesSource {
                                 new PassBatcher(
                                         tasks -> scans.startPass(
                                                 sequence.getDigest(), context.getQueueKey(), tasks, runner::startPass),
-                                        passDuration),
+                                        passDuration,
+                                        () -> 2 * dispatcher.countContendedWorkers(context) >= workers.size()),
                                 memory,
                                 workers.size(),
                                 countCores(workers),
@@ -270,7 +271,8 @@ public final class SeriesProvider implements SeriesSource {
     private static Duration estimatePassDuration(long rowCount, int chunkCount, Collection<WorkerStatus> workers) {
         int coreCount = countCores(workers);
         long scanNanos = SCAN_NANOS_PER_ROW * rowCount / Math.max(1, Math.min(coreCount, chunkCount));
-        long fanOutNanos = MESSAGE_NANOS * Math.min(workers.size(), chunkCount) + (chunkCount > 1 ? ROUND_TRIP_NANOS : 0);
+        long fanOutNanos =
+                MESSAGE_NANOS * Math.min(workers.size(), chunkCount) + (chunkCount > 1 ? ROUND_TRIP_NANOS : 0);
         return Duration.ofNanos(Math.clamp(scanNanos + fanOutNanos, MIN_COLLECTION_NANOS, MAX_COLLECTION_NANOS));
     }
 }

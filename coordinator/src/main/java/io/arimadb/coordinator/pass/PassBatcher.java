@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -31,6 +32,9 @@ public final class PassBatcher {
     /** A response has the results of at least one chunk, for all tasks. */
     private static final long MAX_CHUNK_RESULT_BYTES = 4 << 20;
 
+    /** While other searches occupy the workers, waiting costs a scan nothing, and a second scan reads all rows again. */
+    private static final int MAX_CONTENDED_TIMEOUT_COUNT = 5;
+
     /** In the order in which batches start. */
     private enum Kind {
         PREPARATION,
@@ -39,6 +43,7 @@ public final class PassBatcher {
 
     private final Function<List<PassTask>, ListenableFuture<PassResult>> passStarter;
     private final Duration collectionTimeout;
+    private final BooleanSupplier areWorkersContended;
     private final Map<Kind, Batch> openBatches = new EnumMap<>(Kind.class);
     private volatile CountDownLatch latestPreparationEnded = new CountDownLatch(0);
     private int participantCount;
@@ -48,9 +53,13 @@ public final class PassBatcher {
     /**
      * A pass starts when every participant has a task, or after {@code collectionTimeout}. If a scan times out
      * during a preparation, its timeout restarts once, at the end of that preparation. It also restarts while a
-     * summary is computed, and once after that.
+     * summary is computed, once after that, and a few times while {@code areWorkersContended} by other searches.
      */
-    public PassBatcher(Function<List<PassTask>, ListenableFuture<PassResult>> passStarter, Duration collectionTimeout) {
+    public PassBatcher(
+            Function<List<PassTask>, ListenableFuture<PassResult>> passStarter,
+            Duration collectionTimeout,
+            BooleanSupplier areWorkersContended) {
+        this.areWorkersContended = areWorkersContended;
         this.passStarter = passStarter;
         this.collectionTimeout = collectionTimeout;
     }
@@ -184,12 +193,14 @@ public final class PassBatcher {
 
         private boolean awaitClose() throws InterruptedException {
             long endedCount;
+            int contendedCount = 0;
             do {
                 endedCount = getEndedSummaryCount();
                 if (closed.await(collectionTimeout.toNanos(), TimeUnit.NANOSECONDS)) {
                     return true;
                 }
-            } while (hasRunSummarySince(endedCount));
+            } while (hasRunSummarySince(endedCount)
+                    || (areWorkersContended.getAsBoolean() && ++contendedCount < MAX_CONTENDED_TIMEOUT_COUNT));
             return false;
         }
     }

@@ -19,9 +19,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class PassBatcherTest {
@@ -32,6 +35,9 @@ class PassBatcherTest {
 
     private final BlockingQueue<StartedPass> passes = new LinkedBlockingQueue<>();
     private final ExecutorService fits = Executors.newVirtualThreadPerTaskExecutor();
+
+    private final AtomicInteger contentionCheckCount = new AtomicInteger();
+    private volatile int contendedCheckLimit;
 
     private record StartedPass(List<PassTask> tasks, SettableFuture<PassResult> result) {
         void completeAfterCheck(RecurrenceTask... expectedTasks) {
@@ -90,6 +96,19 @@ class PassBatcherTest {
         passes.take().completeAfterCheck(SUMS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 1", "2, 3", "1000, 5"})
+    void contendedWorkersRestartTheTimeoutAFewTimes(int contendedCount, int expectedTimeoutCount)
+            throws InterruptedException {
+        contendedCheckLimit = contendedCount;
+        PassBatcher batcher = startFits(Duration.ofMillis(1), List.of());
+        batcher.addParticipant();
+        batcher.addParticipant();
+        fits.execute(() -> runFit(batcher, List.of(SUMS)));
+        passes.take().completeAfterCheck(SUMS);
+        assertThat(contentionCheckCount).hasValue(expectedTimeoutCount);
+    }
+
     private PassBatcher startFits(Duration collectionTimeout, List<List<RecurrenceTask>> tasksByFit) {
         PassBatcher batcher = new PassBatcher(
                 tasks -> {
@@ -97,7 +116,8 @@ class PassBatcherTest {
                     passes.add(pass);
                     return pass.result();
                 },
-                collectionTimeout);
+                collectionTimeout,
+                () -> contentionCheckCount.incrementAndGet() <= contendedCheckLimit);
         tasksByFit.forEach(_ -> batcher.addParticipant());
         tasksByFit.forEach(tasks -> fits.execute(() -> runFit(batcher, tasks)));
         return batcher;

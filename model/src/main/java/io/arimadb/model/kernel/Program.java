@@ -1,7 +1,7 @@
 package io.arimadb.model.kernel;
-import java.util.function.UnaryOperator;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
