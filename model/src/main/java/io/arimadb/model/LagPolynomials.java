@@ -1,6 +1,7 @@
 package io.arimadb.model;
 
 import io.arimadb.model.Order.Factor;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.ejml.data.DMatrixRMaj;
@@ -34,6 +35,15 @@ public final class LagPolynomials {
                     multiply(createFactor(coefficients, order.getMaOffset(i), factor.q(), factor.period(), 1), product);
         }
         return product;
+    }
+
+    /** Returns a copy of {@code coefficients} in which each of {@code omitted} is the polynomial 1. */
+    public static double[] omitPolynomials(double[] coefficients, List<Order.Polynomial> omitted) {
+        double[] remaining = coefficients.clone();
+        for (Order.Polynomial polynomial : omitted) {
+            Arrays.fill(remaining, polynomial.offset(), polynomial.getEnd(), 0);
+        }
+        return remaining;
     }
 
     /** Returns the product of the factors {@code (1 - B^s)^d}. */

@@ -30,7 +30,7 @@ public final class CommonOrders {
         boolean isOwnReference = !(ReferenceSeries.of(series) instanceof ReferenceSeries);
         for (Order order : ORDERS) {
             Blocking.checkInterrupted();
-            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
+            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order), options.version());
             SeriesChecks.checkVariationForFit(levels.getSummary(), options.getSpec(order));
             if (isOwnReference) {
                 Start start =

@@ -84,7 +84,7 @@ final class LikelihoodEstimator {
                 "order " + order,
                 series.getRowCount() - series.getFilledRowCount(),
                 order.getConditioningRowCount() + 1L);
-        SummaryLevels levels = new SummaryLevels(series, spec);
+        SummaryLevels levels = new SummaryLevels(series, spec, options.version());
         SeriesChecks.checkVariationForFit(levels.getSummary(), spec);
         return levels;
     }

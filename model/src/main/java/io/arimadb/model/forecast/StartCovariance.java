@@ -1,11 +1,15 @@
 package io.arimadb.model.forecast;
 
+import static io.arimadb.model.series.ChunkValues.SPECIES;
+
 import io.arimadb.common.Blocking;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.likelihood.ExpandedModel;
+import io.arimadb.model.summary.LagSequences;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import jdk.incubator.vector.DoubleVector;
 import org.apache.commons.numbers.core.DD;
 
 /**
@@ -34,6 +38,8 @@ final class StartCovariance {
     private final double[] gainLow;
     private final double[] changeHigh;
     private final double[] changeLow;
+    private final double[] previousGainHigh;
+    private final double[] previousGainLow;
 
     private DD variance;
     private DD changeScale;
@@ -54,6 +60,8 @@ final class StartCovariance {
         gainLow = DoubleDoubles.getLowParts(gain);
         changeHigh = DoubleDoubles.getHighParts(change);
         changeLow = DoubleDoubles.getLowParts(change);
+        previousGainHigh = new double[size];
+        previousGainLow = new double[size];
     }
 
     /** Returns the variance of the next prediction error, in residual variances. */
@@ -64,12 +72,8 @@ final class StartCovariance {
     /** Adds the gain times the next prediction's {@code error} to a state in a ring buffer that starts at {@code head}. */
     void addCorrection(double[] ring, int head, double error) {
         double scale = error / variance.hi();
-        for (int i = 0; i < size - head; i++) {
-            ring[head + i] += scale * gainHigh[i];
-        }
-        for (int i = 0; i < head; i++) {
-            ring[i] += scale * gainHigh[size - head + i];
-        }
+        LagSequences.addScaled(gainHigh, 0, scale, ring, head, size - head);
+        LagSequences.addScaled(gainHigh, size - head, scale, ring, 0, head);
     }
 
     /** Moves past one reading. */
@@ -85,12 +89,10 @@ final class StartCovariance {
         if (first.isZero()) {
             return;
         }
-        for (int i = 0; i < size; i++) {
-            double high = gainHigh[i];
-            double low = gainLow[i];
-            addProduct(gainHigh, gainLow, i, gainFactor, changeHigh[i], changeLow[i]);
-            addProduct(changeHigh, changeLow, i, changeFactor, high, low);
-        }
+        System.arraycopy(gainHigh, 0, previousGainHigh, 0, size);
+        System.arraycopy(gainLow, 0, previousGainLow, 0, size);
+        addProducts(gainHigh, gainLow, gainFactor, changeHigh, changeLow);
+        addProducts(changeHigh, changeLow, changeFactor, previousGainHigh, previousGainLow);
     }
 
     boolean isNegligible() {
@@ -150,6 +152,34 @@ final class StartCovariance {
             largest = values[i] > values[largest] ? i : largest;
         }
         return largest;
+    }
+
+    /** Applies {@link #addProduct} to every element. A helper that is not inlined would allocate its vectors. */
+    private void addProducts(double[] highs, double[] lows, DD factor, double[] otherHighs, double[] otherLows) {
+        DoubleVector factorHigh = DoubleVector.broadcast(SPECIES, factor.hi());
+        DoubleVector factorLow = DoubleVector.broadcast(SPECIES, factor.lo());
+        int i = 0;
+        for (; i < SPECIES.loopBound(size); i += SPECIES.length()) {
+            DoubleVector other = DoubleVector.fromArray(SPECIES, otherHighs, i);
+            DoubleVector high = DoubleVector.fromArray(SPECIES, highs, i);
+            DoubleVector product = factorHigh.mul(other);
+            DoubleVector sum = high.add(product);
+            DoubleVector productPart = sum.sub(high);
+            DoubleVector productError = factorLow.fma(
+                    other,
+                    factorHigh.fma(
+                            DoubleVector.fromArray(SPECIES, otherLows, i), factorHigh.fma(other, product.neg())));
+            DoubleVector error = DoubleVector.fromArray(SPECIES, lows, i)
+                    .add(high.sub(sum.sub(productPart)).add(product.sub(productPart)))
+                    .add(productError);
+            DoubleVector total = sum.add(error);
+            DoubleVector errorPart = total.sub(sum);
+            total.intoArray(highs, i);
+            sum.sub(total.sub(errorPart)).add(error.sub(errorPart)).intoArray(lows, i);
+        }
+        for (; i < size; i++) {
+            addProduct(highs, lows, i, factor, otherHighs[i], otherLows[i]);
+        }
     }
 
     private static void addProduct(double[] highs, double[] lows, int index, DD factor, double high, double low) {

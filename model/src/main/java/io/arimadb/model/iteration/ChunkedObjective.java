@@ -3,6 +3,7 @@ package io.arimadb.model.iteration;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.Lagging;
 import io.arimadb.model.Order;
@@ -57,6 +58,8 @@ public final class ChunkedObjective implements Objective {
     /** Residuals whose states have a larger relative mismatch in doubles are computed in compensated arithmetic. */
     private static final double MAX_RESIDUAL_MISMATCH = 1e-8;
 
+    private static final int MAX_ONE_LANE_ROW_COUNT = 1 << 17;
+
     /** The last pass of an evaluation. It started from the true states up to {@link Evaluation#boundaryMismatch}. */
     private record CheckedPass(
             RecurrenceTask task, List<double[]> chunkInputs, DD[] sums, double[] endState, double mismatch) {}
@@ -87,6 +90,7 @@ public final class ChunkedObjective implements Objective {
     @Override
     public Evaluation evaluate(DD[] coefficients, DerivativeOrder derivativeOrder, Precision precision) {
         RecurrenceTask task = createTask(coefficients, derivativeOrder, precision);
+        task = prefersOneLane(precision) ? task.withSeeding(Seeding.ONE_LANE) : task;
         StateLayout layout = new StateLayout(derivativeOrder, precision);
         GroupedChunks groups = new GroupedChunks(series, GroupedChunks.chooseGroupLength(series, task));
         CheckedPass pass = convergeStates(task, groups, laggedStates.getOrDefault(layout, List.of()));
@@ -130,12 +134,21 @@ public final class ChunkedObjective implements Objective {
         return RecurrenceTask.of(recurrence, series.getRowCount(), seeding);
     }
 
+    /** On one short chunk, correcting the seasonal states of the lanes takes longer than the scalar recurrence. */
+    private boolean prefersOneLane(Precision precision) {
+        return options.version().isAtLeast(EstimatorVersion.SECOND)
+                && precision == Precision.DOUBLE
+                && series.getChunkCount() == 1
+                && series.getRowCount() <= MAX_ONE_LANE_ROW_COUNT
+                && order.getMaPolynomials().stream().anyMatch(ma -> ma.period() > 1);
+    }
+
     private CheckedPass convergeStates(RecurrenceTask task, GroupedChunks groups, List<double[]> initialStates) {
         RecurrenceTask seededTask = task.withSeeding(Seeding.CHUNKS);
         boolean hasShortHistory = hasShortHistory(seededTask);
         // This can wait for another fit, which is not allowed under a reservation.
         Optional<List<double[]>> predictedStates = hasShortHistory ? Optional.empty() : predictStates(task, groups);
-        if (options.seedStates()
+        if (task.seeding() == Seeding.LANES
                 && task.recurrence().getPrecision() == Precision.DOUBLE
                 && (hasShortHistory || (predictedStates.isEmpty() && fitsInLane(seededTask)))) {
             Optional<CheckedPass> seededPass = runSeededPass(seededTask);

@@ -42,8 +42,9 @@ public final class ChunkEvaluation {
         firstRow = Math.clamp(seriesFirstRow, 0, rows.getRowCount());
         rowSweep = new Sweep(task.recurrence(), graph, kernelKind, rows.createSingleLane(format));
         // Lanes that are not several times longer than their state cost more in boundaries than they save.
-        Sweep laneSweep = rows.getLaneLength()
-                        >= MIN_LANE_LENGTH + order.getConditioningRowCount() + LANE_COUNT * order.getMaLag()
+        Sweep laneSweep = task.seeding() != Seeding.ONE_LANE
+                        && rows.getLaneLength()
+                                >= MIN_LANE_LENGTH + order.getConditioningRowCount() + LANE_COUNT * order.getMaLag()
                 ? new Sweep(task.recurrence(), graph, kernelKind, rows.getLanes(format))
                 : null;
         List<double[]> startStates;

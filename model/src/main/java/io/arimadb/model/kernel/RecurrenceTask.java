@@ -41,7 +41,9 @@ public record RecurrenceTask(
          * Chunks too, from their history. They have no input, and only the last one outputs its end state. Requires
          * {@link Precision#DOUBLE}, the precision of the merged sums that check the seeds.
          */
-        CHUNKS
+        CHUNKS,
+        /** As {@link #NONE}, but a chunk runs as one lane, which has no boundary. */
+        ONE_LANE
     }
 
     /** What a chunk computes. */

@@ -34,8 +34,15 @@ public final class NestedOrders {
         return nested;
     }
 
+    /** Returns the orders from whose best runs {@code order} is explored. */
+    static List<Order> listExplored(Order order) {
+        List<Order> nested = listWithSmallerQ(order);
+        nested.addAll(listWithSmallerP(order));
+        return nested;
+    }
+
     /** Returns nothing for an order that is convex or slow to evaluate. */
-    static List<Order> listWithSmallerP(Order order) {
+    private static List<Order> listWithSmallerP(Order order) {
         Factor factor = order.factors().getFirst();
         return order.isSeasonal()
                         || Math.min(factor.p(), factor.q()) == 0
@@ -63,15 +70,24 @@ public final class NestedOrders {
 
     /** Returns the same model as a point of {@code order}: a partial autocorrelation of 0 adds nothing to a polynomial. */
     public static double[] embedPoint(double[] point, Order nested, Order order) {
-        int meanCount = point.length - nested.getCoefficientCount();
-        double[] embedded = new double[order.getCoefficientCount() + meanCount];
-        for (int i = 0; i < order.factors().size(); i++) {
-            Factor factor = nested.factors().get(i);
-            System.arraycopy(point, nested.getArOffset(i), embedded, order.getArOffset(i), factor.p());
-            System.arraycopy(point, nested.getMaOffset(i), embedded, order.getMaOffset(i), factor.q());
+        return convertPoint(point, nested, order, nested);
+    }
+
+    /** Returns a point of {@code order} without the coordinates that {@code nested} lacks. */
+    static double[] projectPoint(double[] point, Order order, Order nested) {
+        return convertPoint(point, order, nested, nested);
+    }
+
+    private static double[] convertPoint(double[] point, Order source, Order target, Order common) {
+        int meanCount = point.length - source.getCoefficientCount();
+        double[] converted = new double[target.getCoefficientCount() + meanCount];
+        for (int i = 0; i < target.factors().size(); i++) {
+            Factor factor = common.factors().get(i);
+            System.arraycopy(point, source.getArOffset(i), converted, target.getArOffset(i), factor.p());
+            System.arraycopy(point, source.getMaOffset(i), converted, target.getMaOffset(i), factor.q());
         }
-        System.arraycopy(point, nested.getCoefficientCount(), embedded, order.getCoefficientCount(), meanCount);
-        return embedded;
+        System.arraycopy(point, source.getCoefficientCount(), converted, target.getCoefficientCount(), meanCount);
+        return converted;
     }
 
     private static Order replaceDegrees(Order order, int factorIndex, int p, int q) {

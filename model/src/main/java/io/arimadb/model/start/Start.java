@@ -1,5 +1,8 @@
 package io.arimadb.model.start;
 
+import io.arimadb.model.optimizer.Quadratic;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A point from which the optimizer runs.
  *
@@ -7,10 +10,20 @@ package io.arimadb.model.start;
  * @param sumOfSquares not finite if it is unknown
  * @param lagCount the level of the summary on which it was found, or 0 if only the rows give its Hessian, as for the zero start
  * @param isMinimum whether it is known to be a minimum of its order on the rows, with that {@code sumOfSquares}
+ * @param rowExpansion that of the sum of squares at {@code point}, if its run has kept one from a summary that holds all rows
  */
-public record Start(double[] point, double sumOfSquares, int lagCount, boolean isMinimum) {
+public record Start(
+        double[] point,
+        double sumOfSquares,
+        int lagCount,
+        boolean isMinimum,
+        @Nullable Quadratic rowExpansion) {
     /** Sums of squares are equal if their log-likelihoods differ by less. */
     private static final double MIN_LIKELIHOOD_GAIN = 1e-6;
+
+    public Start(double[] point, double sumOfSquares, int lagCount, boolean isMinimum) {
+        this(point, sumOfSquares, lagCount, isMinimum, null);
+    }
 
     /** Returns zero coefficients and the sample mean. */
     public static Start ofZero(int dimension) {

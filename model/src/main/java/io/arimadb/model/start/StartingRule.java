@@ -1,7 +1,7 @@
 package io.arimadb.model.start;
 
-import com.google.common.collect.Iterables;
 import io.arimadb.common.Memo;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.InitialValues;
 import io.arimadb.model.Order;
@@ -44,6 +44,7 @@ public final class StartingRule {
     private record Exploration(Run best, Run first) {}
 
     private final FitOptions options;
+    private final SpectralRuns spectralRuns;
     private final Map<Order, Memo<Exploration>> runs = new ConcurrentHashMap<>();
     private final Map<Order, Memo<End>> approximateMinima = new ConcurrentHashMap<>();
 
@@ -58,6 +59,7 @@ public final class StartingRule {
 
     public StartingRule(FitOptions options) {
         this.options = options;
+        spectralRuns = new SpectralRuns(options);
         explorers.allowCoreThreadTimeOut(true);
     }
 
@@ -67,7 +69,9 @@ public final class StartingRule {
      */
     public <T> T callWhileExploring(ChunkedSeries series, Order order, Supplier<T> action) {
         List<Future<?>> explorations = new ArrayList<>();
-        if (options.initialValues() != InitialValues.ZERO && series.allowsHelperThreads()) {
+        if (options.initialValues() != InitialValues.ZERO
+                && series.allowsHelperThreads()
+                && !usesSpectrum(series, order)) {
             for (Order nested : NestedOrders.listAllCheap(order)) {
                 if (runs.putIfAbsent(nested, new Memo<>()) == null) {
                     explorations.add(explorers.submit(() -> findBestRun(series, nested)));
@@ -97,7 +101,7 @@ public final class StartingRule {
      * @param nestedMinima by the orders of {@link #listNestedOrders}, in that sequence and in their own coordinates
      */
     public Starts chooseStarts(ChunkedSeries series, Order order, Map<Order, Start> nestedMinima) {
-        SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
+        SummaryLevels levels = new SummaryLevels(series, options.getSpec(order), options.version());
         Start zero = Start.ofZero(levels.getTransform().getDimension());
         if (options.initialValues() == InitialValues.ZERO) {
             return new Starts(List.of(zero), null);
@@ -148,12 +152,16 @@ public final class StartingRule {
                 candidates.explore(NestedOrders.embedPoint(minimum.point(), nested, order), minimum.lagCount());
             }
         });
-        return levels.refine(
-                candidates.getBest().end().point(), candidates.getBest().lagCount());
+        Run best = candidates.getBest();
+        return levels.refine(best.end().point(), best.lagCount(), best.end().rowExpansion());
     }
 
     /** Returns whether {@code nested} is so far above {@code order} that it need not be fitted, which is slow with long lags. */
     private boolean isClearlyWorse(ChunkedSeries series, Order order, Order nested) {
+        if (order.isSeasonal() && usesSpectrum(series, order)) {
+            return spectralRuns.isClearlyWorse(
+                    series, order, findBestRun(series, order).end(), nested);
+        }
         if (!SummaryLevels.exploresWithoutEdges(series, order)) {
             return false;
         }
@@ -196,7 +204,7 @@ public final class StartingRule {
      */
     private End approximateMinimum(ChunkedSeries series, Order order) {
         return approximateMinima.computeIfAbsent(order, _ -> new Memo<>()).get(() -> {
-            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
+            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order), options.version());
             End best =
                     levels.approximateMinimum(findBestRun(series, order).end().point());
             for (Order nested : NestedOrders.listWithSmallerQ(order)) {
@@ -215,23 +223,39 @@ public final class StartingRule {
         return findExploration(series, order).best();
     }
 
-    /** Compares runs on the first level of the summary, from the nested orders' best runs and from fixed points. */
+    /**
+     * Compares runs on the first level of the summary. They start at the minima of the spectrum, and unless the best run confirms that
+     * approximation, at fixed points and at the nested orders' best runs.
+     */
     private Exploration findExploration(ChunkedSeries series, Order order) {
         return runs.computeIfAbsent(order, _ -> new Memo<>()).get(() -> {
-            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
+            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order), options.version());
+            Candidates spectral = new Candidates(levels);
+            if (usesSpectrum(series, order)) {
+                spectralRuns.listPoints(series, order).forEach(point -> spectral.explore(point, 0));
+                if (spectralRuns.isConfirmedBy(series, order, spectral.getBest().end())) {
+                    return new Exploration(spectral.getBest(), spectral.getFirst());
+                }
+            }
             Candidates candidates = new Candidates(levels);
             for (double[] point :
                     FixedStarts.listPoints(order, levels.getTransform().getDimension())) {
                 candidates.explore(point, 0);
             }
-            for (Order nested :
-                    Iterables.concat(NestedOrders.listWithSmallerQ(order), NestedOrders.listWithSmallerP(order))) {
+            for (Order nested : NestedOrders.listExplored(order)) {
                 candidates.explore(
                         NestedOrders.embedPoint(
                                 findBestRun(series, nested).end().point(), nested, order),
                         0);
             }
+            if (usesSpectrum(series, order)) {
+                candidates.add(spectral.getBest());
+            }
             return new Exploration(candidates.getBest(), candidates.getFirst());
         });
+    }
+
+    private boolean usesSpectrum(ChunkedSeries series, Order order) {
+        return options.version().isAtLeast(EstimatorVersion.SECOND) && BinnedSpectrum.supportsOrder(series, order);
     }
 }

@@ -190,11 +190,7 @@ final class ToeplitzForm {
     }
 
     private double[] expandArWithout(Polynomial... omitted) {
-        double[] remaining = coefficients.clone();
-        for (Polynomial polynomial : omitted) {
-            Arrays.fill(remaining, polynomial.offset(), polynomial.getEnd(), 0);
-        }
-        return LagPolynomials.expandAr(order, remaining);
+        return LagPolynomials.expandAr(order, LagPolynomials.omitPolynomials(coefficients, List.of(omitted)));
     }
 
     private double[] divideByTheta(double[] sequence) {

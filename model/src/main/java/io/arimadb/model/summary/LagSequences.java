@@ -136,7 +136,7 @@ public final class LagSequences {
     }
 
     /** The JIT compiler does not vectorize this loop by itself, since the arrays may overlap. Here their ranges must not. */
-    private static void addScaled(
+    public static void addScaled(
             double[] source, int sourceIndex, double factor, double[] target, int targetIndex, int count) {
         int i = 0;
         for (; i <= count - SPECIES.length(); i += SPECIES.length()) {

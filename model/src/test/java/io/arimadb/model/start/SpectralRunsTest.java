@@ -1,0 +1,140 @@
+package io.arimadb.model.start;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.arimadb.model.EstimatorVersion;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.ModelSpec;
+import io.arimadb.model.NarrowVectors;
+import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
+import io.arimadb.model.TestSeries;
+import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.iteration.SequentialObjective;
+import io.arimadb.model.kernel.DerivativeOrder;
+import io.arimadb.model.optimizer.Quadratic;
+import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.LocalSeries;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SpectralRunsTest {
+    private static final int ROW_COUNT = 20_001;
+    private static final double STEP = 1e-6;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (3,0,2)                        | 0.5 -0.3 0.1 0.4 0.2
+            (1,1,1)                        | 0.3 -0.99
+            (0,0,0)(2,0,2)[7]              | 0.2 0.1 -0.5 0.2
+            (2,0,1)(0,1,1)[48]             | 0.5 -0.3 0.4 -0.6
+            (1,0,1)(1,0,1)[12](1,0,1)[84]  | 0.5 0.4 0.6 -0.3 0.4 -0.2
+            (1,0,0)(1,0,0)[4](0,0,1)[6]    | 0.5 0.3 0.4
+            """)
+    void approximationIsNearTheSumOfSquaresAndHasItsOwnDerivatives(String orderText, String coefficientText) {
+        Order order = Order.parse(orderText);
+        double[] coefficients = Arrays.stream(coefficientText.split(" "))
+                .mapToDouble(Double::parseDouble)
+                .toArray();
+        double[] values = createSeasonalValues(ROW_COUNT);
+        WhittleObjective objective =
+                new WhittleObjective(BinnedSpectrum.of(LocalSeries.of(values, 1), ModelSpec.of(order)), order);
+
+        Quadratic expansion = evaluate(objective, coefficients, 0, 0);
+
+        double exact = new SequentialObjective(MemorySegment.ofArray(values), order)
+                .evaluate(coefficients, DerivativeOrder.VALUE)
+                .sse();
+        assertThat(expansion.value()).isCloseTo(exact, withinPercentage(1.5));
+        for (int i = 0; i < coefficients.length; i++) {
+            Quadratic above = evaluate(objective, coefficients, i, STEP);
+            Quadratic below = evaluate(objective, coefficients, i, -STEP);
+            assertThat(expansion.gradient()[i])
+                    .isCloseTo((above.value() - below.value()) / (2 * STEP), within(1e-6 * exact));
+            for (int j = 0; j < coefficients.length; j++) {
+                assertThat(expansion.hessian()[i][j])
+                        .isCloseTo((above.gradient()[j] - below.gradient()[j]) / (2 * STEP), within(1e-5 * exact));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(0..3,1,0..2)", "(0..2,0,0..1)(0..1,1,1)[48]", "(1,0,0..1)(1,0,1)[48](0,1,1)[336]"})
+    void fitsOfRealLoadAreAsGoodAsWithoutTheSpectrum(String orders) {
+        double[] values = TestSeries.readDemand("vic_elec");
+        LocalSeries series = LocalSeries.of(values, 1);
+        Estimator exact = new Estimator(FitOptions.DEFAULT.withVersion(EstimatorVersion.FIRST));
+        Estimator spectral = new Estimator(FitOptions.DEFAULT);
+
+        for (Order order : OrderList.parse(orders)) {
+            assertThat(BinnedSpectrum.supportsOrder(series, order)).isTrue();
+            assertThat(spectral.fitOrder(series, order, FitListener.NONE).getLogLikelihood())
+                    .as("%s", order)
+                    .isGreaterThan(
+                            exact.fitOrder(series, order, FitListener.NONE).getLogLikelihood() - 1e-6);
+        }
+    }
+
+    /** The first rows dominate such a sum of squares, and the spectrum alone leads to a minimum that is thousands of units worse. */
+    @Test
+    void underDifferencedOrderIsExploredOnTheExactSumOfSquares() {
+        double[] values = TestSeries.integrateValues(TestSeries.integrateValues(TestSeries.simulateAr1(ROW_COUNT, 1)));
+        LocalSeries series = LocalSeries.of(values, 1);
+        Order order = Order.of(0, 0, 3);
+
+        FittedModel exact =
+                Estimator.fit(series, order, FitOptions.DEFAULT.withVersion(EstimatorVersion.FIRST), FitListener.NONE);
+
+        assertThat(Estimator.fit(series, order, FitOptions.DEFAULT, FitListener.NONE)
+                        .getLogLikelihood())
+                .isGreaterThan(exact.getLogLikelihood() - 1e-3);
+    }
+
+    @Tag("process")
+    @ParameterizedTest
+    @ValueSource(ints = {16, 32})
+    void narrowerVectorsGiveIdenticalBits(int vectorBytes) throws IOException {
+        int expectedBytes = Math.min(vectorBytes, ChunkValues.SPECIES.vectorByteSize());
+        assertThat(NarrowVectors.runMain(SpectralRunsTest.class, vectorBytes))
+                .contains(List.of(expectedBytes, hashResults()).toString());
+    }
+
+    /** The child process of {@link #narrowerVectorsGiveIdenticalBits}. */
+    public static void main(String[] arguments) {
+        System.out.println(List.of(ChunkValues.SPECIES.vectorByteSize(), hashResults()));
+    }
+
+    private static int hashResults() {
+        Order order = Order.parse("(2,0,2)(1,0,1)[12](0,0,1)[84]");
+        double[] coefficients = {0.5, -0.3, 0.4, 0.2, 0.6, -0.3, -0.2};
+        double[] values = createSeasonalValues(5003);
+        WhittleObjective objective =
+                new WhittleObjective(BinnedSpectrum.of(LocalSeries.of(values, 1), ModelSpec.of(order)), order);
+        return Arrays.deepHashCode(new Object[] {
+            evaluate(objective, coefficients, 0, 0).hessian(),
+            AdjointExpansion.evaluate(values, order, coefficients).hessian()
+        });
+    }
+
+    private static double[] createSeasonalValues(int rowCount) {
+        return TestSeries.applyFactor(TestSeries.simulateArma22(rowCount, 1), 12, 0.6, -0.3);
+    }
+
+    private static Quadratic evaluate(WhittleObjective objective, double[] coefficients, int index, double change) {
+        double[] changed = coefficients.clone();
+        changed[index] += change;
+        return requireNonNull(objective.evaluate(changed, Accuracy.FINE)).sumOfSquares();
+    }
+}
