@@ -18,6 +18,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Regression with ARIMA errors](regression.md)
 - [Automatic orders](automatic-orders.md)
 - [Backtests of a search, and names of models](named-models.md)
+- [Smoothing gaps and listing anomalies on chunks](fill-and-anomalies.md)
 - [Ranking a search's fits](rank.md)
 - [The variance of prediction intervals](interval-variance.md)
 - [Leads about fits, tried on real processes](estimator-leads.md)

@@ -8,6 +8,7 @@ import io.arimadb.cli.client.UsageException;
 import io.arimadb.cli.cluster.ClusterCommand;
 import io.arimadb.cli.fit.BacktestCommand;
 import io.arimadb.cli.fit.DemoCommand;
+import io.arimadb.cli.fit.EstimateCommand;
 import io.arimadb.cli.fit.FitCommand;
 import io.arimadb.cli.fit.ForecastCommand;
 import io.arimadb.cli.load.LoadCommand;
@@ -46,6 +47,8 @@ public final class Main {
             FitCommand.class,
             ForecastCommand.class,
             BacktestCommand.class,
+            EstimateCommand.Fill.class,
+            EstimateCommand.Anomalies.class,
             BackupCommand.class,
             RestoreCommand.class,
             CoordinatorCommand.class,

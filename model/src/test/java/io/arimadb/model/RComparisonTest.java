@@ -15,6 +15,11 @@ import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.diagnostics.Correlogram;
 import io.arimadb.model.diagnostics.CorrelogramLag;
+import io.arimadb.model.diagnostics.EstimateFixture;
+import io.arimadb.model.diagnostics.EstimatePage;
+import io.arimadb.model.diagnostics.EstimateQuery;
+import io.arimadb.model.diagnostics.ReadingEstimates;
+import io.arimadb.model.forecast.EstimateTask;
 import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.GapResiduals;
@@ -119,6 +124,51 @@ class RComparisonTest {
                 new double[] {model.getResidualVariance(), model.getLogLikelihood(), model.getAic(), model.getBic()},
                 expected.get(3),
                 1e-5);
+    }
+
+    /** With differences, R's prior of the first rows has the variance 1e6 about 0, and its smoothed variances lose up to 13 digits there. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (2,0,1)            | c(2, 0, 1) | c(0, 0, 0) | 0.5, -0.3, 0.4  | 1e-5
+            (1,0,0)(1,0,1)[12] | c(1, 0, 0) | c(1, 0, 1) | 0.8, 0.9, -0.5  | 1e-5
+            (1,1,1)            | c(1, 1, 1) | c(0, 0, 0) | 0.5, -0.95      | 1e-4
+            (0,2,2)            | c(0, 2, 2) | c(0, 0, 0) | -1.2, 0.4       | 2e-3
+            (1,1,1)(0,1,1)[12] | c(1, 1, 1) | c(0, 1, 1) | 0.3, -0.6, -0.8 | 1e-3
+            """)
+    void fillMatchesKalmanSmoothAndAnomaliesMatchResiduals(
+            String order, String plain, String seasonal, String coefficients, double tolerance) throws Exception {
+        double[] values = TestSeries.removeRuns(simulateArma22(4000, 9), 150, 3, 10);
+        Arrays.fill(values, 1, 3, Double.NaN);
+        Arrays.fill(values, 2000, 2040, Double.NaN);
+        List<double[]> expected = runR(values, """
+                fit <- arima(x, %s, list(order = %s, period = 12), include.mean = FALSE, fixed = c(%s), transform.pars = FALSE, SSinit = "Rossignol2011")
+                model <- makeARIMA(fit$model$phi, fit$model$theta, fit$model$Delta, SSinit = "Rossignol2011")
+                smoothed <- KalmanSmooth(x, model, nit = 0L)
+                print_row((smoothed$smooth %%*%% model$Z)[is.na(x)])
+                print_row(sapply(which(is.na(x)), function(t) sqrt(model$Z %%*%% smoothed$var[t, , ] %%*%% model$Z)))
+                anomalies <- which(abs(residuals(fit)) > qnorm(0.95) & seq_along(x) > 40)
+                print_row(anomalies - 1)
+                print_row(residuals(fit)[anomalies])
+                """.formatted(plain, seasonal, coefficients));
+        EstimateFixture fixture = EstimateFixture.create(
+                values,
+                order,
+                Splitter.on(',')
+                        .splitToStream(coefficients)
+                        .mapToDouble(Double::parseDouble)
+                        .toArray(),
+                FitOptions.Method.ML,
+                5);
+
+        EstimatePage fill = fixture.computeAll(EstimateTask.Kind.FILL, 0.9);
+        EstimatePage anomalies = fixture.computePage(new EstimateQuery(
+                EstimateTask.Kind.ANOMALY, 0.9, 40, Long.MAX_VALUE, ReadingEstimates.PAGE_LENGTH, null));
+
+        assertThat(fill.estimates()).containsExactly(expected.get(0), within(tolerance));
+        assertThat(fill.standardErrors()).containsExactly(expected.get(1), within(tolerance));
+        assertThat(Arrays.stream(anomalies.keys()).asDoubleStream().toArray()).isEqualTo(expected.get(2));
+        assertThat(MathArrays.ebeDivide(anomalies.estimates(), anomalies.standardErrors()))
+                .containsExactly(expected.get(3), within(tolerance));
     }
 
     @ParameterizedTest

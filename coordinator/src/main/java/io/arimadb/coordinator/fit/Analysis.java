@@ -18,6 +18,7 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.Correlogram;
 import io.arimadb.model.diagnostics.CorrelogramLag;
+import io.arimadb.model.diagnostics.ReadingEstimates;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.Forecaster;
@@ -31,6 +32,7 @@ import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.regression.ErrorSeries;
 import io.arimadb.model.search.FitResult;
 import io.arimadb.model.series.ChunkTask;
+import io.arimadb.rpc.chunk.EstimateMessages;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.BlockReservation;
@@ -133,6 +135,7 @@ final class Analysis {
                         callWithFilterMemory(series, fittedRowCount, () -> runBacktest(series, fittedRowCount)));
             case CORRELOGRAM_MAX_LAG -> AnalysisResults.toResponse(computeCorrelogram(series));
             case WRITE_RESIDUALS -> writeResiduals(series, () -> blockReserver.apply(request.getWriteResiduals()));
+            case ESTIMATES -> computeEstimates(series);
             case MAX_DEFECT_COUNT -> AnalysisResults.toResponse(series.listDefects(request.getMaxDefectCount()));
             case KIND_NOT_SET ->
                 throw new ArimadbException(ErrorCode.FEATURE_NOT_SUPPORTED, "the leader does not know this analysis");
@@ -194,6 +197,14 @@ final class Analysis {
         try (TableSeries fittedRows = openSeries(table, getLastTime())) {
             return fittedRows.getRowCount();
         }
+    }
+
+    private AnalysisResponse computeEstimates(TableSeries series) {
+        FittedModel model = getFit().getForecastModel();
+        ReadingEstimates estimates = new ReadingEstimates(model, getMethod(), series, series.getModeledSeries(model));
+        return EstimateMessages.toResponse(
+                estimates.computePage(EstimateMessages.toQuery(request.getEstimates())),
+                series.getPlan().grid());
     }
 
     private List<CorrelogramLag> computeCorrelogram(TableSeries series) {

@@ -17,6 +17,7 @@ import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.coordinator.series.ShortSearchRunner;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.diagnostics.CorrelogramLag;
+import io.arimadb.model.diagnostics.EstimateQuery;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.Forecaster;
@@ -24,9 +25,11 @@ import io.arimadb.model.forecast.RecentVariance;
 import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.model.grid.Schedule;
 import io.arimadb.model.search.FitResult;
+import io.arimadb.rpc.chunk.EstimateMessages;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.AnalysisResult;
+import io.arimadb.rpc.proto.EstimateQueryMessage;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.rpc.scheduler.Scheduler;
@@ -253,6 +256,21 @@ public final class CatalogFitService implements FitService {
     }
 
     @Override
+    public Estimates estimateReadings(UserIdentity user, long fitId, EstimateQuery query) {
+        FitRow fit = getFitWithTimes(fitId);
+        AnalysisRequest request = buildAnalysis(
+                        user,
+                        fit,
+                        Math.max(
+                                Estimates.getLastTime(query),
+                                fit.request().series().timeRange().firstTime()))
+                .build();
+        Function<EstimateQueryMessage, AnalysisResult> analysis =
+                message -> runAnalysis(request.toBuilder().setEstimates(message), _ -> {});
+        return Estimates.create(analysis.apply(EstimateMessages.toMessage(query)), query, analysis);
+    }
+
+    @Override
     public List<CorrelogramLag> computeSeriesCorrelogram(
             SearchRequest series, int maxLag, Consumer<String> warningListener) {
         return computeCorrelogram(buildSeriesAnalysis(series), maxLag, warningListener);
@@ -309,7 +327,7 @@ public final class CatalogFitService implements FitService {
         if (fit.request().series().selection().mode() != null) {
             throw new ArimadbException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "fit_id %d has a series_mode, so it is a model of many series; pass it to arima_forecast_each or arima_backtest_each as fit_id"
+                    "fit_id %d has a series_mode, so it is a model of many series; pass it to arima_forecast_each, or another function that ends in _each, as fit_id"
                             .formatted(fitId));
         }
         return fit;

@@ -5,6 +5,7 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.layout.SeriesDefects;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.diagnostics.CorrelogramLag;
+import io.arimadb.model.diagnostics.EstimateQuery;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.VarianceMode;
@@ -88,6 +89,9 @@ public interface FitService {
             Backtest backtest,
             @Nullable VarianceMode varianceMode,
             Consumer<String> warningListener);
+
+    /** Applies the model to the table's rows from the start of the fit's range on. {@code query} asks for the first page. */
+    Estimates estimateReadings(UserIdentity user, long fitId, EstimateQuery query);
 
     /** Returns ACF, PACF and Ljung-Box tests of the rows that {@code series} selects, differenced as its one order says. */
     List<CorrelogramLag> computeSeriesCorrelogram(SearchRequest series, int maxLag, Consumer<String> warningListener);

@@ -16,7 +16,10 @@ import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.SeriesSchemas;
 import io.arimadb.coordinator.layout.SeriesSelection;
 import io.arimadb.coordinator.option.SearchOptions;
+import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.diagnostics.EstimatePage;
+import io.arimadb.model.diagnostics.EstimateQuery;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.RecentVariance;
@@ -24,6 +27,7 @@ import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.search.FitResult;
 import io.arimadb.model.search.FittedRows;
+import io.arimadb.rpc.chunk.EstimateMessages;
 import io.arimadb.rpc.chunk.RegressionMessages;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
@@ -49,7 +53,9 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +103,9 @@ public final class SeriesAnalyses {
             this(user, table, valueColumn, new BatchRegressors(SeriesDescriptor.of(table.name(), valueColumn), null));
         }
     }
+
+    /** The estimates of a series, and the model that has made them. */
+    public record ModelEstimates(Estimates estimates, Supplier<FittedModel> model) {}
 
     private sealed interface Target {}
 
@@ -187,6 +196,28 @@ public final class SeriesAnalyses {
                         result.getAnalysis().getResult().getBacktest()));
     }
 
+    /** Applies each model to its series' rows from the start of the fit's range on. {@code query} asks for a small first page. */
+    public Stream<Result<ModelEstimates>> estimateReadings(Source source, Iterator<Model> models, EstimateQuery query) {
+        return analyzeTargets(
+                source,
+                createTemplate(source).setEstimates(EstimateMessages.toMessage(query)),
+                (long) EstimatePage.BYTES_PER_ESTIMATE * query.maxCount(),
+                Iterators.transform(models, model -> createTarget(source, model, true)),
+                (series, result) -> new ModelEstimates(
+                        Estimates.create(
+                                result.getAnalysis().getResult(),
+                                query,
+                                message -> fits.getDriverClient()
+                                        .runAnalysis(buildAnalysis(source, series)
+                                                .setEstimates(message)
+                                                .build())
+                                        .getResult()),
+                        () -> StoredFits.toResult(
+                                        Order.parse(series.item.getModel().getOrder()),
+                                        series.item.getModel().getFit())
+                                .model()));
+    }
+
     /** Returns the residuals of the conditional sum of squares. The rows of each model must count as consecutive. */
     public Stream<Result<SeriesResiduals>> computeResiduals(Source source, Iterator<Model> models) {
         long meanRowCount =
@@ -238,6 +269,15 @@ public final class SeriesAnalyses {
             long resultBytes,
             Iterator<Target> targets,
             Function<SeriesResult, T> decoder) {
+        return analyzeTargets(source, template, resultBytes, targets, (_, result) -> decoder.apply(result));
+    }
+
+    private <T> Stream<Result<T>> analyzeTargets(
+            Source source,
+            SeriesBatchRequest.Builder template,
+            long resultBytes,
+            Iterator<Target> targets,
+            BiFunction<Series, SeriesResult, T> decoder) {
         SeriesContext context = new SeriesContext(source.table, source.user, waitTimeout, _ -> {});
         SeriesBatches.Operation operation = new SeriesBatches.Operation(
                 context,
@@ -252,7 +292,10 @@ public final class SeriesAnalyses {
     }
 
     private <T> List<Result<T>> analyzeBatch(
-            SeriesBatches.Operation operation, Source source, List<Target> targets, Function<SeriesResult, T> decoder) {
+            SeriesBatches.Operation operation,
+            Source source,
+            List<Target> targets,
+            BiFunction<Series, SeriesResult, T> decoder) {
         Iterator<SeriesResult> responses = batches.runBatch(
                         operation,
                         targets.stream()
@@ -275,7 +318,7 @@ public final class SeriesAnalyses {
                         String error = result.getAnalysis().getErrorMessage();
                         results.add(
                                 error.isEmpty()
-                                        ? new Result<>(series.seriesId, decoder.apply(result), null)
+                                        ? new Result<>(series.seriesId, decoder.apply(series, result), null)
                                         : new Result<>(series.seriesId, null, error));
                     } else if (series.item.hasModel() && !series.item.getModel().getInfersGrid()) {
                         // Without a model of its own, a series without rows is only an entry of the dictionary.
@@ -290,9 +333,9 @@ public final class SeriesAnalyses {
         return results;
     }
 
-    /** Has a driver analyze the series' chunks. */
-    private AnalysisResponse analyzeLongSeries(SeriesBatches.Operation operation, Source source, Series series) {
-        TableSnapshot table = operation.context().getSnapshot();
+    /** Returns a request for a driver, without its kind. */
+    private static AnalysisRequest.Builder buildAnalysis(Source source, Series series) {
+        TableSnapshot table = source.table;
         AnalysisRequest.Builder request = AnalysisRequest.newBuilder()
                 .setTable(new TableCodec().encodeTable(table))
                 .setSeries(SearchDefinitions.createDefinition(
@@ -308,12 +351,19 @@ public final class SeriesAnalyses {
                             ? model.getFit().toBuilder().clearGrid().build()
                             : model.getFit());
         }
+        return request;
+    }
+
+    /** Has a driver analyze the series' chunks. */
+    private AnalysisResponse analyzeLongSeries(SeriesBatches.Operation operation, Source source, Series series) {
+        AnalysisRequest.Builder request = buildAnalysis(source, series);
         SeriesBatchRequest template = operation.template();
         try {
             return fits.getDriverClient()
                     .runAnalysis((switch (template.getOperationCase()) {
                                 case FORECAST -> request.setForecast(template.getForecast());
                                 case BACKTEST -> request.setBacktest(template.getBacktest());
+                                case ESTIMATES -> request.setEstimates(template.getEstimates());
                                 case MAX_DEFECT_COUNT -> request.setMaxDefectCount(template.getMaxDefectCount());
                                 default ->
                                     throw new ArimadbException(
@@ -372,6 +422,7 @@ public final class SeriesAnalyses {
                 .setOrder(definition.getOrders(0))
                 .setFit(fit)
                 .setInfersGrid(isMerged)
+                .setMethod(fitted.fitOptions().method().name())
                 .setRowOptions(SeriesMessages.toMessage(request.series().toReadingOptions()));
         Optional.ofNullable(series.regression())
                 .map(RegressionMessages::toMessage)

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A covariance matrix as the sum of the outer products of some columns. Each missing reading adds one column, and later
@@ -24,10 +25,13 @@ final class CovarianceFactor {
 
     private final List<double[]> columns = new ArrayList<>();
     private final int rowCount;
+    private final @Nullable MissingValues missingValues;
     private int updateCount;
 
-    CovarianceFactor(int rowCount) {
+    /** @param missingValues follows the operations of this class on the columns */
+    CovarianceFactor(int rowCount, @Nullable MissingValues missingValues) {
         this.rowCount = rowCount;
+        this.missingValues = missingValues;
     }
 
     /** Returns the columns, which the caller may change. */
@@ -45,8 +49,14 @@ final class CovarianceFactor {
         return elements;
     }
 
-    /** Multiplies the factor by {@code I - scale * weights * weights'}, and returns its former product with the weights. */
-    double[] subtractProjection(double[] weights, double scale) {
+    /** Multiplies the factor by {@code I - scale * weights * weights'}, and returns its former product with the weights.
+     *
+     * @param shift the multiple of that product by which the caller moves its estimates
+     */
+    double[] subtractProjection(double[] weights, double scale, double shift) {
+        if (missingValues != null) {
+            missingValues.subtractProjection(weights, scale, shift);
+        }
         double[] product = new double[rowCount];
         for (int j = 0; j < weights.length; j++) {
             addScaled(product, weights[j], columns.get(j));
@@ -75,18 +85,31 @@ final class CovarianceFactor {
                 .sorted(Map.Entry.comparingByKey(Comparator.reverseOrder()))
                 .limit(maxRank)
                 .toList();
-        columns.clear();
+        List<double[]> keptColumns = new ArrayList<>();
         for (Map.Entry<Double, double[]> entry : largest) {
-            if (!dropsSmallColumns || columns.size() < ALWAYS_KEPT_COUNT || entry.getKey() >= SMALL_VARIANCE) {
-                columns.add(entry.getValue());
+            if (!dropsSmallColumns || keptColumns.size() < ALWAYS_KEPT_COUNT || entry.getKey() >= SMALL_VARIANCE) {
+                keptColumns.add(entry.getValue());
             }
         }
+        retainColumns(keptColumns);
     }
 
     /** Leaves only as many columns as the matrix's rank. */
     void reduceRank() {
         triangularize();
-        columns.removeIf(column -> computeSquaredNorm(column) < NEGLIGIBLE_VARIANCE);
+        retainColumns(columns.stream()
+                .filter(column -> !(computeSquaredNorm(column) < NEGLIGIBLE_VARIANCE))
+                .toList());
+    }
+
+    private void retainColumns(List<double[]> keptColumns) {
+        if (missingValues != null) {
+            missingValues.selectColumns(
+                    columns.size(),
+                    keptColumns.stream().mapToInt(columns::indexOf).toArray());
+        }
+        columns.clear();
+        columns.addAll(keptColumns);
     }
 
     /** Householder reflections leave each row with elements in at most one more column than the rows before it. */
@@ -98,11 +121,11 @@ final class CovarianceFactor {
             double norm = Math.sqrt(computeSquaredNorm(reflector));
             if (norm > 0) {
                 reflector[rank] += Math.copySign(norm, reflector[rank]);
-                subtractProjection(reflector, 2 / computeSquaredNorm(reflector));
+                subtractProjection(reflector, 2 / computeSquaredNorm(reflector), 0);
                 rank++;
             }
         }
-        columns.subList(rank, columns.size()).clear();
+        retainColumns(List.copyOf(columns.subList(0, rank)));
     }
 
     static double computeSquaredNorm(double[] vector) {

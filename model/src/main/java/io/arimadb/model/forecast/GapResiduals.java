@@ -63,16 +63,26 @@ public record GapResiduals(
      * @param conditioningResidual stands for the residual of each reading on which the filter conditions
      */
     public double[] computeResiduals(double[] values, TaskInput input, double conditioningResidual) {
-        boolean startsSeries = input.firstRowIndex() == input.history().length;
-        SegmentFilter filter = new SegmentFilter(
-                ModelEquation.of(spec.order(), coefficients.toArray()),
-                startsSeries ? spec.hasStationaryStart() : historyLength == ModelEquation.MAX_WARM_UP_LENGTH,
-                conditioningResidual);
-        filter.limitWork(OPERATION_COUNT, seriesRowCount);
+        SegmentFilter filter = createFilter(input, conditioningResidual);
         double[] residuals = new double[values.length];
         for (int row = 0; row < values.length; row++) {
             residuals[row] = filter.consumeValue(values[row]);
         }
         return residuals;
+    }
+
+    /** Returns a filter for the history of {@code input} and its chunk. */
+    SegmentFilter createFilter(TaskInput input, double conditioningResidual) {
+        boolean startsSeries = input.firstRowIndex() == input.history().length;
+        SegmentFilter filter = new SegmentFilter(
+                createEquation(),
+                startsSeries ? spec.hasStationaryStart() : historyLength == ModelEquation.MAX_WARM_UP_LENGTH,
+                conditioningResidual);
+        filter.limitWork(OPERATION_COUNT, seriesRowCount);
+        return filter;
+    }
+
+    ModelEquation createEquation() {
+        return ModelEquation.of(spec.order(), coefficients.toArray());
     }
 }

@@ -36,6 +36,7 @@ final class KalmanFilter {
 
     private final ModelEquation equation;
     private final CovarianceFactor covariance;
+    private final @Nullable MissingValues missingValues;
 
     /** A ring buffer that starts at {@link #head}, as do the columns of the covariance. */
     private final double[] state;
@@ -49,15 +50,16 @@ final class KalmanFilter {
     private int maxRank;
     private boolean workLimited;
 
-    private KalmanFilter(ModelEquation equation) {
+    private KalmanFilter(ModelEquation equation, @Nullable MissingValues missingValues) {
         this.equation = equation;
+        this.missingValues = missingValues;
         state = new double[equation.getStateLength()];
-        covariance = new CovarianceFactor(state.length);
+        covariance = new CovarianceFactor(state.length, missingValues);
         limitWork(Long.MAX_VALUE, 1);
     }
 
     static KalmanFilter resume(ModelEquation equation, ForecastState start) {
-        KalmanFilter filter = new KalmanFilter(equation);
+        KalmanFilter filter = new KalmanFilter(equation, null);
         for (int lag = filter.state.length; lag > 0; lag--) {
             filter.advanceState(getLagged(start.lastValues(), lag), getLagged(start.lastResiduals(), lag));
         }
@@ -66,13 +68,19 @@ final class KalmanFilter {
 
     /** Conditions on the first of {@code values}, as many as the value polynomial's degree, and on zero residuals. */
     static KalmanFilter startConditional(ModelEquation equation, double[] values) {
-        KalmanFilter filter = new KalmanFilter(equation);
+        return startConditional(equation, values, null);
+    }
+
+    private static KalmanFilter startConditional(
+            ModelEquation equation, double[] values, @Nullable MissingValues missingValues) {
+        KalmanFilter filter = new KalmanFilter(equation, missingValues);
         double[] lags = interpolateLags(values, equation.valuePolynomial().getDegree());
         for (int row = 0; row < lags.length; row++) {
             filter.covariance.getColumns().forEach(column -> column[filter.head] = 0);
             filter.advanceState(lags[row], 0);
             if (Double.isNaN(values[row]) && row >= equation.order().getArLag()) {
                 filter.addColumn(LAG_DEVIATION, 0);
+                filter.trackValue(row, lags[row], new double[0], LAG_DEVIATION);
             }
             filter.covariance.compactColumns(filter.maxRank, false);
         }
@@ -84,8 +92,9 @@ final class KalmanFilter {
      *
      * @param firstRow from {@link ModelEquation#computeStationaryRow}
      */
-    static KalmanFilter startStationary(ModelEquation equation, double[] values, DD[] firstRow) {
-        KalmanFilter filter = new KalmanFilter(equation);
+    private static KalmanFilter startStationary(
+            ModelEquation equation, double[] values, DD[] firstRow, @Nullable MissingValues missingValues) {
+        KalmanFilter filter = new KalmanFilter(equation, missingValues);
         filter.startCovariance = new StartCovariance(equation.expandModel(), firstRow);
         double[] lags = interpolateLags(values, equation.order().getDifferencingLag());
         double[] predictions = filter.predictFromLags(lags, equation.getMean());
@@ -96,6 +105,7 @@ final class KalmanFilter {
                 double[] errors = new double[lags.length];
                 errors[row] = LAG_DEVIATION;
                 filter.covariance.getColumns().add(filter.predictFromLags(errors, 0));
+                filter.trackValue(row, lags[row], new double[0], LAG_DEVIATION);
                 filter.covariance.compactColumns(filter.maxRank, false);
             }
         }
@@ -104,9 +114,18 @@ final class KalmanFilter {
 
     /** Starts stationary if {@code stationaryRow} is present, and otherwise conditional. */
     static KalmanFilter startSegment(ModelEquation equation, double[] values, Optional<DD[]> stationaryRow) {
+        return startSegment(equation, values, stationaryRow, null);
+    }
+
+    /** @param missingValues is positioned at the first of {@code values}, and gets those that the filter estimates */
+    static KalmanFilter startSegment(
+            ModelEquation equation,
+            double[] values,
+            Optional<DD[]> stationaryRow,
+            @Nullable MissingValues missingValues) {
         return stationaryRow
-                .map(firstRow -> startStationary(equation, values, firstRow))
-                .orElseGet(() -> startConditional(equation, values));
+                .map(firstRow -> startStationary(equation, values, firstRow, missingValues))
+                .orElseGet(() -> startConditional(equation, values, missingValues));
     }
 
     static boolean canSkipRows(ModelEquation equation) {
@@ -157,10 +176,12 @@ final class KalmanFilter {
         if (missing) {
             advanceState(prediction, 0);
             addColumn(1, 1);
+            trackValue(0, prediction, errors, 1);
         } else {
             advanceState(value, value - prediction);
             // Potter's square-root update.
-            double[] gain = covariance.subtractProjection(errors, 1 / (variance + Math.sqrt(variance)));
+            double[] gain = covariance.subtractProjection(
+                    errors, 1 / (variance + Math.sqrt(variance)), (value - prediction) / variance);
             CovarianceFactor.addScaled(state, (value - prediction) / variance, gain);
         }
         covariance.compactColumns(maxRank, workLimited);
@@ -348,6 +369,14 @@ final class KalmanFilter {
         double[] column = new double[state.length];
         addTerms(column, valueError, residualError);
         covariance.getColumns().add(column);
+    }
+
+    /** The value's own error is the covariance's last column. */
+    private void trackValue(int rowOffset, double mean, double[] errors, double deviation) {
+        if (missingValues != null) {
+            missingValues.addValue(
+                    rowOffset, mean, errors, covariance.getColumns().size() - 1, deviation);
+        }
     }
 
     private void addTerms(double[] ring, double value, double residual) {

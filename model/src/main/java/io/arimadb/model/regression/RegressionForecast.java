@@ -47,6 +47,18 @@ public final class RegressionForecast {
         return effects;
     }
 
+    /** As above, but an effect is not finite where a regressor is missing. */
+    public static double[] predictEffects(Design design, double[] coefficients, long[] keys) {
+        SeriesRows rows = RegressionColumns.addColumns(SeriesRows.of(new double[keys.length]), keys, List.of());
+        DesignReader reader = new DesignReader(design);
+        double[] effects = new double[keys.length];
+        for (int row = 0; row < keys.length; row++) {
+            reader.readRegressors(rows, row);
+            effects[row] = reader.combineRegressors(coefficients);
+        }
+        return effects;
+    }
+
     /** Adds {@code effect} to a step of the errors, and inverts {@code transform}. The forecast is then the median. */
     public static ForecastStep toReading(ForecastStep error, double effect, Transform transform) {
         return new ForecastStep(

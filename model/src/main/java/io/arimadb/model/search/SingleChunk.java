@@ -2,6 +2,7 @@ package io.arimadb.model.search;
 
 import io.arimadb.model.FitListener;
 import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.SeriesRows;
@@ -14,8 +15,14 @@ import java.util.function.Supplier;
 
 /** Rows in this process as a series of at most one chunk. All work on it runs on the calling thread. */
 record SingleChunk(LocalSeries rows, SearchResources resources, FitListener listener) implements ChunkedSeries {
-    static SingleChunk of(SeriesRows rows, SearchResources resources) {
-        return new SingleChunk(LocalSeries.of(rows, Math.min(1, rows.getRowCount())), resources, FitListener.NONE);
+    static SingleChunk of(SeriesRows rows, long[] keys, SearchResources resources) {
+        return new SingleChunk(
+                new LocalSeries(
+                        rows.getRowCount() == 0
+                                ? List.of()
+                                : List.of(ChunkValues.copyOf(rows).withKeys(() -> keys))),
+                resources,
+                FitListener.NONE);
     }
 
     SingleChunk withListener(FitListener value) {

@@ -1,6 +1,7 @@
 package io.arimadb.model.series;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.BudgetedCache;
 import java.lang.foreign.Arena;
@@ -11,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable rows of one chunk: one or more columns and a validity mask, each interleaved for the vector kernel. Thread-safe; the caller owns the memory.
@@ -32,6 +34,8 @@ public final class ChunkValues {
     private final int rowCount;
     private final BiFunction<StatisticKey, Supplier<?>, Object> statistics;
 
+    private final @Nullable Supplier<long[]> keyReader;
+
     /** The key of a statistic in the cache of {@link #withCache}. */
     public record CacheKey(Object chunkId, StatisticKey statistic) {}
 
@@ -40,6 +44,16 @@ public final class ChunkValues {
             MemorySegment mask,
             int rowCount,
             BiFunction<StatisticKey, Supplier<?>, Object> statistics) {
+        this(columns, mask, rowCount, statistics, null);
+    }
+
+    private ChunkValues(
+            List<ChunkColumn> columns,
+            MemorySegment mask,
+            int rowCount,
+            BiFunction<StatisticKey, Supplier<?>, Object> statistics,
+            @Nullable Supplier<long[]> keyReader) {
+        this.keyReader = keyReader;
         this.columns = columns;
 
         this.mask = mask;
@@ -69,7 +83,18 @@ public final class ChunkValues {
                 columns,
                 mask,
                 rowCount,
-                (key, computation) -> cache.getValue(new CacheKey(chunkId, key), key.estimateBytes(), computation));
+                (key, computation) -> cache.getValue(new CacheKey(chunkId, key), key.estimateBytes(), computation),
+                keyReader);
+    }
+
+    /** Returns the same values, for which {@code reader} returns the key of each row. Few tasks need them, and only without a mask. */
+    public ChunkValues withKeys(Supplier<long[]> reader) {
+        return new ChunkValues(columns, mask, rowCount, statistics, reader);
+    }
+
+    /** Requires {@link #withKeys}. The caller must not change the array. */
+    public long[] readKeys() {
+        return requireNonNull(keyReader).get();
     }
 
     public int getRowCount() {

@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.diagnostics.GapProducts;
+import io.arimadb.model.diagnostics.RowLookupTask;
+import io.arimadb.model.forecast.EstimateTask;
 import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.kernel.ChunkMomentsTask;
 import io.arimadb.model.kernel.DerivativeOrder;
@@ -93,6 +95,8 @@ public final class TaskMessages {
             case ErrorCheckTask task -> message.setErrorCheck(RegressionMessages.toMessage(task.errors()));
             case CrossProductsTask task -> message.setCrossProducts(RegressionMessages.toMessage(task));
             case GradientTask task -> message.setGradient(RegressionMessages.toMessage(task));
+            case EstimateTask task -> message.setEstimate(EstimateMessages.toMessage(task));
+            case RowLookupTask _ -> message.setRowLookup(true);
             case GramTask task -> message.setGram(RegressionMessages.toMessage(task));
             default -> throw new IllegalArgumentException("no message for task class " + chunkTask.getClass());
         }
@@ -149,6 +153,8 @@ public final class TaskMessages {
             case ERROR_CHECK -> new ErrorCheckTask(RegressionMessages.toErrors(message.getErrorCheck()));
             case CROSS_PRODUCTS -> RegressionMessages.toTask(message.getCrossProducts());
             case GRADIENT -> RegressionMessages.toTask(message.getGradient());
+            case ESTIMATE -> EstimateMessages.toTask(message.getEstimate());
+            case ROW_LOOKUP -> new RowLookupTask();
             case GRAM -> RegressionMessages.toTask(message.getGram());
             case TASK_NOT_SET -> throw new IllegalArgumentException("the ChunkTaskMessage has no known task");
         };

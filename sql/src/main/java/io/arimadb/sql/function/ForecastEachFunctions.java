@@ -31,14 +31,15 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that forecast each series of a table. Their rows are computed as they are read. A series that fails is one row with its error. */
 final class ForecastEachFunctions {
-    private static final Parameter MODEL_TABLE = Parameter.createOptional("model_table", PgType.TEXT);
-    private static final Parameter FIT_ID = Parameter.createOptional("fit_id", PgType.INT8);
+    static final Parameter MODEL_TABLE = Parameter.createOptional("model_table", PgType.TEXT);
+    static final Parameter FIT_ID = Parameter.createOptional("fit_id", PgType.INT8);
 
     private static final ImmutableSet<String> SHARED_PARAMETERS = ImmutableSet.of(
             "steps", "origin_count", "level", "from_newest_rows", "naive_period", "variance", "future_table");
@@ -48,11 +49,7 @@ final class ForecastEachFunctions {
             new FunctionAccess(false, call -> readsRows(call) ? findSourceName(call) : Optional.empty()),
             replaceFitId(ForecastFunctions.FORECAST),
             createForecastType(PgType.TEXT, PgType.TEXT),
-            new SqlFunction.TimeColumns<>(
-                    ForecastEachFunctions::getTimeType,
-                    timeType -> createForecastType(PgType.TEXT, timeType),
-                    call -> createForecastType(openModels(call).getIdType(), getTimeType(call)),
-                    List.of(MODEL_TABLE, FIT_ID)),
+            describeTimeColumns(ForecastEachFunctions::createForecastType),
             ForecastEachFunctions::forecastSeries);
 
     static final SqlFunction<SeriesAnalyses.Result<BacktestResult>> BACKTEST_EACH = new SqlFunction<>(
@@ -72,11 +69,7 @@ final class ForecastEachFunctions {
             BACKTEST_EACH.access(),
             BacktestFunctions.appendGrouping(BACKTEST_EACH.parameters()),
             createGroupType(PgType.TEXT, PgType.TEXT),
-            new SqlFunction.TimeColumns<>(
-                    ForecastEachFunctions::getTimeType,
-                    timeType -> createGroupType(PgType.TEXT, timeType),
-                    call -> createGroupType(openModels(call).getIdType(), getTimeType(call)),
-                    List.of(MODEL_TABLE, FIT_ID)),
+            describeTimeColumns(ForecastEachFunctions::createGroupType),
             ForecastEachFunctions::backtestGroups);
 
     record GroupRow(
@@ -90,6 +83,15 @@ final class ForecastEachFunctions {
             @Nullable String error) {}
 
     private ForecastEachFunctions() {}
+
+    /** @param rowTypeFactory takes the types of the series' id and of the time */
+    static <T> SqlFunction.TimeColumns<T> describeTimeColumns(BiFunction<PgType, PgType, RowType<T>> rowTypeFactory) {
+        return new SqlFunction.TimeColumns<>(
+                ForecastEachFunctions::getTimeType,
+                timeType -> rowTypeFactory.apply(PgType.TEXT, timeType),
+                call -> rowTypeFactory.apply(openModels(call).getIdType(), getTimeType(call)),
+                List.of(MODEL_TABLE, FIT_ID));
+    }
 
     private static SqlFunction.Rows<StepRow> forecastSeries(FunctionCall call) {
         StatementScope scope = call.scope();
@@ -234,7 +236,7 @@ final class ForecastEachFunctions {
                 .toList();
     }
 
-    private static SeriesModels openModels(FunctionCall call) {
+    static SeriesModels openModels(FunctionCall call) {
         Optional<String> tableName = call.findArgument(MODEL_TABLE.name(), String.class);
         if (tableName.isPresent() == hasMergedFit(call)) {
             throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "pass either model_table or fit_id");
@@ -244,7 +246,7 @@ final class ForecastEachFunctions {
                 : MergedFitModels.open(call.scope(), ForecastFunctions.getFitId(call));
     }
 
-    private static Optional<String> findSourceName(FunctionCall call) {
+    static Optional<String> findSourceName(FunctionCall call) {
         return openModels(call).findSourceName();
     }
 

@@ -33,7 +33,7 @@ final class ForecastFunctions {
             FunctionAccess.READS_CATALOG.withSourceTable(ForecastFunctions::getFittedTableName);
 
     private static final int DEFAULT_STEP_COUNT = 48;
-    private static final Parameter LEVEL = Parameter.createOptional("level", PgType.FLOAT8);
+    static final Parameter LEVEL = Parameter.createOptional("level", PgType.FLOAT8);
     private static final Parameter VARIANCE = Parameter.createOptional("variance", PgType.TEXT);
 
     static final SqlFunction<ForecastRow> FORECAST = new SqlFunction<>(

@@ -22,6 +22,7 @@ import io.arimadb.storage.ColumnType;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The parameters that select a series and configure a search. */
@@ -78,17 +79,22 @@ final class SearchArguments {
                         "argument %s was removed in release 0.3.0: %s".formatted(name, advice));
             }
         });
-        ZoneId sessionZone = call.scope().getContext().getTimeZone();
-        Map<String, String> texts = new HashMap<>();
-        SearchOptions.ALL.forEach(option -> call.findArgument(option.name(), Object.class)
-                .ifPresent(value ->
-                        texts.put(option.name(), option.type().sqlType().formatText(value, sessionZone))));
         return new SearchRequest(
                 call.scope().getContext().getUserIdentity(),
                 getSourceTableName(call),
                 call.getArgument(VALUE_COLUMN.name(), String.class),
                 orders,
-                OptionValues.parse(texts, new OptionContext(Suppliers.memoize(() -> getTimeType(call)), sessionZone)));
+                parseOptions(call, Suppliers.memoize(() -> getTimeType(call))));
+    }
+
+    /** Returns the arguments of {@code call} that are options of a search. */
+    static OptionValues parseOptions(FunctionCall call, Supplier<ColumnType> timeType) {
+        ZoneId sessionZone = call.scope().getContext().getTimeZone();
+        Map<String, String> texts = new HashMap<>();
+        SearchOptions.ALL.forEach(option -> call.findArgument(option.name(), Object.class)
+                .ifPresent(value ->
+                        texts.put(option.name(), option.type().sqlType().formatText(value, sessionZone))));
+        return OptionValues.parse(texts, new OptionContext(timeType, sessionZone));
     }
 
     /** A repeated {@code request_id} must find its search even if the table has since been dropped or replaced. */

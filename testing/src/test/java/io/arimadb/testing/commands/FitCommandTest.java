@@ -124,6 +124,11 @@ class FitCommandTest {
                 .containsExactly("1 1", "1 2", "1 3", "2 1", "2 2", "2 3");
         assertThat(Arimadb.parseRows(runCommand(backtest + "--model-name command")))
                 .hasSize(1);
+        assertThat(runCommand("anomalies --model-name command --level 0.5 --time-from 2024-03-01")
+                        .checkSuccess())
+                .startsWith("time,value,forecast,std_error,lower_bound,upper_bound,score\n2024-03-0");
+        assertThat(runCommand("fill --model-name command").checkSuccess())
+                .startsWith("time,value,std_error,lower_bound,upper_bound\n");
         assertThat(runCommand("forecast --model-name absent").stderr()).contains("model \"absent\" does not exist");
     }
 

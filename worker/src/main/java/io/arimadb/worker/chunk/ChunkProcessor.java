@@ -274,7 +274,9 @@ final class ChunkProcessor {
                                         chunk.getValues().getRowCount(),
                                         chain.executeNext(
                                                 item.getIndex(),
-                                                chunk.getValues().withCache(statistics, item.getView()),
+                                                chunk.getValues()
+                                                        .withCache(statistics, item.getView())
+                                                        .withKeys(chunk::decodeAllKeys),
                                                 createInputs(item.getPass(), history)))))
                         .orElse(null));
     }

@@ -2,8 +2,10 @@ package io.arimadb.worker.series;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.diagnostics.ReadingEstimates;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.VarianceMode;
@@ -24,6 +26,7 @@ import io.arimadb.model.search.SearchSpec;
 import io.arimadb.model.search.ShortSearch;
 import io.arimadb.model.search.ShortSeries;
 import io.arimadb.model.summary.Residuals;
+import io.arimadb.rpc.chunk.EstimateMessages;
 import io.arimadb.rpc.chunk.RegressionMessages;
 import io.arimadb.rpc.proto.AnalysisRequest;
 import io.arimadb.rpc.proto.AnalysisResponse;
@@ -88,7 +91,13 @@ final class SeriesOperation {
             SeriesResult.Builder result = SeriesResult.newBuilder();
             return switch (request.getOperationCase()) {
                 case COMPUTE_RESIDUALS -> result.setResiduals(computeResiduals(getModel(item), readings, resources));
-                default -> result.setAnalysis(runAnalysis(getModel(item), readings, resources));
+                default -> {
+                    AnalysisResponse response = runAnalysis(getModel(item), readings, resources);
+                    // Only chunks give later pages.
+                    yield response.getResult().getEstimates().getPage().getLaterPagesCount() > 0
+                            ? result.setIsTooLong(true)
+                            : result.setAnalysis(response);
+                }
             };
         } catch (RuntimeException e) {
             return SeriesResult.newBuilder()
@@ -135,6 +144,14 @@ final class SeriesOperation {
                 resources,
                 createInputs(model.hasRegression() ? RegressionMessages.toSpec(model.getRegression()) : null));
         ShortSeries series = opener.apply(options);
+        if (request.hasEstimates()) {
+            FittedModel fitted = fit.getForecastModel();
+            ReadingEstimates estimates = new ReadingEstimates(
+                    fitted, FitOptions.Method.valueOf(model.getMethod()), series, series.getModeledSeries(fitted));
+            return EstimateMessages.toResponse(
+                    estimates.computePage(EstimateMessages.toQuery(request.getEstimates())),
+                    series.getPlan().grid());
+        }
         if (request.hasBacktest()) {
             return runBacktest(
                     fit.getForecastModel(),

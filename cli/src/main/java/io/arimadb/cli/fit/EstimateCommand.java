@@ -1,0 +1,84 @@
+package io.arimadb.cli.fit;
+
+import static io.arimadb.expression.token.SqlQuoting.quoteString;
+
+import io.arimadb.cli.client.Client;
+import io.arimadb.cli.client.ConnectionOptions;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code arimadb fill} and {@code arimadb anomalies}, which print the rows of the SQL function of their name. */
+public abstract class EstimateCommand implements Callable<Integer> {
+    /** {@code arimadb fill}. */
+    @Command(
+            name = "fill",
+            description = "Prints the smoothed value and the standard error of each missing reading, as CSV.")
+    public static final class Fill extends EstimateCommand {}
+
+    /** {@code arimadb anomalies}. */
+    @Command(
+            name = "anomalies",
+            description = "Prints the readings outside their one-step prediction interval, as CSV.")
+    public static final class Anomalies extends EstimateCommand {}
+
+    @CommandLine.ArgGroup(multiplicity = "1")
+    ModelSelection selection;
+
+    /** The ways to choose the models. */
+    static final class ModelSelection extends NamedOrNumberedFit {
+        @Option(
+                names = "--model-table",
+                required = true,
+                paramLabel = "TABLE",
+                description = "Instead of --fit-id: the output of 'arimadb fit --output-table'.")
+        @Nullable
+        String modelTable;
+    }
+
+    @Option(
+            names = "--level",
+            paramLabel = "P",
+            description = "The coverage of the interval. Default: 0.95 for fill, and 0.999 for anomalies.")
+    @Nullable
+    Double level;
+
+    @Option(
+            names = "--time-from",
+            paramLabel = "TIME",
+            description = "The first time to report. A time without an offset is in UTC.")
+    @Nullable
+    String timeFrom;
+
+    @Option(names = "--time-to", paramLabel = "TIME", description = "The last time to report.")
+    @Nullable
+    String timeTo;
+
+    @Mixin
+    ConnectionOptions connectionOptions;
+
+    @Override
+    public Integer call() throws SQLException, IOException {
+        try (Client client = connectionOptions.connect()) {
+            FunctionCalls.printCsv(
+                    client,
+                    "arima_%s%s, level => %s, time_from => %s, time_to => %s)"
+                            .formatted(
+                                    getClass().getAnnotation(Command.class).name(),
+                                    selection.modelTable == null
+                                            ? "(" + selection.toSqlArgument()
+                                            : "_each(" + quoteString(client.resolveTableName(selection.modelTable)),
+                                    level == null ? "NULL" : quoteString(level.toString()),
+                                    timeFrom == null ? "NULL" : quoteString(timeFrom),
+                                    timeTo == null ? "NULL" : quoteString(timeTo)));
+            return 0;
+        } catch (SQLException e) {
+            throw OptionMessages.rewriteArguments(e);
+        }
+    }
+}
