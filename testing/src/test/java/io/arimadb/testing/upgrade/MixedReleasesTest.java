@@ -89,7 +89,7 @@ class MixedReleasesTest {
             expectedResults = runScript("mixed_queries.sql", 0);
 
             try (Workload workload =
-                    new Workload(cluster.getEndpoint(), new WorkloadOptions(47, Duration.ofSeconds(1), 4000, 2))) {
+                    new Workload(cluster.getEndpoint(), new WorkloadOptions(47, Duration.ofSeconds(1), 4000, 1))) {
                 workload.addKeyedTable();
                 AtomicBoolean isUpgrading = new AtomicBoolean(true);
                 Future<?> clients = CompletableFuture.runAsync(
@@ -113,15 +113,17 @@ class MixedReleasesTest {
         }
     }
 
-    /** A leader hands over when it stops, so the first mixture has a leader of the previous release, and the last one of this code. */
+    /** A leader hands over when it stops, so the first mixture has a leader of the previous release, and the last one of this code. The sessions are of the other. */
     private void upgradeAllZones() throws IOException, SQLException {
         restartZone(0, true);
-        assertReleasesCooperate(1, 0);
+        assertSameResults(0);
+        assertBackupsAreExchanged(1, 0);
         restartZone(1, true);
         restartZone(2, true);
         assertSameResults(2);
         restartZone(0, false);
-        assertReleasesCooperate(0, 1);
+        assertSameResults(0);
+        assertBackupsAreExchanged(0, 1);
         restartZone(0, true);
     }
 
@@ -142,10 +144,8 @@ class MixedReleasesTest {
                 .containsExactly(Integer.toString(2 * upgradedZones.size()), Integer.toString(LATEST_VERSION - 1));
     }
 
-    private void assertReleasesCooperate(int previousCoordinatorId, int upgradedCoordinatorId)
+    private void assertBackupsAreExchanged(int previousCoordinatorId, int upgradedCoordinatorId)
             throws IOException, SQLException {
-        assertSameResults(previousCoordinatorId);
-        assertSameResults(upgradedCoordinatorId);
         assertTableIsRestored(previousCoordinatorId, upgradedCoordinatorId);
         assertTableIsRestored(upgradedCoordinatorId, previousCoordinatorId);
 

@@ -1,5 +1,6 @@
 package io.arimadb.testing.upgrade;
 
+import static io.arimadb.testing.catalog.Queries.runSql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +12,11 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.Resources;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.RestorePoint;
+import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
+import io.arimadb.coordinator.catalog.raft.recovery.StoredLog;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.Programs;
@@ -36,6 +42,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Tag("process")
 class UpgradeTest {
+    private static final ClusterOptions CLUSTER_OPTIONS = new ClusterOptions(0, 3, 3, 2, 3);
+    private static final String SERIES_ARCHIVE = "release-0.6.0.tar.gz";
     private static final double FORECAST_TOLERANCE = 1e-9;
     private static final String MODEL_COLUMNS =
             "model, status, rank, row_count, ar_params, ma_params, seasonal_ma_params, log_likelihood";
@@ -43,14 +51,14 @@ class UpgradeTest {
     @Test
     void opensDataOfFirstRelease() throws Exception {
         try (ProcessCluster cluster = startCluster("release-0.1.0.tar.gz")) {
-            assertUpgrade(cluster);
+            assertUpgrade(cluster, VersionRange.SUPPORTED.maxVersion());
         }
     }
 
     @Test
     void opensDataOfSecondRelease() throws Exception {
         try (ProcessCluster cluster = startCluster("release-0.2.0.tar.gz")) {
-            assertUpgrade(cluster);
+            assertUpgrade(cluster, VersionRange.SUPPORTED.maxVersion());
             try (Client client = new Client(cluster.connect("analyst_log", "current password"))) {
                 assertPartialSearchKeepsItsGapPolicy(client);
                 client.executeUpdate("INSERT INTO gaps_log VALUES ('2031-01-01 00:00+00', 2.5)");
@@ -64,7 +72,7 @@ class UpgradeTest {
     @ValueSource(strings = {"release-0.3.0.tar.gz", "release-0.4.0.tar.gz", "release-0.5.2.tar.gz"})
     void opensDataOfReleaseWithClustering(String archiveName) throws Exception {
         try (ProcessCluster cluster = startCluster(archiveName)) {
-            assertUpgrade(cluster);
+            assertUpgrade(cluster, VersionRange.SUPPORTED.maxVersion());
             try (Client client = new Client(cluster.connect())) {
                 assertThat(client.getChunkRows()).isEqualTo(256);
                 for (String table : List.of("clustered_snapshot", "clustered_log")) {
@@ -75,9 +83,24 @@ class UpgradeTest {
     }
 
     @Test
-    void restoresBackupOfLastReleaseWithoutAClusterVersion() throws Exception {
+    void opensDataOfFirstClusterVersion() throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.configure(
+                CLUSTER_OPTIONS, new TestLaunchSettings(), directory -> extractArchive(SERIES_ARCHIVE, directory))) {
+            assertRestorePoints(cluster.getCoordinators().getFirst());
+            cluster.startStoppedNodes();
+            assertUpgrade(cluster, 1);
+            assertSeriesObjects(cluster);
+            runSql(cluster, 0, "SELECT arimadb_raise_cluster_version(2)");
+            assertSeriesObjects(cluster);
+            assertKeyedTableAcceptsUpserts(cluster);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"release-0.5.2.tar.gz", SERIES_ARCHIVE})
+    void restoresBackupOfEarlierRelease(String archiveName) throws Exception {
         try (ProcessCluster cluster = ProcessCluster.start(1, 1)) {
-            extractArchive("release-0.5.2.tar.gz", cluster.getDirectory(), "expected", "forecasts");
+            extractArchive(archiveName, cluster.getDirectory(), "expected", "forecasts");
 
             Arimadb.runCommand(
                             cluster.getClientEnvironment(),
@@ -87,6 +110,57 @@ class UpgradeTest {
 
             assertStoredData(cluster);
             assertUsers(cluster);
+            if (archiveName.equals(SERIES_ARCHIVE)) {
+                assertSeriesObjects(cluster);
+                assertKeyedTableAcceptsUpserts(cluster);
+            }
+        }
+    }
+
+    /** A running cluster discards them, since their retention has ended. {@link MixedReleasesTest} restores a current one. */
+    private static void assertRestorePoints(ProcessNode coordinator) throws IOException {
+        CatalogState state = new StoredLog(CatalogFiles.inDataDirectory(coordinator.getDataDirectory()))
+                .replayEntries(Long.MAX_VALUE)
+                .getLast();
+        assertThat(state.getUndo().streamPoints().map(RestorePoint::table))
+                .filteredOn(table -> table.name().startsWith("dropped_"))
+                .hasSize(2)
+                .allSatisfy(table -> {
+                    assertThat(table.getBlocks().stream()
+                                    .mapToLong(block -> block.rowCount())
+                                    .sum())
+                            .isEqualTo(2952);
+                    assertThat(table.blocksById().keySet())
+                            .allMatch(id -> state.getReplicas(id).size() == 3);
+                });
+    }
+
+    private static void assertSeriesObjects(ProcessCluster cluster) throws IOException, SQLException {
+        assertQueryResults(cluster, "series_queries.sql", "series-");
+    }
+
+    private static void assertKeyedTableAcceptsUpserts(ProcessCluster cluster) throws SQLException {
+        List<String> rowCount = runSql(cluster, 0, "SELECT count(*) FROM meters_log");
+        runSql(
+                cluster,
+                0,
+                "INSERT INTO meters_log SELECT meter, ts, -1 FROM meters_log ON CONFLICT (meter, ts) DO UPDATE SET kwh = excluded.kwh");
+        assertThat(runSql(cluster, 0, "SELECT count(*), max(kwh) FROM meters_log"))
+                .containsExactly(rowCount.getFirst(), "-1");
+    }
+
+    private static void assertQueryResults(ProcessCluster cluster, String resourceName, String filePrefix)
+            throws IOException, SQLException {
+        List<String> queries = Resources.readLines(Resources.getResource(UpgradeTest.class, resourceName), UTF_8);
+        queries.removeIf(line -> line.startsWith("--"));
+        try (Client client = new Client(cluster.connect())) {
+            for (int index = 0; index < queries.size(); index++) {
+                assertThat(copyRows(client, queries.get(index)))
+                        .as(queries.get(index))
+                        .isNotEmpty()
+                        .isEqualTo(Files.readAllLines(
+                                cluster.getDirectory().resolve("expected/" + filePrefix + index + ".tsv")));
+            }
         }
     }
 
@@ -113,12 +187,12 @@ class UpgradeTest {
                 .isEqualTo(copyRows(client, query.formatted("copy_of_" + table)));
     }
 
-    private static void assertUpgrade(ProcessCluster cluster) throws IOException, SQLException {
+    private static void assertUpgrade(ProcessCluster cluster, int expectedVersion) throws IOException, SQLException {
         assertStoredData(cluster);
         assertUsers(cluster);
         try (Client client = new Client(cluster.connect())) {
             assertThat(copyRows(client, "SELECT count(max_version), max(cluster_version) FROM arimadb_versions"))
-                    .containsExactly("6\t2");
+                    .containsExactly("6\t" + expectedVersion);
         }
         assertThat(cluster.getWorkers().getFirst().getDataDirectory().resolve("segment-0"))
                 .isDirectoryNotContaining("glob:**/chunks");
@@ -144,9 +218,7 @@ class UpgradeTest {
 
     private static ProcessCluster startCluster(String archiveName) {
         return ProcessCluster.start(
-                new ClusterOptions(0, 3, 3, 2, 3),
-                new TestLaunchSettings(),
-                directory -> extractArchive(archiveName, directory));
+                CLUSTER_OPTIONS, new TestLaunchSettings(), directory -> extractArchive(archiveName, directory));
     }
 
     /** Extracts all members if {@code memberNames} is empty. */
@@ -159,15 +231,8 @@ class UpgradeTest {
     }
 
     private static void assertStoredData(ProcessCluster cluster) throws IOException, SQLException {
-        List<String> queries = Resources.readLines(Resources.getResource(UpgradeTest.class, "queries.sql"), UTF_8);
-        queries.removeIf(line -> line.startsWith("--"));
+        assertQueryResults(cluster, "queries.sql", "");
         try (Client client = new Client(cluster.connect())) {
-            for (int index = 0; index < queries.size(); index++) {
-                assertThat(copyRows(client, queries.get(index)))
-                        .as(queries.get(index))
-                        .isNotEmpty()
-                        .isEqualTo(Files.readAllLines(cluster.getDirectory().resolve("expected/" + index + ".tsv")));
-            }
             List<Path> forecastFiles =
                     MoreFiles.listFiles(cluster.getDirectory().resolve("forecasts"));
             assertThat(forecastFiles).isNotEmpty();

@@ -37,4 +37,6 @@ SELECT series_id, step, forecast FROM arima_forecast_each('new_models', steps =>
 SELECT series_count, failed_series_count FROM arima_fit_each('meters', 'value', '(1,0,1)', output_table => 'new_regressions', regressors => ARRAY['temperature'], regressor_table => 'meter_weather')
 SELECT series_id, :model FROM new_regressions ORDER BY series_id, order_number
 SELECT step, forecast FROM arima_forecast((SELECT min(fit_id) FROM arima_fits WHERE source_table = 'seasonal'), 3, from_newest_rows => true)
-DROP TABLE new_plain, new_gaps, new_short, new_meters, new_models, new_regressions
+SELECT table_name FROM arimadb_restore_table('dropped', output_table => 'new_restored')
+SELECT * FROM new_restored ORDER BY ts
+DROP TABLE new_restored, new_plain, new_gaps, new_short, new_meters, new_models, new_regressions

@@ -5,3 +5,5 @@ SELECT * FROM arima_generate('short', 500, ar => ARRAY[0.6], ma => ARRAY[0.3], m
 SELECT * FROM arima_generate('meters', 4000, series_count => 10, ar => ARRAY[0.6], ma => ARRAY[0.3], mean => 10, seed => 4)
 CREATE TABLE weather AS SELECT ts, value AS temperature FROM plain WHERE ts < 6100
 CREATE TABLE meter_weather AS SELECT DISTINCT ts, (ts / 1800 * 37 % 101)::float8 AS temperature FROM meters
+CREATE TABLE dropped AS SELECT * FROM short
+DROP TABLE dropped
