@@ -1,16 +1,13 @@
 package io.arimadb.coordinator.backup;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.coordinator.catalog.CatalogMessages;
 import io.arimadb.coordinator.catalog.CatalogRestore;
 import io.arimadb.coordinator.table.KeyEncoder;
-import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BackupRecord;
 import io.arimadb.rpc.proto.StoredTable;
 import io.arimadb.storage.CorruptDataException;
+import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.SeriesDictionary;
@@ -21,7 +18,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a backup and its bases into one full backup, in a single pass over each. They list their tables in order of id. */
 public final class BackupMerger {
@@ -113,35 +112,41 @@ public final class BackupMerger {
                 new KeyEncoder(CatalogRestore.createEmptyTable(table).withSeries(series), _ -> {
                     throw new CorruptDataException("a base backup has a series that its increment lacks");
                 });
-        KeyRangeSet laterKeys = KeyRangeSet.EMPTY;
+        List<ReplacedRows> laterRows = new ArrayList<>();
         for (Source source : sources) {
             if (source != latest) {
                 source.skipToRows(table.getId());
             }
-            KeyRangeSet ownKeys = source.record.hasReplacedKeys()
-                    ? new KeyRangeSet(Lists.transform(
-                            source.takeRecord().getReplacedKeys().getRangesList(), BlockMessages::fromMessage))
-                    : KeyRangeSet.ALL;
+            ReplacedRows ownRows = source.record.hasReplacedKeys()
+                    ? ReplacedRows.fromMessage(source.takeRecord().getReplacedKeys())
+                    : ReplacedRows.ALL;
+            KeyRangeSet laterKeys = new KeyRangeSet(laterRows.stream()
+                    .flatMap(rows -> rows.keys().ranges().stream())
+                    .toList());
+            KeyCodec codec = encoder.table().schema().getKeyCodec();
+            LongPredicate isReplaced =
+                    key -> laterKeys.contains(key) && laterRows.stream().anyMatch(rows -> rows.containsKey(key, codec));
             while (source.record.hasRows()) {
-                copyRows(source.takeRecord(), encoder, laterKeys);
+                copyRows(source.takeRecord(), encoder, laterKeys.isEmpty() ? null : isReplaced);
             }
-            laterKeys = new KeyRangeSet(ImmutableList.copyOf(Iterables.concat(laterKeys.ranges(), ownKeys.ranges())));
-            if (laterKeys.equals(KeyRangeSet.ALL)) {
+            laterRows.add(ownRows);
+            if (ownRows.equals(ReplacedRows.ALL)) {
                 return;
             }
         }
         latest.reader.checkIntact(false, "it is an increment without its base");
     }
 
-    private void copyRows(BackupRecord record, KeyEncoder encoder, KeyRangeSet excludedKeys) throws IOException {
+    private void copyRows(BackupRecord record, KeyEncoder encoder, @Nullable LongPredicate isReplaced)
+            throws IOException {
         byte[] encoded = record.getRows().toByteArray();
         int rowCount = RowBatchCodec.readRowCount(encoded);
-        if (!excludedKeys.isEmpty()) {
+        if (isReplaced != null) {
             RowBatch rows = RowBatchCodec.decode(encoded);
             long[] keys = encoder.encodeKeys(
                     rows.selectColumns(encoder.table().schema().getKeyColumnIndexes()));
             int[] rowIndexes = IntStream.range(0, rowCount)
-                    .filter(index -> !excludedKeys.contains(keys[index]))
+                    .filter(index -> !isReplaced.test(keys[index]))
                     .toArray();
             encoded = rowIndexes.length < rowCount ? RowBatchCodec.encode(rows.selectRows(rowIndexes)) : encoded;
             rowCount = rowIndexes.length;

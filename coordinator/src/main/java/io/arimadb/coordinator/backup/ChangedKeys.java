@@ -27,6 +27,16 @@ public final class ChangedKeys {
                 .coarsen(MAX_RANGE_COUNT);
     }
 
+    /** Returns times that include those of all rows that were written or deleted after {@code baseVersion}. The result is not empty. */
+    static KeyRangeSet findChangedTimes(TableSnapshot table, long baseVersion) {
+        KeyRangeSet times = new KeyRangeSet(table.changeLog().entries().stream()
+                .filter(entry -> entry.version() > baseVersion)
+                .map(entry ->
+                        new KeyRange(entry.times().firstTime(), entry.times().lastTime()))
+                .toList());
+        return times.isEmpty() || baseVersion < table.changeLog().baseVersion() ? KeyRangeSet.ALL : times;
+    }
+
     /** A tombstone stays while it overlaps an earlier block. Elsewhere a deletion can have left no trace, so all other keys count as changed. */
     public static KeyRangeSet findInManifest(TableSnapshot table, long baseVersion) {
         List<KeyRange> earlierRanges = new ArrayList<>();

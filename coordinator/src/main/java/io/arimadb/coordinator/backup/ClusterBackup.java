@@ -2,7 +2,6 @@ package io.arimadb.coordinator.backup;
 
 import static java.util.Comparator.comparingLong;
 
-import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
@@ -14,7 +13,7 @@ import io.arimadb.coordinator.catalog.TemporaryNames;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
-import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.BackupBase;
 import io.arimadb.rpc.proto.BackupRecord;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -113,16 +112,19 @@ public final class ClusterBackup {
         writer.writeRecord(BackupRecord.newBuilder().setTable(CatalogBackup.exportTable(table)));
         trailer.setTableCount(trailer.getTableCount() + 1);
         writeSeries(table.series(), writer);
-        KeyRangeSet keys = KeyRangeSet.ALL;
+        ReplacedRows rows = ReplacedRows.ALL;
         if (base.containsVersionsByTableId(table.id())) {
-            keys = ChangedKeys.findChangedKeys(table, base.getVersionsByTableIdOrThrow(table.id()));
-            writer.writeRecord(BackupRecord.newBuilder()
-                    .setReplacedKeys(BackupRecord.KeyRanges.newBuilder()
-                            .addAllRanges(Lists.transform(keys.ranges(), BlockMessages::toMessage))));
+            long baseVersion = base.getVersionsByTableIdOrThrow(table.id());
+            rows = new ReplacedRows(
+                    ChangedKeys.findChangedKeys(table, baseVersion),
+                    catalog.state().getClusterVersion().isAtLeast(ClusterVersion.SECOND)
+                            ? ChangedKeys.findChangedTimes(table, baseVersion)
+                            : KeyRangeSet.ALL);
+            writer.writeRecord(BackupRecord.newBuilder().setReplacedKeys(rows.toMessage()));
         }
         try {
-            if (!keys.isEmpty()) {
-                writeRows(table, keys, writer);
+            if (!rows.keys().isEmpty()) {
+                writeRows(table, rows, writer);
             }
         } catch (ArimadbException e) {
             if (!TABLE_FAILURE_CODES.contains(e.getCode())) {
@@ -144,12 +146,12 @@ public final class ClusterBackup {
         }
     }
 
-    private void writeRows(TableSnapshot table, KeyRangeSet keys, BackupWriter writer) throws IOException {
+    private void writeRows(TableSnapshot table, ReplacedRows rows, BackupWriter writer) throws IOException {
         ScanRequest request = new ScanRequest(
                 table.name(),
                 table.schema().listColumnIndexes(),
-                keys,
-                List.of(),
+                rows.keys(),
+                rows.createFilters(table.schema()),
                 ScanRequest.RowOrder.UNORDERED,
                 ScanRequest.NO_LIMIT);
         try (EncodedScan scan = new EncodedScan(view, request)) {

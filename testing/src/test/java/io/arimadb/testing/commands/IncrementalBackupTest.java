@@ -75,6 +75,40 @@ class IncrementalBackupTest {
     }
 
     @Test
+    void incrementOfManySeriesHasOnlyTheChangedTimes() throws Exception {
+        ProcessCluster cluster = ProcessCluster.getShared();
+        String insertDays = """
+                INSERT INTO daily_meters SELECT id, timestamptz '2024-01-01 00:00+00' + i * interval '1 hour', id * i + %d
+                FROM generate_series(1, 2000) AS ids(id), generate_series(24 * %d, 24 * %d + 23) AS hours(i)
+                ON CONFLICT (id, ts) DO UPDATE SET value = excluded.value""";
+        runStatements(
+                cluster,
+                "CREATE TABLE daily_meters (id int, ts timestamptz, value float8, PRIMARY KEY (id, ts))",
+                insertDays.formatted(0, 0, 2));
+        runCommand(cluster, "backup", "full", "--table=daily_meters").checkSuccess();
+        runStatements(cluster, insertDays.formatted(0, 3, 3));
+        assertThat(runCommand(cluster, "backup", "first", "--table=daily_meters", "--since", "full")
+                        .checkSuccess())
+                .contains("rows: 48000,");
+        runStatements(
+                cluster,
+                insertDays.formatted(1, 1, 1),
+                "DELETE FROM daily_meters WHERE id = 7 AND ts >= '2024-01-04 12:00+00'",
+                insertDays.formatted(0, 4, 4));
+        runCommand(cluster, "backup", "second", "--table=daily_meters", "--since", "first")
+                .checkSuccess();
+
+        runCommand(cluster, "restore", "full", "first", "second", "--table=daily_meters", "--output-table=daily_copy")
+                .checkSuccess();
+
+        String digest = "SELECT ts, count(*), sum(value) FROM %s GROUP BY ts ORDER BY ts";
+        assertThat(runSql(cluster, 0, digest.formatted("daily_copy")))
+                .hasSize(3 * 5 * 24)
+                .isEqualTo(runSql(cluster, 0, digest.formatted("daily_meters")));
+        runStatements(cluster, "DROP TABLE daily_meters, daily_copy");
+    }
+
+    @Test
     void unreachableBlockFailsOnlyItsTableUntilTheNextIncrement() throws Exception {
         try (ProcessCluster cluster = ProcessCluster.start(1, 1)) {
             runStatements(cluster, "SELECT * FROM arima_generate('load', 1000)", "CREATE TABLE empty (ts date)");
