@@ -26,3 +26,7 @@ Using `version` instead would have treated every move to a new address alike.
 
 While a coordinator is down, a commit needs running workers in two zones, where any W used to do. `WitnessQuorumsTest` checks the intersection for every set of witnesses in 300
 random histories of joins, removals and changed zones. `ZoneLossTest` runs Raft with a lost zone, a restart and an old disk.
+
+That is weaker than the promise for a cluster without zones, and no fixed rule has both properties. If the workers of zone A alone could confirm a commit, a survey without A could miss it, so
+a coordinator that restarts during the loss of A could not vote. A record that switches the rule while two zones are down would itself need the second zone to be confirmed. The rule stays,
+since one lost zone and a restart is likelier than two zones of workers that are lost while two coordinators are not.

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Collection;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,33 @@ class RepairTest extends MaintenanceTestBase {
 
         cluster.stopWorker(2);
         assertKeys(List.of(1L, 2L));
+    }
+
+    @Test
+    void repairOfALostZoneUsesTheDiskReserveOnlyForALastCopy() throws IOException {
+        startCluster(3, 3);
+        for (int workerId = 1; workerId <= 3; workerId++) {
+            cluster.stopWorker(workerId);
+            cluster.setZone(workerId, "zone" + workerId);
+            cluster.startWorker(workerId);
+        }
+        runRounds(1);
+        commit(transaction -> writeKeys(transaction, new Random(1).longs(50_000)));
+        BlockId blockId = getTable().blocksById().lastKey();
+        cluster.addWorker();
+        cluster.stopWorker(4);
+        cluster.setZone(4, "zone3");
+        // The block fits in the budget, but not in four fifths of it.
+        cluster.startWorker(4, sumBlockBytes(1) * 9 / 8);
+        cluster.stopWorker(1);
+
+        runRounds(5);
+        assertThat(cluster.listBlocks(4)).isEmpty();
+        assertThat(getHealth().getFirst().underReplicatedBlockCount()).isOne();
+
+        cluster.stopWorker(2);
+        runRoundsUntil(() -> getReplicas(blockId).contains(4));
+        assertThat(cluster.listBlocks(4)).containsExactly(blockId);
     }
 
     @Test
