@@ -92,6 +92,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Concurrent Raft messages](raft-message-races.md)
 - [Failure detection on a busy coordinator](failure-detection.md)
 - [The cluster version](cluster-version.md)
+- [Changing the coordinators of a running cluster](coordinator-changes.md)
 - [Witnesses across zones](witness-zones.md)
 - [Identities of users and tables](user-and-table-identity.md)
 

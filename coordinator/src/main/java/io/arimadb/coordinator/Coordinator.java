@@ -1,8 +1,11 @@
 package io.arimadb.coordinator;
 
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.batch.SeriesBatches;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.catalog.raft.RaftCatalog;
 import io.arimadb.coordinator.chunk.ChunkCluster;
@@ -23,6 +26,7 @@ import io.arimadb.coordinator.series.ShortSearchClient;
 import io.arimadb.coordinator.table.BlockClient;
 import io.arimadb.coordinator.table.ReplicatedTables;
 import io.arimadb.coordinator.table.TableService;
+import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.NodeIdCheck;
 import io.arimadb.rpc.RpcChannels;
 import io.arimadb.rpc.RpcServer;
@@ -41,6 +45,7 @@ public final class Coordinator implements AutoCloseable {
     private final Deque<Runnable> closeActions = new ArrayDeque<>();
     private final MemoryBudget memoryBudget = MemoryBudget.createForProcess();
     private final Path dataDirectory;
+    private final int raftPort;
     private final RaftCatalog catalog;
     private final HeartbeatMembership membership;
     private final ReplicatedTables tables;
@@ -51,6 +56,7 @@ public final class Coordinator implements AutoCloseable {
 
     private Coordinator(CoordinatorConfig config) {
         dataDirectory = config.dataDirectory();
+        raftPort = config.raftPort();
         try {
             RpcChannels channels = new RpcChannels(config.tls());
             closeActions.push(channels::close);
@@ -77,9 +83,8 @@ public final class Coordinator implements AutoCloseable {
             fits = new CatalogFitService(
                     catalog,
                     workerDirectory.getScheduler(),
-                    config.getRpcAddresses().size(),
-                    id -> NodeIdCheck.attachCoordinatorId(
-                            channels.getChannel(config.getRpcAddresses().get(id)), id),
+                    () -> catalog.getRpcAddresses().size(),
+                    id -> NodeIdCheck.attachCoordinatorId(channels.getChannel(getRpcAddress(id)), id),
                     () -> new SeriesProvider(
                             chunkCluster,
                             getMaintenance().getPlans(),
@@ -127,6 +132,15 @@ public final class Coordinator implements AutoCloseable {
 
     public List<CoordinatorRow> getCoordinators() {
         return catalog.getCoordinators();
+    }
+
+    /** See {@link RaftCatalog#changeCoordinators} and {@link CoordinatorConfig#parsePeers}. */
+    public void changeCoordinators(UserIdentity actor, List<String> rpcAddresses, List<String> raftAddresses) {
+        catalog.changeCoordinators(actor, CoordinatorConfig.parsePeers(rpcAddresses, raftAddresses, raftPort));
+    }
+
+    public void waitForNewCoordinators() {
+        catalog.waitForNewCoordinators();
     }
 
     public Path getDataDirectory() {
@@ -177,5 +191,13 @@ public final class Coordinator implements AutoCloseable {
         while (!closeActions.isEmpty()) {
             closeActions.pop().run();
         }
+    }
+
+    private NodeAddress getRpcAddress(int coordinatorId) {
+        List<NodeAddress> addresses = catalog.getRpcAddresses();
+        if (coordinatorId >= addresses.size()) {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, "coordinator %d was removed".formatted(coordinatorId));
+        }
+        return addresses.get(coordinatorId);
     }
 }

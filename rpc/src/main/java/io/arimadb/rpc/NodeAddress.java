@@ -17,6 +17,17 @@ public record NodeAddress(String host, int port) {
         }
     }
 
+    /** Parses {@code host} or {@code host:port}, as a user writes it. */
+    public static NodeAddress parse(String text, int defaultPort) {
+        try {
+            HostAndPort address = HostAndPort.fromString(text.strip());
+            return new NodeAddress(address.getHost(), address.getPortOrDefault(defaultPort));
+        } catch (IllegalArgumentException e) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE, "address \"" + text + "\" is not of the form HOST or HOST:PORT");
+        }
+    }
+
     @Override
     public String toString() {
         return HostAndPort.fromParts(host, port).toString();

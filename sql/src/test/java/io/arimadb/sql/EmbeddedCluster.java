@@ -119,7 +119,8 @@ public final class EmbeddedCluster {
                 1024,
                 ScramVerifier.createVerifier(PASSWORD),
                 CoordinatorConfig.DEFAULT_FIT_WAIT_TIMEOUT,
-                null));
+                null,
+                false));
     }
 
     private Worker startWorker() {

@@ -99,7 +99,15 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** Adds workers, and starts them together with any node that is down. */
     public void addWorkers(int count) throws IOException {
-        ClusterOptions options = new ClusterOptions(null, null, getWorkers().size() + count, null, null);
+        applyOptions(new ClusterOptions(null, null, getWorkers().size() + count, null, null));
+    }
+
+    /** Starts the nodes that are down, and makes the cluster continue with {@code count} coordinators. */
+    public void setCoordinatorCount(int count) throws IOException {
+        applyOptions(new ClusterOptions(null, count, null, null, null));
+    }
+
+    private void applyOptions(ClusterOptions options) throws IOException {
         cluster = LocalCluster.configure(getDirectory(), options, settings, true);
         cluster.start();
     }

@@ -119,8 +119,7 @@ public final class ConnectionOptions {
 
     private List<NodeAddress> getAddresses() {
         return IntStream.range(0, hosts.size())
-                .mapToObj(index ->
-                        Addresses.parseAddress(hosts.get(index), ports.get(Math.min(index, ports.size() - 1))))
+                .mapToObj(index -> NodeAddress.parse(hosts.get(index), ports.get(Math.min(index, ports.size() - 1))))
                 .toList();
     }
 

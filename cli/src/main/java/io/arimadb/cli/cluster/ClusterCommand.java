@@ -32,7 +32,10 @@ public final class ClusterCommand {
         @Nullable
         Integer port;
 
-        @Option(names = "--coordinators", paramLabel = "N", description = "1, 3 or 5 (default: 1).")
+        @Option(
+                names = "--coordinators",
+                paramLabel = "N",
+                description = "1, 3 or 5 (default: 1). Another number changes an existing cluster, even while it runs.")
         @Nullable
         Integer coordinatorCount;
 

@@ -74,14 +74,8 @@ public record ClusterOptions(
         checkRange("--zones", zoneCount, 1, workers);
         List<NodeSpec> nodes = new ArrayList<>();
         for (int index = 0; index < requireNonNullElse(coordinatorCount, 1); index++) {
-            int port = index == 0 ? reserveFirstSqlPort(ports) : ports.reserveFreePort();
-            nodes.add(new NodeSpec(
-                    Role.COORDINATOR,
-                    index,
-                    ports.reserveFreePort(),
-                    ports.reserveFreePort(),
-                    port,
-                    ports.reserveFreePort()));
+            nodes.add(
+                    createCoordinator(index, index == 0 ? reserveFirstSqlPort(ports) : ports.reserveFreePort(), ports));
         }
         ClusterSpec spec = new ClusterSpec(
                 ClusterSpec.FORMAT_VERSION,
@@ -89,16 +83,13 @@ public record ClusterOptions(
                 requireNonNullElse(segmentsPerWorker, 4),
                 chunkRows,
                 zoneCount,
+                null,
                 nodes);
         return addWorkers(spec, workers, ports);
     }
 
-    /** Applies these options to an existing cluster, which can gain workers, and change its SQL port and its zones. */
+    /** Applies these options to an existing cluster, which can gain workers, and change its coordinators, SQL port and zones. */
     ClusterSpec updateSpec(ClusterSpec spec, PortRegistry ports) throws IOException {
-        checkUnchanged(
-                "--coordinators",
-                coordinatorCount,
-                spec.getNodes(Role.COORDINATOR).size());
         checkUnchanged("--segments-per-worker", segmentsPerWorker, spec.segmentsPerWorker());
         checkUnchanged("--replication-factor", replicationFactor, spec.replicationFactor());
         checkUnchanged(
@@ -118,8 +109,35 @@ public record ClusterOptions(
                 ports.tryReserve(port);
             }
         }
-        return addWorkers(
-                sqlPort == null || sqlPort == 0 ? zoned : changeSqlPort(zoned, sqlPort), requestedCount, ports);
+        return changeCoordinatorCount(
+                addWorkers(
+                        sqlPort == null || sqlPort == 0 ? zoned : changeSqlPort(zoned, sqlPort), requestedCount, ports),
+                ports);
+    }
+
+    private ClusterSpec changeCoordinatorCount(ClusterSpec spec, PortRegistry ports) throws IOException {
+        int existingCount = spec.getNodes(Role.COORDINATOR).size();
+        ClusterSpec.CoordinatorChange pending = spec.coordinatorChange();
+        if (coordinatorCount == null || (pending == null && coordinatorCount == existingCount)) {
+            return spec;
+        }
+        List<NodeSpec> nodes = new ArrayList<>(spec.nodes());
+        for (int index = existingCount; index < coordinatorCount; index++) {
+            nodes.add(index, createCoordinator(index, ports.reserveFreePort(), ports));
+        }
+        return spec.withNodes(nodes)
+                .withCoordinatorChange(new ClusterSpec.CoordinatorChange(
+                        pending == null ? existingCount : pending.previousCount(), coordinatorCount));
+    }
+
+    private static NodeSpec createCoordinator(int index, int port, PortRegistry ports) throws IOException {
+        return new NodeSpec(
+                Role.COORDINATOR,
+                index,
+                ports.reserveFreePort(),
+                ports.reserveFreePort(),
+                port,
+                ports.reserveFreePort());
     }
 
     /** A worker reads its zone when it starts. */

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param chunkRows null for the default
  * @param zoneCount null if the workers have no zones
+ * @param coordinatorChange null unless {@code cluster start} has yet to complete one; {@code nodes} then has the coordinators of both counts
  */
 record ClusterSpec(
         int formatVersion,
@@ -26,6 +27,7 @@ record ClusterSpec(
         int segmentsPerWorker,
         @Nullable Integer chunkRows,
         @Nullable Integer zoneCount,
+        @Nullable CoordinatorChange coordinatorChange,
         List<NodeSpec> nodes) {
     static final int FORMAT_VERSION = 1;
 
@@ -34,6 +36,8 @@ record ClusterSpec(
             .setFieldNamingPolicy(FieldNamingPolicy.LOWER_CASE_WITH_UNDERSCORES)
             .setPrettyPrinting()
             .create();
+
+    record CoordinatorChange(int previousCount, int nextCount) {}
 
     static boolean exists(Path directory) {
         return Files.exists(directory.resolve(FILE_NAME));
@@ -62,11 +66,44 @@ record ClusterSpec(
 
     ClusterSpec withNodes(List<NodeSpec> newNodes) {
         return new ClusterSpec(
-                formatVersion, replicationFactor, segmentsPerWorker, chunkRows, zoneCount, List.copyOf(newNodes));
+                formatVersion,
+                replicationFactor,
+                segmentsPerWorker,
+                chunkRows,
+                zoneCount,
+                coordinatorChange,
+                List.copyOf(newNodes));
     }
 
     ClusterSpec withZoneCount(@Nullable Integer count) {
-        return new ClusterSpec(formatVersion, replicationFactor, segmentsPerWorker, chunkRows, count, nodes);
+        return new ClusterSpec(
+                formatVersion, replicationFactor, segmentsPerWorker, chunkRows, count, coordinatorChange, nodes);
+    }
+
+    ClusterSpec withCoordinatorChange(@Nullable CoordinatorChange change) {
+        return new ClusterSpec(
+                formatVersion, replicationFactor, segmentsPerWorker, chunkRows, zoneCount, change, nodes);
+    }
+
+    /** Returns this configuration as it is once its change of coordinators, if any, is complete. */
+    ClusterSpec completeChange() {
+        return coordinatorChange == null ? this : limitCoordinators(coordinatorChange.nextCount);
+    }
+
+    /** Returns the coordinators of the command line of {@code node}, which must list those that its data directory knows. */
+    List<NodeSpec> listConfiguredCoordinators(NodeSpec node) {
+        if (coordinatorChange != null
+                && (node.role() == Role.WORKER || node.index() < coordinatorChange.previousCount)) {
+            return limitCoordinators(coordinatorChange.previousCount).getNodes(Role.COORDINATOR);
+        }
+        return getNodes(Role.COORDINATOR);
+    }
+
+    /** Returns whether {@code node} serves both before and after the change of coordinators, if there is one. */
+    boolean isUnaffected(NodeSpec node) {
+        return coordinatorChange == null
+                || node.role() == Role.WORKER
+                || node.index() < Math.min(coordinatorChange.previousCount, coordinatorChange.nextCount);
     }
 
     /** The nodes of each role take the zones in turn. */
@@ -76,5 +113,12 @@ record ClusterSpec(
 
     List<NodeSpec> getNodes(Role role) {
         return nodes.stream().filter(node -> node.role() == role).toList();
+    }
+
+    private ClusterSpec limitCoordinators(int count) {
+        return withCoordinatorChange(null)
+                .withNodes(nodes.stream()
+                        .filter(node -> node.role() == Role.WORKER || node.index() < count)
+                        .toList());
     }
 }

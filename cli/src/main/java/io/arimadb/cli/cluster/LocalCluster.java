@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.bouncycastle.operator.OperatorCreationException;
 
 /** A cluster whose processes run on this machine, listen on loopback and keep their files in one directory. */
@@ -36,21 +37,19 @@ public final class LocalCluster {
 
     private final Path directory;
     private final String password;
-    private final boolean authenticatesNodes;
-    private final List<LocalNode> nodes;
+    private final LaunchSettings settings;
+    private final boolean temporary;
+    private volatile ClusterSpec spec;
+    private volatile List<LocalNode> nodes;
 
     private LocalCluster(Path clusterDirectory, ClusterSpec spec, LaunchSettings settings, boolean temporary)
             throws IOException {
-        Path realDirectory = clusterDirectory.toRealPath();
-        Path passwordFile = realDirectory.resolve(PASSWORD_FILE_NAME);
-        NodeCommands commands =
-                new NodeCommands(spec, settings, passwordFile, realDirectory.resolve(TLS_DIRECTORY_NAME), temporary);
-        authenticatesNodes = settings.authenticatesNodes();
-        directory = realDirectory;
-        password = Files.readString(passwordFile).strip();
-        nodes = spec.nodes().stream()
-                .map(node -> new LocalNode(realDirectory, node, commands))
-                .toList();
+        directory = clusterDirectory.toRealPath();
+        password = Files.readString(directory.resolve(PASSWORD_FILE_NAME)).strip();
+        this.settings = settings;
+        this.temporary = temporary;
+        this.spec = spec;
+        nodes = createNodes(spec);
     }
 
     /** Returns the certificates of the local cluster to which {@code dataDirectory} of a process belongs. */
@@ -93,28 +92,20 @@ public final class LocalCluster {
     }
 
     /**
-     * Launches the nodes that are down, and returns once every coordinator serves SQL and sees every worker.
+     * Launches the nodes that are down, completes a change of coordinators, and returns once every coordinator serves SQL and sees every worker.
      *
      * @return the workers that the coordinators refused as decommissioned, which are stopped
      */
     public List<LocalNode> start() throws IOException {
         try (var _ = DirectoryLock.acquire(directory)) {
-            if (authenticatesNodes && Files.notExists(directory.resolve(TLS_DIRECTORY_NAME))) {
+            if (settings.authenticatesNodes() && Files.notExists(directory.resolve(TLS_DIRECTORY_NAME))) {
                 createCertificates();
             }
             nodes.forEach(LocalNode::launch);
         }
-        List<LocalNode> decommissionedWorkers = new ArrayList<>();
-        // Workers come first, so that the number that a coordinator must see is known.
-        for (LocalNode node : nodes.reversed()) {
-            int workerCount = nodes.size() - getSqlPorts().size() - decommissionedWorkers.size();
-            if (!Polling.waitUntil(() -> isReady(node, workerCount), START_TIMEOUT)) {
-                throw node.createFailure(
-                        "is not ready after %d s: %s".formatted(START_TIMEOUT.toSeconds(), fetchHealth(node)));
-            }
-            if (node.getSpec().role() == Role.WORKER && fetchHealth(node).isDecommissioned()) {
-                decommissionedWorkers.addFirst(node);
-            }
+        List<LocalNode> decommissionedWorkers = waitUntilReady(spec::isUnaffected);
+        if (spec.coordinatorChange() != null) {
+            changeCoordinators(spec.completeChange());
         }
         decommissionedWorkers.forEach(LocalNode::stop);
         return decommissionedWorkers;
@@ -133,9 +124,7 @@ public final class LocalCluster {
         nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
         nodes.forEach(LocalNode::kill);
         try {
-            if (Files.exists(directory)) {
-                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+            deleteDirectory(directory);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -173,6 +162,61 @@ public final class LocalCluster {
         return Endpoint.of(addresses, Endpoint.ADMINISTRATOR, password);
     }
 
+    private List<LocalNode> createNodes(ClusterSpec nodeSpecs) {
+        NodeCommands commands = new NodeCommands(
+                nodeSpecs,
+                settings,
+                directory.resolve(PASSWORD_FILE_NAME),
+                directory.resolve(TLS_DIRECTORY_NAME),
+                temporary);
+        return nodeSpecs.nodes().stream()
+                .map(node -> new LocalNode(directory, node, commands))
+                .toList();
+    }
+
+    /** The nodes that {@code mustServe} rejects need only have started. Returns the decommissioned workers. */
+    private List<LocalNode> waitUntilReady(Predicate<NodeSpec> mustServe) {
+        List<LocalNode> decommissionedWorkers = new ArrayList<>();
+        // Workers come first, so that the number that a coordinator must see is known.
+        for (LocalNode node : nodes.reversed()) {
+            int workerCount = nodes.size() - getSqlPorts().size() - decommissionedWorkers.size();
+            Predicate<Health> condition =
+                    mustServe.test(node.getSpec()) ? health -> isServing(health, workerCount) : Health::hasStarted;
+            if (!Polling.waitUntil(() -> isReady(node, condition), START_TIMEOUT)) {
+                throw node.createFailure(
+                        "is not ready after %d s: %s".formatted(START_TIMEOUT.toSeconds(), fetchHealth(node)));
+            }
+            if (node.getSpec().role() == Role.WORKER && fetchHealth(node).isDecommissioned()) {
+                decommissionedWorkers.addFirst(node);
+            }
+        }
+        return decommissionedWorkers;
+    }
+
+    /** Each step can be repeated, and the configuration keeps the change until the last one. */
+    private void changeCoordinators(ClusterSpec next) throws IOException {
+        new CoordinatorCountChange(next.getNodes(Role.COORDINATOR), settings).applyChange(password);
+        var _ = waitUntilReady(next.nodes()::contains);
+        try (var _ = DirectoryLock.acquire(directory)) {
+            for (LocalNode node : nodes) {
+                if (!next.nodes().contains(node.getSpec())) {
+                    node.kill();
+                    deleteDirectory(node.getDataDirectory());
+                }
+            }
+            next.write(directory);
+            spec = next;
+            nodes = createNodes(next);
+            writePgpassFile();
+        }
+    }
+
+    private static void deleteDirectory(Path path) throws IOException {
+        if (Files.exists(path)) {
+            MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
     private void createCertificates() throws IOException {
         if (nodes.stream().anyMatch(LocalNode::isRunning)) {
             throw new InvalidInputException(
@@ -201,12 +245,15 @@ public final class LocalCluster {
         }
     }
 
-    /** Throws if any process has exited, since {@code node} may be waiting for it. */
-    private boolean isReady(LocalNode node, int workerCount) {
-        Health health = fetchHealth(node);
-        if (health.isDecommissioned()
+    private static boolean isServing(Health health, int workerCount) {
+        return health.isDecommissioned()
                 || (health.isHealthy()
-                        && Objects.requireNonNullElse(health.liveWorkerCount(), workerCount) >= workerCount)) {
+                        && Objects.requireNonNullElse(health.liveWorkerCount(), workerCount) >= workerCount);
+    }
+
+    /** Throws if any process has exited, since {@code node} may be waiting for it. */
+    private boolean isReady(LocalNode node, Predicate<Health> condition) {
+        if (condition.test(fetchHealth(node))) {
             return true;
         }
         for (LocalNode other : nodes) {

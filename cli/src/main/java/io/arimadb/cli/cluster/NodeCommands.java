@@ -88,7 +88,7 @@ record NodeCommands(
     }
 
     private String getCoordinatorAddresses(NodeSpec source, ToIntFunction<NodeSpec> port) {
-        return cluster.getNodes(Role.COORDINATOR).stream()
+        return cluster.listConfiguredCoordinators(source).stream()
                 .map(node -> getAdvertisedAddress(source, node, port.applyAsInt(node)))
                 .collect(joining(","));
     }

@@ -2,7 +2,6 @@ package io.arimadb.cli.server;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.arimadb.cli.client.Addresses;
 import io.arimadb.cli.client.Endpoint;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.common.Blocking;
@@ -26,7 +25,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -99,6 +97,12 @@ public final class CoordinatorCommand implements Callable<Integer> {
     List<String> raftAddresses = new ArrayList<>();
 
     @Option(
+            names = "--override-addresses",
+            description =
+                    "Uses --coordinators and --raft-addresses even if arimadb_set_coordinators has stored other addresses.")
+    boolean overridesAddresses;
+
+    @Option(
             names = "--fit-wait-timeout",
             paramLabel = "SECONDS",
             description =
@@ -127,7 +131,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
     }
 
     private CoordinatorConfig createConfig() throws IOException {
-        List<CoordinatorConfig.Peer> peers = getPeers();
+        List<CoordinatorConfig.Peer> peers = CoordinatorConfig.parsePeers(node.coordinators, raftAddresses, raftPort);
         Arguments.checkRange("--index", index, 0, peers.size() - 1);
         int initialChunkRows = requireNonNullElse(chunkRows, ChunkBoundaries.DEFAULT_CHUNK_ROWS);
         Arguments.checkRange("--chunk-rows", initialChunkRows, 1, ChunkLimits.MAX_ROW_COUNT);
@@ -146,7 +150,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 initialChunkRows,
                 ScramVerifier.createVerifier(password),
                 Duration.ofSeconds(fitWaitTimeoutSeconds),
-                node.getTlsFiles());
+                node.getTlsFiles(),
+                overridesAddresses);
     }
 
     /** The catalog's value is known once this coordinator has joined, and is the only one that searches use. */
@@ -163,22 +168,6 @@ public final class CoordinatorCommand implements Callable<Integer> {
                     "--chunk-rows is %d, but was fixed at %d when the cluster was created; omit the option",
                     chunkRows, clusterChunkRows);
         }
-    }
-
-    private List<CoordinatorConfig.Peer> getPeers() {
-        List<NodeAddress> rpcAddresses = node.getCoordinatorAddresses();
-        List<String> raftTexts = raftAddresses.isEmpty()
-                ? rpcAddresses.stream().map(NodeAddress::host).toList()
-                : raftAddresses;
-        if (raftTexts.size() != rpcAddresses.size()) {
-            throw new InvalidInputException(
-                    "--raft-addresses has %d entries, but --coordinators has %d",
-                    raftTexts.size(), rpcAddresses.size());
-        }
-        return IntStream.range(0, rpcAddresses.size())
-                .mapToObj(peer -> new CoordinatorConfig.Peer(
-                        rpcAddresses.get(peer), Addresses.parseAddress(raftTexts.get(peer), raftPort)))
-                .toList();
     }
 
     /** A coordinator is healthy if its catalog and query processes have no fault, it can complete a linearizable read, and a worker reaches it. */

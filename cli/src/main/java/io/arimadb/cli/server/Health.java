@@ -23,8 +23,10 @@ public record Health(
         String status,
         @SerializedName("live_worker_count") @Nullable Integer liveWorkerCount) {
     static final String OK = "ok";
+    static final String STARTING = "starting";
     static final String DECOMMISSIONED = "decommissioned";
 
+    private static final String UNREACHABLE_PREFIX = "unreachable: ";
     private static final Gson GSON = new Gson();
     private static final int TIMEOUT_MILLIS = 10_000;
 
@@ -46,12 +48,17 @@ public record Health(
                         GSON.fromJson(new String(body.readAllBytes(), UTF_8), Health.class), of("empty response"));
             }
         } catch (IOException | JsonParseException e) {
-            return of("unreachable: " + e.getMessage());
+            return of(UNREACHABLE_PREFIX + e.getMessage());
         }
     }
 
     public boolean isHealthy() {
         return OK.equals(status);
+    }
+
+    /** Returns whether the node has bound all its ports, healthy or not. */
+    public boolean hasStarted() {
+        return !status.startsWith(UNREACHABLE_PREFIX) && !status.equals(STARTING);
     }
 
     public boolean isDecommissioned() {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@code /metrics} in Prometheus's format and {@code /health}; over HTTPS if the node has certificates. */
 final class MonitoringServer {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private volatile Supplier<Health> healthCheck = () -> Health.of("starting");
+    private volatile Supplier<Health> healthCheck = () -> Health.of(Health.STARTING);
 
     MonitoringServer(String bindHost, int port, @Nullable TlsFiles tls) throws IOException {
         Metrics.addRegistry(registry);

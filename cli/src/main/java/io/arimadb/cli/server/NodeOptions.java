@@ -1,8 +1,8 @@
 package io.arimadb.cli.server;
 
-import io.arimadb.cli.client.Addresses;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.common.Blocking;
+import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.model.Arguments;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.TlsFiles;
@@ -27,8 +27,6 @@ import picocli.CommandLine.Option;
 
 /** The options that {@code coordinator} and {@code worker} share, and the life cycle of their process. */
 final class NodeOptions {
-    static final int DEFAULT_COORDINATOR_RPC_PORT = 7400;
-
     private static final Logger LOG = LoggerFactory.getLogger("io.arimadb.Node");
     private static final Duration PARENT_POLL_INTERVAL = Duration.ofSeconds(1);
 
@@ -57,7 +55,7 @@ final class NodeOptions {
             split = ",",
             paramLabel = "HOST[:PORT]",
             description = "The RPC addresses of all coordinators, in the same order everywhere (default port: "
-                    + DEFAULT_COORDINATOR_RPC_PORT + ").")
+                    + CoordinatorConfig.DEFAULT_RPC_PORT + ").")
     List<String> coordinators;
 
     @Option(
@@ -91,7 +89,7 @@ final class NodeOptions {
 
     List<NodeAddress> getCoordinatorAddresses() {
         return coordinators.stream()
-                .map(text -> Addresses.parseAddress(text, DEFAULT_COORDINATOR_RPC_PORT))
+                .map(text -> NodeAddress.parse(text, CoordinatorConfig.DEFAULT_RPC_PORT))
                 .toList();
     }
 

@@ -1,7 +1,6 @@
 package io.arimadb.cli.server;
 
 import com.google.common.base.Ascii;
-import io.arimadb.cli.client.Addresses;
 import io.arimadb.common.DiskMonitor;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.worker.Worker;
@@ -116,7 +115,7 @@ public final class WorkerCommand implements Callable<Integer> {
 
     private NodeAddress getAdvertisedAddress() throws UnknownHostException {
         if (advertisedAddress != null) {
-            return Addresses.parseAddress(advertisedAddress, rpcPort);
+            return NodeAddress.parse(advertisedAddress, rpcPort);
         }
         String host = node.getBindHost();
         boolean wildcard = InetAddress.getAllByName(host)[0].isAnyLocalAddress();

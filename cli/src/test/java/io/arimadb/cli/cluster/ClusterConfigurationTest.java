@@ -37,9 +37,20 @@ class ClusterConfigurationTest {
     @Test
     void refusesUnsupportedTopology() {
         configureCluster("a", 1, 2);
-        assertThatThrownBy(() -> configureCluster("a", 3, 2)).hasMessageContaining("fixed at 1");
         assertThatThrownBy(() -> configureCluster("a", 1, 1)).hasMessageContaining("only adds workers");
         assertThatThrownBy(() -> configureCluster("b", 2, 1)).hasMessageContaining("1, 3 or 5");
+    }
+
+    @Test
+    void pendingChangeKeepsTheEarlierCommandLinesAndCanBeGivenUp() {
+        ClusterSpec created = configureCluster("a", 1, 2);
+        ClusterSpec growing = configureCluster("a", 3, 2);
+        List<NodeSpec> coordinators = growing.getNodes(Role.COORDINATOR);
+
+        assertThat(growing.listConfiguredCoordinators(coordinators.getFirst())).hasSize(1);
+        assertThat(growing.listConfiguredCoordinators(coordinators.getLast())).hasSize(3);
+        assertThat(configureCluster("a", null, 2)).isEqualTo(growing);
+        assertThat(configureCluster("a", 1, 2).completeChange()).isEqualTo(created);
     }
 
     @Test

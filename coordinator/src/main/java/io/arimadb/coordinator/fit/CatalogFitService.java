@@ -46,6 +46,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,7 @@ public final class CatalogFitService implements FitService {
     public CatalogFitService(
             Catalog catalog,
             Scheduler scheduler,
-            int coordinatorCount,
+            IntSupplier coordinatorCount,
             IntFunction<Channel> coordinatorChannels,
             Supplier<SeriesSource> seriesSourceFactory,
             ShortSearchRunner shortSearches,

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Calls the {@link AssignerHost} of the current leader, which may be this coordinator, and other coordinators' drivers. */
@@ -33,11 +34,15 @@ final class DriverClient {
 
     private final Catalog catalog;
     private final Scheduler scheduler;
-    private final int coordinatorCount;
+    private final IntSupplier coordinatorCount;
     private final IntFunction<Channel> coordinatorChannels;
     private final Map<String, Supplier<BlockTarget>> targetSuppliersByWriteId = new ConcurrentHashMap<>();
 
-    DriverClient(Catalog catalog, Scheduler scheduler, int coordinatorCount, IntFunction<Channel> coordinatorChannels) {
+    DriverClient(
+            Catalog catalog,
+            Scheduler scheduler,
+            IntSupplier coordinatorCount,
+            IntFunction<Channel> coordinatorChannels) {
         this.coordinatorCount = coordinatorCount;
         this.catalog = catalog;
         this.scheduler = scheduler;
@@ -45,7 +50,7 @@ final class DriverClient {
     }
 
     int getCoordinatorCount() {
-        return coordinatorCount;
+        return coordinatorCount.getAsInt();
     }
 
     Channel getChannel(int coordinatorId) {

@@ -11,6 +11,7 @@ import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.proto.CatalogPosition;
+import io.arimadb.rpc.proto.CoordinatorAddresses;
 import io.arimadb.rpc.proto.DirectoryUpdate;
 import io.arimadb.rpc.proto.Heartbeat;
 import io.arimadb.rpc.proto.JoinClusterRequest;
@@ -103,6 +104,7 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
         private boolean ended;
         private long sentIncarnation;
         private int sentClusterVersion;
+        private long sentGeneration;
 
         HeartbeatObserver(StreamObserver<DirectoryUpdate> updates) {
             this.updates = updates;
@@ -131,6 +133,13 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
                 sentClusterVersion = clusterVersion;
                 updates.onNext(DirectoryUpdate.newBuilder()
                         .setClusterVersion(clusterVersion)
+                        .build());
+            }
+            CoordinatorAddresses coordinators = catalog.getCoordinatorAddresses();
+            if (coordinators.getGeneration() != sentGeneration) {
+                sentGeneration = coordinators.getGeneration();
+                updates.onNext(DirectoryUpdate.newBuilder()
+                        .setCoordinators(coordinators)
                         .build());
             }
             if (snapshot.version > heartbeat.getDirectoryVersion()) {

@@ -70,7 +70,8 @@ final class DriverCluster implements AutoCloseable {
     SearchDriver createUnconnectedDriver(CrashHistory crashHistory) {
         return new SearchDriver(
                 catalog,
-                new DriverClient(catalog, new WorkerDirectory(channels).getScheduler(), 1, id -> getChannel(0, id)),
+                new DriverClient(
+                        catalog, new WorkerDirectory(channels).getScheduler(), () -> 1, id -> getChannel(0, id)),
                 LocalSeriesSource::new,
                 shortSearches,
                 Duration.ofMinutes(2),
@@ -91,7 +92,7 @@ final class DriverCluster implements AutoCloseable {
         CatalogFitService service = new CatalogFitService(
                 createView(id),
                 new WorkerDirectory(channels).getScheduler(),
-                COORDINATOR_COUNT,
+                () -> COORDINATOR_COUNT,
                 targetId -> getChannel(id, targetId),
                 () -> sources.get(id),
                 shortSearches,

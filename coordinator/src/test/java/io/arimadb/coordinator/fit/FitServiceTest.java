@@ -73,7 +73,7 @@ class FitServiceTest {
         fits = new CatalogFitService(
                 catalog,
                 new WorkerDirectory(channels).getScheduler(),
-                1,
+                () -> 1,
                 _ -> channels.getChannel(new NodeAddress("127.0.0.1", server.getPort())),
                 () -> source,
                 new ScriptedShortSearches(),
@@ -133,7 +133,7 @@ class FitServiceTest {
         CatalogFitService follower = new CatalogFitService(
                 catalog.createFollowerView(),
                 new WorkerDirectory(channels).getScheduler(),
-                1,
+                () -> 1,
                 _ -> channels.getChannel(new NodeAddress("127.0.0.1", server.getPort())),
                 () -> source,
                 new ScriptedShortSearches(),

@@ -1,7 +1,9 @@
 package io.arimadb.sql.function;
 
+import com.google.common.base.Splitter;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.catalog.CatalogCommands;
+import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.rpc.ClusterVersion;
@@ -28,7 +30,37 @@ final class ClusterFunctions {
             new RowType<Integer>().withColumn("cluster_version", PgType.INT4, version -> version),
             ClusterFunctions::raiseClusterVersion);
 
+    static final SqlFunction<CoordinatorRow> SET_COORDINATORS = new SqlFunction<>(
+            "arimadb_set_coordinators",
+            FunctionAccess.CHANGES_STATE,
+            List.of(
+                    Parameter.createRequired("coordinators", PgType.TEXT),
+                    Parameter.createOptional("raft_addresses", PgType.TEXT)),
+            new RowType<CoordinatorRow>()
+                    .withColumn("coordinator_id", PgType.INT4, CoordinatorRow::id)
+                    .withColumn("address", PgType.TEXT, row -> row.address().toString())
+                    .withColumn("role", PgType.TEXT, CoordinatorRow::role),
+            ClusterFunctions::setCoordinators);
+
     private ClusterFunctions() {}
+
+    private static List<CoordinatorRow> setCoordinators(FunctionCall call) {
+        Coordinator coordinator = call.scope().getCoordinator();
+        coordinator.changeCoordinators(
+                call.scope().getContext().getUserIdentity(),
+                splitAddresses(call, "coordinators"),
+                splitAddresses(call, "raft_addresses"));
+        call.scope().getContext().recordCommittedChange("the coordinators were changed");
+        coordinator.waitForNewCoordinators();
+        return coordinator.getCoordinators();
+    }
+
+    private static List<String> splitAddresses(FunctionCall call, String name) {
+        return Splitter.on(',')
+                .trimResults()
+                .omitEmptyStrings()
+                .splitToList(call.findArgument(name, String.class).orElse(""));
+    }
 
     private static List<Integer> raiseClusterVersion(FunctionCall call) {
         int version = call.getArgument("version", Integer.class);

@@ -49,6 +49,7 @@ public final class Functions {
                     UndoFunctions.PURGE_TABLE,
                     UndoFunctions.SET_RETENTION,
                     ClusterFunctions.DECOMMISSION_WORKER,
+                    ClusterFunctions.SET_COORDINATORS,
                     ClusterFunctions.RAISE_CLUSTER_VERSION)),
             SqlFunction::name);
 

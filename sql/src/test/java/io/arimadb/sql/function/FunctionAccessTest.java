@@ -46,6 +46,7 @@ class FunctionAccessTest extends SqlTestBase {
                 "madlib.arima_train('t', 'u', 'ts', 'value')",
                 "madlib.arima_forecast('access_model', 'u', 1)",
                 "arimadb_decommission_worker(1000)",
+                "arimadb_set_coordinators('127.0.0.1')",
                 "arimadb_raise_cluster_version(2)");
         assertRows(
                 "arima_wait(:search)", "arima_forecast(:fit, 1, from_newest_rows => true)", "arima_acf('t', 'value')");

@@ -1,5 +1,8 @@
 package io.arimadb.worker.membership;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -53,6 +56,10 @@ public final class WorkerMembership implements AutoCloseable {
 
     private final IdentityFile identityFile;
     private final CatalogWitness witness;
+    private final CoordinatorList coordinatorList;
+    /** Canceling one ends the heartbeats to that coordinator. */
+    private final Map<NodeAddress, Context.CancellableContext> contextsByCoordinator = new HashMap<>();
+
     private final NodeAddress address;
     private final String zone;
     private final RpcChannels channels;
@@ -77,6 +84,7 @@ public final class WorkerMembership implements AutoCloseable {
             LongSupplier lostBlockCount) {
         this.identityFile = new IdentityFile(dataDirectory);
         this.witness = new CatalogWitness(dataDirectory, this::getClusterId, this::getWorkerId);
+        this.coordinatorList = new CoordinatorList(dataDirectory);
         this.address = advertisedAddress;
         this.zone = zone;
         this.channels = channels;
@@ -87,16 +95,14 @@ public final class WorkerMembership implements AutoCloseable {
     }
 
     /** Starts registration and heartbeats in the background. Both are retried until {@link #close}. */
-    public void joinCluster(List<NodeAddress> coordinators) {
+    public void joinCluster(List<NodeAddress> configuredCoordinators) {
+        Set<NodeAddress> coordinators = coordinatorList.listInitialAddresses(configuredCoordinators);
         List<NodeAddress> candidates = new ArrayList<>(coordinators);
         Collections.shuffle(candidates);
-        startRetryLoop("registration", () -> {
+        startRetryLoop("registration", context, () -> {
             register(candidates);
             LOGGER.info("Registered as worker {} at {}", getWorkerId(), address);
-            for (NodeAddress coordinator : coordinators) {
-                String loopName = "heartbeats to " + coordinator;
-                startRetryLoop(loopName, () -> sendHeartbeats(coordinator, loopName));
-            }
+            setHeartbeatRecipients(coordinators);
         });
     }
 
@@ -144,13 +150,27 @@ public final class WorkerMembership implements AutoCloseable {
         witness.close();
     }
 
-    private void startRetryLoop(String name, Runnable action) {
-        Thread.ofPlatform().name(name).daemon().start(context.wrap(() -> retryUntilSuccess(name, action)));
+    private synchronized void setHeartbeatRecipients(Set<NodeAddress> coordinators) {
+        for (NodeAddress removed :
+                Sets.difference(contextsByCoordinator.keySet(), coordinators).immutableCopy()) {
+            requireNonNull(contextsByCoordinator.remove(removed)).close();
+        }
+        for (NodeAddress added :
+                Sets.difference(coordinators, contextsByCoordinator.keySet()).immutableCopy()) {
+            Context.CancellableContext loopContext = context.withCancellation();
+            contextsByCoordinator.put(added, loopContext);
+            String loopName = "heartbeats to " + added;
+            startRetryLoop(loopName, loopContext, () -> sendHeartbeats(added, loopName));
+        }
+    }
+
+    private void startRetryLoop(String name, Context loopContext, Runnable action) {
+        Thread.ofPlatform().name(name).daemon().start(loopContext.wrap(() -> retryUntilSuccess(name, action)));
     }
 
     private void retryUntilSuccess(String name, Runnable action) {
         ErrorCode loggedCode = null;
-        while (!context.isCancelled()) {
+        while (!Context.current().isCancelled()) {
             try {
                 action.run();
                 refusedLoopNames.remove(name);
@@ -163,13 +183,14 @@ public final class WorkerMembership implements AutoCloseable {
                 } else {
                     refusedLoopNames.remove(name);
                 }
-                if (failure.getCode() != loggedCode && !context.isCancelled()) {
+                if (failure.getCode() != loggedCode && !Context.current().isCancelled()) {
                     LOGGER.warn("Retrying {}: {}", name, failure.getMessage());
                     loggedCode = failure.getCode();
                 }
                 Blocking.sleep(RETRY_DELAY);
             }
         }
+        refusedLoopNames.remove(name);
     }
 
     private void register(List<NodeAddress> coordinators) {
@@ -235,6 +256,9 @@ public final class WorkerMembership implements AutoCloseable {
         if (update.getClusterVersion() > clusterVersion.number()) {
             clusterVersion = new ClusterVersion(update.getClusterVersion());
             LOGGER.info("The cluster has version {}", clusterVersion.number());
+        }
+        if (coordinatorList.acceptUpdate(update.getCoordinators())) {
+            setHeartbeatRecipients(CoordinatorList.parseAddresses(update.getCoordinators()));
         }
         if (update.getVersion() > directoryVersion) {
             Map<Integer, NodeAddress> addresses = new HashMap<>(directory.getAddresses());

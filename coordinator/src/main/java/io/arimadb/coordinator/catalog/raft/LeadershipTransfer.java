@@ -6,7 +6,6 @@ import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.raft.admission.StallGuard;
-import io.arimadb.coordinator.catalog.raft.witness.PeerClient;
 import io.arimadb.coordinator.catalog.raft.witness.Quorum;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CoordinatorStatus;
@@ -25,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Hands the leadership of a coordinator that is shutting down to a peer, which spares the cluster an election timeout. */
-record LeadershipTransfer(RaftNode node, PeerClient peers) {
+record LeadershipTransfer(RaftNode node) {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipTransfer.class);
     /** The leader accepts no record meanwhile, so a transfer is not worth more than the timeout that it spares. */
     private static final Duration TIMEOUT = RaftSettings.MAX_ELECTION_TIMEOUT;
@@ -43,7 +42,7 @@ record LeadershipTransfer(RaftNode node, PeerClient peers) {
 
     private Optional<Integer> chooseSuccessor() {
         Collection<ListenableFuture<CoordinatorStatus>> replies =
-                peers.exchangeStatus(node.getStatus()).values();
+                node.getPeers().exchangeStatus(node.getStatus()).values();
         List<CoordinatorStatus> candidates = RpcCalls.call(Futures.successfulAsList(replies)::get).stream()
                 .filter(Objects::nonNull)
                 .filter(status -> StallGuard.isHealthyVoter(status) && !status.getStopping())

@@ -13,6 +13,7 @@ import io.arimadb.coordinator.catalog.raft.admission.Admission;
 import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
 import io.arimadb.coordinator.catalog.raft.log.LogSyncer;
 import io.arimadb.coordinator.catalog.raft.recovery.LogRecovery;
+import io.arimadb.coordinator.catalog.raft.recovery.StoredLog;
 import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
 import io.arimadb.coordinator.catalog.raft.witness.UnconfirmedChanges;
 import io.arimadb.coordinator.config.CoordinatorConfig;
@@ -82,8 +83,8 @@ final class LocalRaftServer implements AutoCloseable {
         return (RaftStateMachine) division.getStateMachine();
     }
 
-    void start() throws IOException {
-        LogSyncer syncer = new LogRecovery(files, history, config).prepareLog();
+    void start(StoredLog log) throws IOException {
+        LogSyncer syncer = new LogRecovery(files, history, config).prepareLog(log);
         if (division == null || history.hasLostEntries(syncer.getSyncedIndex())) {
             admission.startSurvey();
         }
@@ -100,7 +101,13 @@ final class LocalRaftServer implements AutoCloseable {
                                 .filter(DivisionInfo::isCandidate)
                                 .isPresent()))
                 .setParameters(transport.createParameters())
-                .setStateMachine(new RaftStateMachine(files, syncer, unconfirmedChanges, stateListener, roleListener))
+                .setStateMachine(new RaftStateMachine(
+                        files,
+                        history.getCoordinators().getGeneration(),
+                        syncer,
+                        unconfirmedChanges,
+                        stateListener,
+                        roleListener))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         try {
@@ -138,7 +145,7 @@ final class LocalRaftServer implements AutoCloseable {
                 }
                 expected.getRaftStorage().close();
                 action.run();
-                start();
+                start(new StoredLog(files));
             }
         } finally {
             restartLock.unlock();
@@ -203,8 +210,9 @@ final class LocalRaftServer implements AutoCloseable {
     public void close() throws IOException {
         restartLock.lock();
         try {
+            boolean wasClosed = isClosed;
             isClosed = true;
-            if (division != null) {
+            if (division != null && !wasClosed) {
                 division.getRaftServer().close();
                 history.saveChanges();
             }

@@ -11,10 +11,10 @@ import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +29,7 @@ final class PeerMonitor implements AutoCloseable {
     private final RaftNode node;
     private final PeerClient peers;
     private final QuorumTracker quorumTracker;
-    private final Set<Integer> unreachableIds = new HashSet<>();
+    private final Set<Integer> unreachableIds = ConcurrentHashMap.newKeySet();
     private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
     private final CountDownLatch closed = new CountDownLatch(1);
     private final Thread thread =
@@ -44,6 +44,10 @@ final class PeerMonitor implements AutoCloseable {
     void start() {
         warningLimiter.acquire();
         thread.start();
+    }
+
+    boolean hasUnreachablePeer() {
+        return !unreachableIds.isEmpty();
     }
 
     @Override

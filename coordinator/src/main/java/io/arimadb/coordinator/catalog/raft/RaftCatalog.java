@@ -1,9 +1,9 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ListenableFuture;
-import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
@@ -12,17 +12,21 @@ import io.arimadb.coordinator.catalog.AbstractCatalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
+import io.arimadb.coordinator.catalog.CoordinatorChanges;
 import io.arimadb.coordinator.catalog.CoordinatorProgress;
+import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.coordinator.catalog.User;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.raft.admission.Admission;
 import io.arimadb.coordinator.catalog.raft.witness.CommitConfirmation;
-import io.arimadb.coordinator.catalog.raft.witness.PeerClient;
 import io.arimadb.coordinator.catalog.raft.witness.WorkerWitnesses;
 import io.arimadb.coordinator.config.CoordinatorConfig;
+import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
+import io.arimadb.rpc.proto.CoordinatorAddresses;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,8 +41,12 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,16 +67,16 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     private final CoordinatorConfig config;
     private final Duration timeout;
-    private final PeerClient peers;
     private final LeaderServices leaderServices = new LeaderServices();
-    private final RaftNode node;
-    private final QuorumTracker quorumTracker;
-    private final PeerMonitor monitor;
+    private final RaftHost host;
+    private final GenerationMonitor generations;
     private final CompletableFuture<Boolean> joined = new CompletableFuture<>();
     /** Done once enough witnesses have answered that no read or commit can use a rolled-back catalog. */
     private final CompletableFuture<Boolean> surveyed = new CompletableFuture<>();
 
     private volatile boolean closed;
+    private volatile boolean isStopping;
+    private volatile Supplier<Integer> liveWorkerCount = () -> 0;
     /** Why {@link #surveyed} is not done. */
     private volatile Optional<String> witnessShortage = Optional.empty();
 
@@ -78,17 +86,17 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         super(config.coordinatorId());
         this.config = config;
         this.timeout = timeout;
-        peers = new PeerClient(config);
-        node = new RaftNode(
+        host = new RaftHost(
                 config,
-                peers,
-                this,
-                this::publishState,
-                leaderServices::requestCheck,
-                position -> watchState(
-                        state -> state.getLineage().includesRecord(position.getIncarnation(), position.getLogIndex())));
-        quorumTracker = new QuorumTracker(config.peers().size(), System::nanoTime);
-        monitor = new PeerMonitor(node, peers, quorumTracker);
+                new RaftNode.Owner(
+                        this,
+                        this::applyState,
+                        leaderServices::requestCheck,
+                        position -> watchState(state ->
+                                state.getLineage().includesRecord(position.getIncarnation(), position.getLogIndex())),
+                        () -> liveWorkerCount.get(),
+                        () -> isStopping));
+        generations = new GenerationMonitor(config, host);
     }
 
     /** Opens the local log and returns. Joining the cluster continues in the background, and calls wait for it. */
@@ -99,7 +107,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     static RaftCatalog start(CoordinatorConfig config, Duration timeout) {
         RaftCatalog catalog = RpcCalls.call(() -> new RaftCatalog(config, timeout));
         try {
-            catalog.node.openLog();
+            catalog.host.start(catalog.generations);
         } catch (IOException | RuntimeException e) {
             catalog.close();
             throw new ArimadbException(
@@ -110,7 +118,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                                     Throwables.getRootCause(e).getMessage()),
                     e);
         }
-        catalog.monitor.start();
+        catalog.generations.start();
         Thread.ofPlatform().daemon().name("catalog-session").start(catalog::maintainSession);
         return catalog;
     }
@@ -122,43 +130,94 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     /** Returns the cluster of this data directory, or an empty string while it has none. It does not block. */
     public String getClusterId() {
-        return node.getClusterId();
+        return getNode().getClusterId();
     }
 
     /** Lets this coordinator give up its leadership to one that has more live workers. */
     public void setLiveWorkerCount(IntSupplier supplier) {
-        node.setLiveWorkerCount(supplier);
+        // Each read asks for a status, and there may be 1,000 workers.
+        liveWorkerCount = Suppliers.memoizeWithExpiration(supplier::getAsInt, Duration.ofSeconds(1));
     }
 
     /** Describes a stalled or unwritable disk on this coordinator, or a catalog that may lack commits. It does not block. */
     public Optional<String> findFault() {
-        return node.findFailure()
-                .or(node::findDiskFault)
-                .or(node::findUnwitnessedRecovery)
+        RaftNode current = getNode();
+        return current.findFailure()
+                .or(generations::findJoinFailure)
+                .or(current::findDiskFault)
+                .or(current::findUnwitnessedRecovery)
                 .or(() -> witnessShortage.filter(_ -> !surveyed.isDone()));
     }
 
     /** Asks every coordinator for its status. This needs no majority. */
     public List<CoordinatorRow> getCoordinators() {
-        CoordinatorStatus local = node.getStatus();
-        Map<Integer, ListenableFuture<CoordinatorStatus>> replies = peers.exchangeStatus(local);
-        List<CoordinatorRow> rows = new ArrayList<>();
-        for (int id = 0; id < config.peers().size(); id++) {
-            ListenableFuture<CoordinatorStatus> reply = replies.getOrDefault(id, Futures.immediateFuture(local));
-            CoordinatorStatus status = Blocking.await(Futures.catching(
-                    reply,
-                    Exception.class,
-                    _ -> CoordinatorStatus.getDefaultInstance(),
-                    MoreExecutors.directExecutor()));
-            rows.add(new CoordinatorRow(
-                    id,
-                    config.peers().get(id).rpcAddress(),
-                    id == getCoordinatorId(),
-                    CoordinatorRow.Role.of(status),
-                    status.getTerm(),
-                    status.getCommitIndex()));
+        RaftNode current = host.waitForNode();
+        try {
+            return CoordinatorRow.fetchRows(current);
+        } catch (ArimadbException e) {
+            if (current.isSuperseded()) {
+                return CoordinatorRow.fetchRows(host.waitForNode());
+            }
+            throw e;
         }
-        return rows;
+    }
+
+    @Override
+    public CoordinatorAddresses getCoordinatorAddresses() {
+        RaftNode current = getNode();
+        return CoordinatorAddresses.newBuilder()
+                .setGeneration(current.getGeneration())
+                .addAllAddresses(Lists.transform(current.getConfig().getRpcAddresses(), NodeAddress::toString))
+                .build();
+    }
+
+    /** Returns the RPC addresses of the current coordinators, by id. */
+    public List<NodeAddress> getRpcAddresses() {
+        return getNode().getConfig().getRpcAddresses();
+    }
+
+    /** Commits {@code peers} as the coordinators, unless they already are. Statements then wait for an election among them. */
+    public void changeCoordinators(UserIdentity actor, List<CoordinatorConfig.Peer> peers) {
+        CoordinatorChanges.checkChange(read(), actor);
+        RaftNode current = getNode();
+        CoordinatorSet stored = current.getHistory().getCoordinators();
+        if (!peers.equals(stored.getGeneration() == 0 ? config.peers() : stored.getPeers())) {
+            ChangePlanner planner = new ChangePlanner(
+                    getCoordinatorId(),
+                    current.getConfig().peers(),
+                    stored,
+                    (id, peer) -> id == getCoordinatorId()
+                            ? Futures.immediateFuture(generations.getProfile())
+                            : generations.fetchProfile(id, peer.raftAddress()));
+            execute(CoordinatorChanges.createCommand(actor, stored.getGeneration(), planner.planMembers(peers)));
+        }
+    }
+
+    /** Waits until the coordinators that the last change has added have the catalog. */
+    public void waitForNewCoordinators() {
+        CatalogState state = read();
+        RaftNode current = getNode();
+        List<CoordinatorSet.Member> members = current.getCoordinators().members();
+        CopyPoller copies = new CopyPoller(current, state.getLineage().position());
+        List<Integer> missingIds = IntStream.range(0, members.size())
+                .filter(id -> members.get(id).firstGeneration() == current.getGeneration())
+                .boxed()
+                .collect(Collectors.toCollection(ArrayList::new));
+        CompletableFuture<Boolean> isDone = new CompletableFuture<>();
+        Runnable attempt = () -> {
+            missingIds.removeIf(copies::pollCopy);
+            if (missingIds.isEmpty()) {
+                isDone.complete(true);
+            }
+        };
+        if (!retryUntilDone(isDone, attempt, timeout)) {
+            throw isWaitAborted()
+                    ? createWaitFailure()
+                    : new ArimadbException(
+                            ErrorCode.UNAVAILABLE,
+                            "the new coordinators %s have not caught up within %d s; watch arimadb_coordinators"
+                                    .formatted(missingIds, timeout.toSeconds()));
+        }
     }
 
     @Override
@@ -182,10 +241,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
             waitUntilSurveyed();
         }
         // A prompt confirmation costs less than a selector over a large catalog.
-        if (!node.arePeersLate() && tryConfirmState(state, RETRY_CHECK_INTERVAL)) {
+        if (!getNode().arePeersLate() && tryConfirmState(state, RETRY_CHECK_INTERVAL)) {
             return;
         }
-        if (node.getServer().getUnconfirmedChanges().affects(state, selector) && !tryConfirmState(state, timeout)) {
+        if (getNode().getServer().getUnconfirmedChanges().affects(state, selector)
+                && !tryConfirmState(state, timeout)) {
             throw isWaitAborted()
                     ? createWaitFailure()
                     : new ArimadbException(
@@ -196,7 +256,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     @Override
     public boolean tryConfirmState(CatalogState state, Duration confirmationTimeout) {
-        return node.getServer().getUnconfirmedChanges().isConfirmed(state)
+        return getNode().getServer().getUnconfirmedChanges().isConfirmed(state)
                 || tryConfirmPosition(state, confirmationTimeout);
     }
 
@@ -213,48 +273,51 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     @Override
     public OptionalInt getLeaderId() {
-        return node.getLeaderId();
+        return getNode().getLeaderId();
     }
 
     @Override
     public List<CoordinatorProgress> getCoordinatorProgress() {
-        return node.getCoordinatorProgress();
+        return getNode().getCoordinatorProgress();
     }
 
     @Override
     public void raiseCatchUpIndex(long logIndex) {
-        node.getTransport().raiseCatchUpIndex(logIndex);
+        getNode().getTransport().raiseCatchUpIndex(logIndex);
     }
 
     /** Tells the peers not to hand this coordinator the leadership. It keeps serving until {@link #close}. */
     public void markStopping() {
-        node.markStopping();
+        isStopping = true;
     }
 
     /** See {@link LeadershipTransfer#transferLeadership}. */
     public void transferLeadership() {
-        new LeadershipTransfer(node, peers).transferLeadership();
+        new LeadershipTransfer(getNode()).transferLeadership();
     }
 
     @Override
     public void close() {
         closed = true;
         leaderServices.close();
-        peers.close();
-        monitor.close();
-        node.close();
+        generations.close();
+        host.close();
     }
 
     RaftNode getNode() {
-        return node;
+        return host.getNode();
+    }
+
+    int getRaftPort() {
+        return host.getPort();
     }
 
     RaftServer.Division getDivision() {
-        return node.getDivision();
+        return getNode().getDivision();
     }
 
     CoordinatorStatus getStatus() {
-        return node.getStatus();
+        return getNode().getStatus();
     }
 
     @Override
@@ -268,10 +331,10 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         if (CommitConfirmation.isRequired(record) && !record.getCommand().hasDecommissionWorker()) {
             waitUntilSurveyed();
         }
-        RecordSender sender = new RecordSender(node, record);
+        RecordSender sender = new RecordSender(record);
         CompletableFuture<CatalogState> applied = watchState(
                 state -> CatalogStateMachine.findOutcome(state, record).isPresent());
-        boolean isApplied = waitForCommand(applied, sender::sendIfNeeded, () -> {});
+        boolean isApplied = waitForCommand(applied, () -> runOnNode(sender::sendIfNeeded), () -> {});
         applied.cancel(false);
         if (!isApplied) {
             ArimadbException cause = createWaitFailure();
@@ -304,13 +367,20 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private void confirmCommit(CatalogRecord record, CatalogState state) {
         boolean isConfirmed;
         if (CommitConfirmation.isFrequent(record)) {
-            try (ConfirmationRequest request = new ConfirmationRequest(node, getPositionIndex(state))) {
+            try (ConfirmationRequest request = new ConfirmationRequest(getNode(), getPositionIndex(state))) {
                 isConfirmed = waitForCommand(request.getResult(), request::sendIfNeeded, request::sendIfNeeded);
             }
         } else {
-            CommitConfirmation confirmation = node.createConfirmation();
-            isConfirmed =
-                    waitForCommand(confirmation.getResult(), confirmation::sendIfNeeded, confirmation::sendIfNeeded);
+            RaftNode current = getNode();
+            CommitConfirmation confirmation = current.createConfirmation();
+            Runnable attempt = () -> {
+                if (current.isSuperseded()) {
+                    confirmation.getResult().complete(true);
+                } else {
+                    confirmation.sendIfNeeded();
+                }
+            };
+            isConfirmed = waitForCommand(confirmation.getResult(), attempt, attempt);
         }
         if (!isConfirmed) {
             throw new ArimadbException(
@@ -321,7 +391,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     private boolean tryConfirmPosition(CatalogState state, Duration confirmationTimeout) {
-        try (ConfirmationRequest request = new ConfirmationRequest(node, getPositionIndex(state))) {
+        try (ConfirmationRequest request = new ConfirmationRequest(getNode(), getPositionIndex(state))) {
             return retryUntilDone(request.getResult(), request::sendIfNeeded, confirmationTimeout);
         }
     }
@@ -333,12 +403,12 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private boolean isWaitAborted() {
         return Thread.currentThread().isInterrupted()
                 || closed
-                || node.findFailure().isPresent();
+                || getNode().findFailure().isPresent();
     }
 
     private String describeMissingConfirmation() {
         return "only a bare majority of coordinators has it, and fewer than %s saved its position within %d s, not counting those that have just joined or changed their zone; start the missing coordinators or workers"
-                .formatted(node.getWitnesses().describeConfirmation(getLocalState()), timeout.toSeconds());
+                .formatted(getNode().getWitnesses().describeConfirmation(getLocalState()), timeout.toSeconds());
     }
 
     /** An interruption shortens the wait, during which {@code interruptedAttempt} replaces {@code attempt}. */
@@ -352,7 +422,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     private void checkQuorum() {
-        if (quorumTracker.isQuorumLost()) {
+        if (getNode().getQuorumTracker().isQuorumLost()) {
             throw createWaitFailure(Admission.SURVEY_TIMEOUT);
         }
     }
@@ -363,27 +433,33 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     /** {@code precondition} runs before each attempt to find the leader, and ends the read by throwing. */
     private CatalogState readLatestState(Runnable precondition) {
-        Map<String, CatalogPosition> earlierReports = node.getRollbackGuard().getOpenReports();
-        ReadIndexRequest request = new ReadIndexRequest(node);
+        Map<String, CatalogPosition> earlierReports =
+                getNode().getRollbackGuard().getOpenReports();
+        ReadIndexRequest request = new ReadIndexRequest();
         Runnable attempt = () -> {
             precondition.run();
-            request.sendIfNeeded();
+            runOnNode(request::sendIfNeeded);
         };
         if (retryUntilDone(request.getResult(), attempt, timeout)) {
-            quorumTracker.recordQuorum();
-            CoordinatorStatus leader = request.getResult().resultNow();
-            long readIndex = leader.getCommitIndex();
-            node.getHistory()
+            RaftNode reader = request.getResult().resultNow().node();
+            CoordinatorStatus leader = request.getResult().resultNow().leader();
+            reader.getQuorumTracker().recordQuorum();
+            reader.getHistory()
                     .mergeConfirmation(
                             leader.getHistory().getClusterId(),
                             leader.getHistory().getConfirmedCommit());
-            CompletableFuture<CatalogState> applied = watchState(state -> state.getLogIndex() >= readIndex);
+            CompletableFuture<CatalogState> applied =
+                    watchState(state -> state.getLogIndex() >= leader.getCommitIndex() || reader.isSealed());
             if (retryUntilDone(applied, () -> {}, timeout)) {
-                node.getRollbackGuard().verifyRead(earlierReports, applied.resultNow());
-                if (leader.getCoordinatorId() != getCoordinatorId()) {
-                    node.getDivergenceGuard().recordPeerStatus(leader);
+                if (reader.isSealed()) {
+                    // The next generation may have committed more.
+                    return readLatestState(precondition);
                 }
-                if (node.findFailure().isEmpty()) {
+                getNode().getRollbackGuard().verifyRead(earlierReports, applied.resultNow());
+                if (leader.getCoordinatorId() != getCoordinatorId()) {
+                    reader.getDivergenceGuard().recordPeerStatus(leader);
+                }
+                if (getNode().findFailure().isEmpty()) {
                     return applied.resultNow();
                 }
             }
@@ -392,13 +468,41 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         throw createWaitFailure();
     }
 
+    /** The caller repeats {@code action}, so its failure on a node that is being replaced is none. */
+    private void runOnNode(Consumer<RaftNode> action) {
+        RaftNode current = getNode();
+        try {
+            if (current.getGeneration() == host.getOpenGeneration()) {
+                action.accept(current);
+            }
+        } catch (ArimadbException e) {
+            if (!current.isSuperseded()) {
+                throw e;
+            }
+        }
+    }
+
+    private void applyState(CatalogState state) {
+        publishState(state);
+        if (state.getCoordinators().getGeneration() > host.getOpenGeneration()) {
+            generations.requestCheck();
+        }
+    }
+
+    /** A leader whose generation has ended may share its term with one of the next. */
+    private long getServiceEpoch() {
+        RaftNode current = getNode();
+        long epoch = current.getLeaderEpoch();
+        return current.findFailure().isPresent() || current.isSealed() ? 0 : epoch;
+    }
+
     private void maintainSession() {
         GuardedTask task = new GuardedTask("catalog session", this::checkSession);
         while (!closed) {
             Blocking.sleep(joined.isDone() ? WITNESS_CHECK_INTERVAL : RETRY_CHECK_INTERVAL);
             if (!closed
-                    && node.getAdmission().getStage() == Admission.Stage.VOTING
-                    && node.getVersionGuard().findMismatch().isEmpty()) {
+                    && getNode().getAdmission().getStage() == Admission.Stage.VOTING
+                    && getNode().getVersionGuard().findMismatch().isEmpty()) {
                 task.run();
             }
         }
@@ -411,7 +515,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
             // This coordinator ran through a recovery, and the recovered state may predate its boot.
             startSession();
             joinedRecoveryTerm = getLocalState().getLineage().recoveryTerm();
-        } else if (!node.getRollbackGuard().getOpenReports().isEmpty()) {
+        } else if (!getNode().getRollbackGuard().getOpenReports().isEmpty()) {
             // The read decides whether the local state only lags, without waiting for a client to ask.
             readLatestState();
         } else if (!surveyed.isDone()) {
@@ -420,7 +524,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                         .mapToLong(WorkerEntry::version)
                         .max()
                         .orElse(0)
-                > node.getConfirmedIndex()) {
+                > getNode().getConfirmedIndex()) {
             // Until this succeeds, commits depend on the previous set of workers too.
             var _ = tryConfirmPosition(getLocalState(), WITNESS_CHECK_INTERVAL);
         } else {
@@ -430,12 +534,13 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     private void completeJoin() throws IOException {
-        if (config.peers().size() == 1) {
+        boolean isNewCluster = readLatestState().getClusterId().isEmpty();
+        // Only after that read is the generation current.
+        if (getNode().getConfig().peers().size() == 1) {
             surveyWitnesses();
         } else {
             surveyed.complete(true);
         }
-        boolean isNewCluster = readLatestState().getClusterId().isEmpty();
         startSession();
         joinedRecoveryTerm = getLocalState().getLineage().recoveryTerm();
         if (isNewCluster) {
@@ -447,18 +552,18 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                             config.chunkRows(),
                             config.administratorVerifier()));
         }
-        node.getVersionGuard().checkCurrentVersion(getLocalState().getClusterVersion());
+        getNode().getVersionGuard().checkCurrentVersion(getLocalState().getClusterVersion());
         LOGGER.info(
                 "Joined cluster {} at log index {}",
                 getLocalState().getClusterId(),
                 getLocalState().getLogIndex());
         joined.complete(true);
-        leaderServices.start(() -> node.findFailure().isPresent() ? 0 : node.getLeaderEpoch());
+        leaderServices.start(this::getServiceEpoch);
     }
 
     /** Ratis elects a single member without a vote, which a witness could have prevented. */
     private void surveyWitnesses() {
-        Optional<String> shortage = node.getWitnesses().findShortage(readLatestState(), Map.of());
+        Optional<String> shortage = getNode().getWitnesses().findShortage(readLatestState(), Map.of());
         // The read throws if an answer has revealed a rollback.
         readLatestState();
         shortage.ifPresentOrElse(_ -> witnessShortage = shortage, () -> surveyed.complete(true));
@@ -476,7 +581,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         long startNanos = System.nanoTime();
         while (!result.isDone()
                 && !closed
-                && node.findFailure().isEmpty()
+                && getNode().findFailure().isEmpty()
                 && System.nanoTime() - startNanos < retryTimeout.toNanos()) {
             attempt.run();
             try {
@@ -506,19 +611,25 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private String describeUnavailability(Duration waitTime) {
         Optional<String> fault = findFault();
         if (fault.isPresent()) {
-            return fault.equals(node.getServer().findWriteFailure()) ? fault.get() : "is unavailable: " + fault.get();
+            return fault.equals(getNode().getServer().findWriteFailure())
+                    ? fault.get()
+                    : "is unavailable: " + fault.get();
         }
         try {
-            node.checkWritable();
+            getNode().checkWritable();
         } catch (IOException e) {
             return "cannot write its catalog in %s: %s".formatted(config.dataDirectory(), e.getMessage());
         }
+        if (getNode().isSealed()) {
+            return "waits for the coordinators that stay in the last change, and for the workers that confirm it; start those that are down";
+        }
         return "could not reach a leader and a majority of the %d coordinators within %d s%s"
                 .formatted(
-                        config.peers().size(),
+                        getNode().getConfig().peers().size(),
                         waitTime.toSeconds(),
-                        node.findMissingCommit()
-                                .or(node::findWitnessShortage)
+                        getNode()
+                                .findMissingCommit()
+                                .or(getNode()::findWitnessShortage)
                                 .map("; "::concat)
                                 .orElse(""));
     }

@@ -2,13 +2,13 @@ package io.arimadb.coordinator.catalog.raft;
 
 import static io.arimadb.coordinator.catalog.raft.log.CatalogFiles.GROUP_ID;
 
-import com.google.common.base.Suppliers;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.DiskMonitor;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CoordinatorProgress;
+import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.coordinator.catalog.WitnessReports;
 import io.arimadb.coordinator.catalog.raft.admission.Admission;
 import io.arimadb.coordinator.catalog.raft.admission.DivergenceGuard;
@@ -18,6 +18,7 @@ import io.arimadb.coordinator.catalog.raft.admission.StallGuard;
 import io.arimadb.coordinator.catalog.raft.admission.VersionGuard;
 import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
 import io.arimadb.coordinator.catalog.raft.log.LogEntries;
+import io.arimadb.coordinator.catalog.raft.recovery.StoredLog;
 import io.arimadb.coordinator.catalog.raft.witness.CommitConfirmation;
 import io.arimadb.coordinator.catalog.raft.witness.DiskHistoryStore;
 import io.arimadb.coordinator.catalog.raft.witness.PeerClient;
@@ -26,29 +27,25 @@ import io.arimadb.coordinator.catalog.raft.witness.WorkerWitnesses;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.MessageFile;
-import io.arimadb.rpc.NodeIdCheck;
 import io.arimadb.rpc.RpcCalls;
-import io.arimadb.rpc.RpcServer;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.CoordinatorStatus;
-import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.SurveyWitnessesRequest;
-import java.io.Closeable;
+import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -70,7 +67,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This coordinator's Ratis server, with its storage directory and its network endpoint. */
+/** This coordinator's Ratis server in one generation of coordinators, with its guards and its network endpoint. */
 final class RaftNode implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RaftNode.class);
     private static final Duration FORWARDING_TIMEOUT = Duration.ofSeconds(10);
@@ -81,7 +78,6 @@ final class RaftNode implements AutoCloseable {
     private final RollbackGuard rollbackGuard;
     private final StallGuard stallGuard;
     private final VersionGuard versionGuard;
-    private final Consumer<CatalogState> stateListener;
     private final DivergenceGuard divergenceGuard;
     private final WorkerWitnesses witnesses;
     private final WitnessReports reports;
@@ -93,41 +89,53 @@ final class RaftNode implements AutoCloseable {
     private final Admission admission;
     private final RaftTransport transport;
     private final MessageSerializer serializer = new MessageSerializer();
-    private final ExecutorService handlerThreads = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("raft-rpc-", 0).factory());
-    private final CallCoalescer<CoordinatorStatus> readIndexCalls =
-            new CallCoalescer<>(this::sendReadIndexRequest, handlerThreads, System::nanoTime);
-    private final CallCoalescer<Boolean> confirmations =
-            new CallCoalescer<>(this::startConfirmation, handlerThreads, System::nanoTime);
+    private final Owner owner;
+    private final Executor handlerThreads;
+    private final CallCoalescer<CoordinatorStatus> readIndexCalls;
+    private final CallCoalescer<Boolean> confirmations;
+    private final QuorumTracker quorumTracker;
+    private final PeerMonitor monitor;
     private final AtomicBoolean arePeersLate = new AtomicBoolean();
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
-    private final RpcServer rpcServer;
-    private @Nullable Closeable directoryLock;
+    private final ServerServiceDefinition service;
     private volatile Optional<CatalogPosition> recovery = Optional.empty();
     private volatile boolean isRecoveryWitnessed;
-    private volatile boolean isStopping;
-    private volatile Supplier<Integer> liveWorkerCount = () -> 0;
+    private volatile boolean isSuperseded;
+    private volatile Optional<String> exclusion = Optional.empty();
     private volatile Optional<String> witnessShortage = Optional.empty();
 
-    /** Binds the port, but does not touch the log before {@link #openLog}. */
-    RaftNode(
-            CoordinatorConfig config,
-            PeerClient peers,
+    /**
+     * What the nodes of all generations share.
+     *
+     * @param positionWatcher returns a future of the local state that includes a position
+     */
+    record Owner(
             Catalog catalog,
             Consumer<CatalogState> stateListener,
             Runnable roleListener,
-            Function<CatalogPosition, CompletableFuture<?>> positionWatcher)
-            throws IOException {
+            Function<CatalogPosition, CompletableFuture<?>> positionWatcher,
+            IntSupplier liveWorkerCount,
+            BooleanSupplier isStopping) {}
+
+    /** Does not touch the log before {@link #start}. {@code config} has the coordinators of the generation of {@code history}. */
+    RaftNode(
+            CoordinatorConfig config,
+            CatalogFiles files,
+            DiskHistoryStore history,
+            Owner owner,
+            Executor handlerThreads) {
         this.config = config;
-        this.peers = peers;
+        this.files = files;
+        this.history = history;
+        this.owner = owner;
+        this.handlerThreads = handlerThreads;
+        readIndexCalls = new CallCoalescer<>(this::sendReadIndexRequest, handlerThreads, System::nanoTime);
+        confirmations = new CallCoalescer<>(this::startConfirmation, handlerThreads, System::nanoTime);
+        peers = new PeerClient(config, history.getCoordinators().getGeneration());
+        Catalog catalog = owner.catalog;
         localState = catalog::getLocalState;
-        this.stateListener = stateListener;
         int coordinatorCount = config.peers().size();
-        Path directory = CatalogFiles.inDataDirectory(config.dataDirectory()).directory();
-        MessageFile.createDirectories(directory);
-        files = new CatalogFiles(directory.toRealPath());
-        history = new DiskHistoryStore(files.getHistoryFile(), config.coordinatorId(), coordinatorCount);
         versionGuard = new VersionGuard(config.coordinatorId(), history);
         peers.setClusterId(history::getClusterId);
         logBounds = new PeerLogBounds(history, coordinatorCount);
@@ -138,49 +146,92 @@ final class RaftNode implements AutoCloseable {
         transport = new RaftTransport(config, peers, history, this);
         divergenceGuard = new DivergenceGuard(coordinatorCount, catalog::getLocalState);
         witnesses = new WorkerWitnesses(peers, reports);
-        server = new LocalRaftServer(config, files, history, admission, transport, this::publishState, roleListener);
-        RaftEndpoint endpoint = new RaftEndpoint(
-                this, history, admission, new SnapshotReceiver(files, server, rollbackGuard), positionWatcher);
+        server = new LocalRaftServer(
+                config, files, history, admission, transport, this::publishState, owner.roleListener);
+        service = new RaftEndpoint(
+                        this,
+                        history,
+                        admission,
+                        new SnapshotReceiver(files, server, rollbackGuard),
+                        owner.positionWatcher)
+                .bindService();
         stallGuard = new StallGuard(
                 files.directory(), coordinatorCount, () -> server.findDivision().map(RaftServer.Division::getRaftLog));
         stallGuard.addWriteCheck(() -> !logBounds.blocksPeer());
-        try {
-            rpcServer = RpcServer.start(
-                    config.bindHost(),
-                    config.raftPort(),
-                    config.tls(),
-                    NodeIdCheck.createForCoordinator(
-                                    config.coordinatorId(),
-                                    history::getClusterId,
-                                    config.peers().stream()
-                                            .map(CoordinatorConfig.Peer::raftAddress)
-                                            .toList())
-                            .interceptServices(List.of(endpoint)),
-                    Map.of(RaftServiceGrpc.getGetReadStatusMethod().getFullMethodName(), Runnable::run),
-                    handlerThreads);
-        } catch (RuntimeException e) {
-            stallGuard.close();
-            throw e;
-        }
+        quorumTracker = new QuorumTracker(coordinatorCount, System::nanoTime);
+        monitor = new PeerMonitor(this, peers, quorumTracker);
+        reports.reportPosition(
+                "the change of coordinators", history.getCoordinators().start());
     }
 
-    void openLog() throws IOException {
-        directoryLock = files.lockDirectory();
+    /** For {@code ranBeforeGeneration}, see {@link Admission#admitVoter}. */
+    void start(StoredLog log, boolean ranBeforeGeneration) throws IOException {
         versionGuard.checkSavedVersion();
         recovery = CatalogPositions.FILE_FORMAT.findMessage(files.getRecoveryFile());
         isRecoveryWitnessed =
                 recovery.equals(CatalogPositions.FILE_FORMAT.findMessage(files.getWitnessedRecoveryFile()));
-        server.start();
+        server.start(log);
+        if (ranBeforeGeneration) {
+            admission.admitVoter();
+        }
+        monitor.start();
+    }
+
+    /** Returns the configuration with the coordinators of this generation. */
+    CoordinatorConfig getConfig() {
+        return config;
+    }
+
+    long getGeneration() {
+        return history.getCoordinators().getGeneration();
+    }
+
+    /** Returns this generation's set, with the addresses that are in use. */
+    CoordinatorSet getCoordinators() {
+        return history.getCoordinators().withPeers(config.peers());
+    }
+
+    /** Returns whether the local state has reached the end of this generation. */
+    boolean isSealed() {
+        return localState.get().getCoordinators().getGeneration() > getGeneration();
+    }
+
+    /** Returns whether a later generation has started, which confirms everything that this node has applied. */
+    boolean isSuperseded() {
+        return isSuperseded;
+    }
+
+    /** Closes this node, since {@code next} has started. */
+    void supersede(CoordinatorSet next) {
+        isSuperseded = true;
+        history.recordConfirmation(next.getStartCommit());
+        close();
+    }
+
+    /** Withdraws this node for good, since a later generation does without it. */
+    void exclude(String reason) {
+        exclusion = Optional.of(reason);
+    }
+
+    ServerServiceDefinition getService() {
+        return service;
+    }
+
+    PeerClient getPeers() {
+        return peers;
+    }
+
+    QuorumTracker getQuorumTracker() {
+        return quorumTracker;
+    }
+
+    boolean hasUnreachablePeer() {
+        return monitor.hasUnreachablePeer();
     }
 
     /** Throws the file system's error if the catalog's directory accepts no more data. */
     void checkWritable() throws IOException {
         files.checkWritable();
-    }
-
-    /** Returns the bound port, which the system chooses if the configured one is 0. */
-    int getPort() {
-        return rpcServer.getPort();
     }
 
     RaftTransport getTransport() {
@@ -299,10 +350,6 @@ final class RaftNode implements AutoCloseable {
         }
     }
 
-    void markStopping() {
-        isStopping = true;
-    }
-
     String getClusterId() {
         return history.getClusterId();
     }
@@ -317,8 +364,8 @@ final class RaftNode implements AutoCloseable {
 
     /** Describes why this coordinator must refuse statements and cannot lead. */
     Optional<String> findFailure() {
-        return versionGuard
-                .findMismatch()
+        return exclusion
+                .or(versionGuard::findMismatch)
                 .or(divergenceGuard::findDivergence)
                 .or(rollbackGuard::findRollback)
                 .or(() -> stallGuard.findWithdrawal().map(this::describeStall));
@@ -345,11 +392,6 @@ final class RaftNode implements AutoCloseable {
         if (reachGuard.isYielding()) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "another coordinator has more live workers");
         }
-    }
-
-    void setLiveWorkerCount(IntSupplier supplier) {
-        // Each read asks for a status, and there may be 1,000 workers.
-        liveWorkerCount = Suppliers.memoizeWithExpiration(supplier::getAsInt, Duration.ofSeconds(1));
     }
 
     void compareLiveWorkers(CoordinatorStatus local, List<CoordinatorStatus> statuses) {
@@ -395,9 +437,9 @@ final class RaftNode implements AutoCloseable {
         TermIndex lastEntry = server.getLastEntry(getDivision());
         findRecovery(lastEntry)
                 .ifPresent(position -> status.setRecovery(position).setRecoveryWitnessed(isRecoveryWitnessed));
-        return status.setLiveWorkerCount(liveWorkerCount.get())
+        return status.setLiveWorkerCount(owner.liveWorkerCount.getAsInt())
                 .putAllLogBounds(history.getLogBounds())
-                .setStopping(isStopping)
+                .setStopping(owner.isStopping.getAsBoolean())
                 .setLostEntries(history.hasLostEntries())
                 .setLastEntryTerm(lastEntry.getTerm())
                 .setLastEntryIndex(lastEntry.getIndex())
@@ -412,6 +454,7 @@ final class RaftNode implements AutoCloseable {
         // In this order, the commit index is at least that of the epoch's start, and the term at least that of
         // admission.
         boolean isVoter = admission.getStage() == Admission.Stage.VOTING
+                && exclusion.isEmpty()
                 && versionGuard.findMismatch().isEmpty();
         long epoch = getLeaderEpoch();
         long commitIndex = current.getRaftLog().getLastCommittedIndex();
@@ -440,7 +483,9 @@ final class RaftNode implements AutoCloseable {
 
     OptionalInt getLeaderId() {
         RaftPeerId leaderId = server.findInfo().map(DivisionInfo::getLeaderId).orElse(null);
-        return leaderId == null ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(leaderId.toString()));
+        return leaderId == null || exclusion.isPresent()
+                ? OptionalInt.empty()
+                : OptionalInt.of(Integer.parseInt(leaderId.toString()));
     }
 
     /** A peer's new boot is saved at once, since the disk of its previous boot is outdated from now on. */
@@ -479,6 +524,7 @@ final class RaftNode implements AutoCloseable {
         byte[] content = record.toBuilder()
                 .setNonce(LogEntries.createNonce())
                 .setCommitIndex(commitIndex)
+                .setGeneration(getGeneration())
                 .build()
                 .toByteArray();
         RaftClientRequest request = RaftClientRequest.newBuilder()
@@ -499,21 +545,28 @@ final class RaftNode implements AutoCloseable {
         }
     }
 
+    void stopMonitor() {
+        peers.close();
+        monitor.close();
+    }
+
+    /** Further calls have no effect. */
     @Override
     public void close() {
-        rpcServer.close();
-        handlerThreads.shutdown();
+        stopMonitor();
         stallGuard.close();
-        try (var _ = directoryLock) {
+        try {
             server.close();
         } catch (IOException e) {
             LOGGER.warn("Cannot close the catalog's Raft server", e);
+        } finally {
+            history.close();
         }
     }
 
     private Optional<String> findWithdrawal() {
-        return versionGuard
-                .findMismatch()
+        return exclusion
+                .or(versionGuard::findMismatch)
                 .or(() ->
                         divergenceGuard.isOutvoted() ? divergenceGuard.findDivergence() : stallGuard.findWithdrawal());
     }
@@ -560,7 +613,7 @@ final class RaftNode implements AutoCloseable {
     private void publishState(CatalogState state) {
         transport.recordAppliedState(state);
         history.recordProgress(state);
-        stateListener.accept(state);
+        owner.stateListener.accept(state);
     }
 
     /** A disk that accepts no new file cannot save a vote, so the peers must take it for stalled. */

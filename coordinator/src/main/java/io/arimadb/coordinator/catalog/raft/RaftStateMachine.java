@@ -53,6 +53,7 @@ final class RaftStateMachine extends BaseStateMachine {
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final CatalogFiles files;
+    private final long generation;
     private final LogSyncer syncer;
     private final UnconfirmedChanges unconfirmedChanges;
     private final Consumer<CatalogState> stateListener;
@@ -80,12 +81,14 @@ final class RaftStateMachine extends BaseStateMachine {
 
     RaftStateMachine(
             CatalogFiles files,
+            long generation,
             LogSyncer syncer,
             UnconfirmedChanges unconfirmedChanges,
             Consumer<CatalogState> stateListener,
             Runnable roleListener) {
         this.unconfirmedChanges = unconfirmedChanges;
         this.files = files;
+        this.generation = generation;
         this.syncer = syncer;
         this.stateListener = stateListener;
         this.roleListener = roleListener;
@@ -249,6 +252,11 @@ final class RaftStateMachine extends BaseStateMachine {
     }
 
     private void applyRecord(CatalogRecord record, long term, long index) {
+        if (applied.state.getCoordinators().getGeneration() > generation) {
+            // The next generation uses these indexes again.
+            setLastAppliedTermIndex(TermIndex.valueOf(term, index));
+            return;
+        }
         CatalogState next = CatalogStateMachine.applyRecord(applied.state, record, term, index);
         if (record.hasCommand() && CommitConfirmation.isRequiredForReads(record)) {
             unconfirmedChanges.addChange(applied.state, next);

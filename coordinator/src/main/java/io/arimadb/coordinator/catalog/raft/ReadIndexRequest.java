@@ -10,24 +10,21 @@ final class ReadIndexRequest {
     /** An attempt that waits for a paused peer is overtaken by a new one after this delay. */
     private static final Duration HEDGE_DELAY = Duration.ofMillis(200);
 
-    private final RaftNode node;
-    private final CompletableFuture<CoordinatorStatus> result = new CompletableFuture<>();
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
     private Future<?> attempt = CompletableFuture.completedFuture(null);
     private long attemptStartNanos;
 
-    ReadIndexRequest(RaftNode node) {
-        this.node = node;
-    }
+    /** The commit index of {@code leader} is the one to wait for. It says nothing about later generations than that of {@code node}. */
+    record Result(RaftNode node, CoordinatorStatus leader) {}
 
-    void sendIfNeeded() {
-        if (attempt.isDone() || System.nanoTime() - attemptStartNanos > HEDGE_DELAY.toNanos()) {
+    void sendIfNeeded(RaftNode node) {
+        if (!node.isSealed() && (attempt.isDone() || System.nanoTime() - attemptStartNanos > HEDGE_DELAY.toNanos())) {
             attemptStartNanos = System.nanoTime();
-            attempt = node.requestReadIndex().thenAccept(result::complete);
+            attempt = node.requestReadIndex().thenAccept(leader -> result.complete(new Result(node, leader)));
         }
     }
 
-    /** Returns the status of the leader, whose commit index is the one to wait for. */
-    Future<CoordinatorStatus> getResult() {
+    Future<Result> getResult() {
         return result;
     }
 }

@@ -7,23 +7,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts to get one record into the log. The state machine ignores duplicates. */
 final class RecordSender {
-    private final RaftNode node;
     private final CatalogRecord record;
-    private OptionalInt recipientId = OptionalInt.empty();
+    private @Nullable Recipient recipient;
     private @Nullable Future<?> attempt;
 
-    RecordSender(RaftNode node, CatalogRecord record) {
-        this.node = node;
+    private record Recipient(long generation, int leaderId) {}
+
+    RecordSender(CatalogRecord record) {
         this.record = record;
     }
 
     /** Sends the record unless the current leader has it already. */
-    void sendIfNeeded() {
+    void sendIfNeeded(RaftNode node) {
         OptionalInt leaderId = node.getLeaderId();
-        if (leaderId.isPresent()
-                && (attempt == null || attempt.state() == Future.State.FAILED || !leaderId.equals(recipientId))) {
-            recipientId = leaderId;
-            attempt = node.sendRecord(leaderId.getAsInt(), record);
+        if (leaderId.isEmpty() || node.isSealed()) {
+            return;
+        }
+        Recipient leader = new Recipient(node.getGeneration(), leaderId.getAsInt());
+        if (attempt == null || attempt.state() == Future.State.FAILED || !leader.equals(recipient)) {
+            attempt = node.sendRecord(leader.leaderId, record);
+            recipient = leader;
         }
     }
 

@@ -33,23 +33,42 @@ final class CatalogCluster implements AutoCloseable {
     /** Each start binds a new port, so no link leads to the former port of a stopped node, which any process may take. */
     private static final int NO_PORT = 0;
 
+    private static final int MAX_COORDINATOR_COUNT = 5;
     private static final int MIN_ATTEMPT_COUNT = 6;
 
     private final Path directory;
     private final RaftCatalog[] catalogs;
     private final PausableLink[][] links;
 
+    /** The length of the command line's list of coordinators at the next start. */
+    int configuredCount;
+
+    boolean overridesAddresses;
+
     CatalogCluster(Path directory, int coordinatorCount) throws IOException {
         this.directory = directory;
-        catalogs = new RaftCatalog[coordinatorCount];
-        links = new PausableLink[coordinatorCount][coordinatorCount];
+        configuredCount = coordinatorCount;
+        catalogs = new RaftCatalog[MAX_COORDINATOR_COUNT];
+        links = new PausableLink[MAX_COORDINATOR_COUNT][MAX_COORDINATOR_COUNT];
         for (PausableLink[] outgoing : links) {
-            for (int id = 0; id < coordinatorCount; id++) {
+            for (int id = 0; id < outgoing.length; id++) {
                 outgoing[id] = new PausableLink(NO_PORT);
             }
         }
         startNodes(IntStream.range(0, coordinatorCount).toArray());
-        Arrays.stream(catalogs).forEach(RaftCatalog::read);
+        Arrays.stream(catalogs, 0, coordinatorCount).forEach(RaftCatalog::read);
+    }
+
+    /** Returns the addresses that the first {@code count} coordinators have for themselves. After a change, all callers use their links. */
+    List<CoordinatorConfig.Peer> listOwnAddresses(int count) {
+        return IntStream.range(0, count).mapToObj(id -> toPeer(links[id][id])).toList();
+    }
+
+    /** Gives the next start of {@code id} a new address of its own, and returns the link of its earlier one. */
+    PausableLink replaceOwnLink(int id) throws IOException {
+        PausableLink earlier = links[id][id];
+        links[id][id] = new PausableLink(NO_PORT);
+        return earlier;
     }
 
     RaftCatalog getCatalog(int id) {
@@ -57,7 +76,7 @@ final class CatalogCluster implements AutoCloseable {
     }
 
     NodeAddress getAddress(int id) {
-        return new NodeAddress(HOST, catalogs[id].getNode().getPort());
+        return new NodeAddress(HOST, catalogs[id].getRaftPort());
     }
 
     Path getDataDirectory(int id) {
@@ -66,10 +85,11 @@ final class CatalogCluster implements AutoCloseable {
 
     void startNodes(int... ids) {
         for (int id : ids) {
-            List<CoordinatorConfig.Peer> peers = Arrays.stream(links[id])
-                    .map(link -> new NodeAddress(HOST, link.getPort()))
-                    .map(address -> new CoordinatorConfig.Peer(address, address))
-                    .toList();
+            List<CoordinatorConfig.Peer> peers = overridesAddresses
+                    ? listOwnAddresses(configuredCount)
+                    : Arrays.stream(links[id], 0, configuredCount)
+                            .map(CatalogCluster::toPeer)
+                            .toList();
             catalogs[id] = RaftCatalog.start(
                     new CoordinatorConfig(
                             getDataDirectory(id),
@@ -82,9 +102,10 @@ final class CatalogCluster implements AutoCloseable {
                             ChunkBoundaries.DEFAULT_CHUNK_ROWS,
                             "verifier",
                             TIMEOUT,
-                            null),
+                            null,
+                            overridesAddresses),
                     TIMEOUT);
-            setTargetPort(id, catalogs[id].getNode().getPort());
+            setTargetPort(id, catalogs[id].getRaftPort());
         }
     }
 
@@ -130,7 +151,7 @@ final class CatalogCluster implements AutoCloseable {
                         .filter(Objects::nonNull)
                         .map(RaftCatalog::getStatus)
                         .toList(),
-                catalogs.length);
+                configuredCount);
     }
 
     /** Waits until the senders have tried enough messages to {@code recipientId} for several elections or appends. */
@@ -201,6 +222,11 @@ final class CatalogCluster implements AutoCloseable {
                 link.close();
             }
         }
+    }
+
+    private static CoordinatorConfig.Peer toPeer(PausableLink link) {
+        NodeAddress address = new NodeAddress(HOST, link.getPort());
+        return new CoordinatorConfig.Peer(address, address);
     }
 
     private void setTargetPort(int id, int port) {

@@ -88,7 +88,7 @@ class StoredLogTest {
     @Test
     void failureToListOrOpenAFileIsNotTakenForItsAbsence() throws IOException {
         RaftStateMachine machine = new RaftStateMachine(
-                files, new LogSyncer(files, -1), new UnconfirmedChanges(() -> 0), _ -> {}, () -> {});
+                files, 0, new LogSyncer(files, -1), new UnconfirmedChanges(() -> 0), _ -> {}, () -> {});
         Files.delete(files.getSnapshotDirectory());
         Files.writeString(files.getSnapshotDirectory(), "not a directory");
 
@@ -137,6 +137,7 @@ class StoredLogTest {
     void snapshotThatCannotBeWrittenIsSentFromMemory() throws IOException {
         RaftStateMachine machine = new RaftStateMachine(
                 new CatalogFiles(directory.resolve("missing")),
+                0,
                 new LogSyncer(files, -1),
                 new UnconfirmedChanges(() -> 0),
                 _ -> {},

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * SURVEYING -> VOTING       nothing contradicts the disk, and enough peers or workers could have
  * SURVEYING -> VOTING       a majority of intact peers has no later log, or all logs are empty
  * SURVEYING -> VOTING       a coordinator offers a recovered catalog, and {@link RecoveryGuard} lets it supersede the other disks
+ * SURVEYING -> VOTING       this process already ran before its generation started, or no log goes beyond that start
  * SURVEYING -> CATCHING_UP  the disk is empty or outdated, and the other voters have a leader and a majority
  * CATCHING_UP -> VOTING     everything that was in the leader's log is committed here
  * </pre>
@@ -188,6 +189,8 @@ public final class Admission {
                 && getLastEntry(local).compareTo(surveyedEntry) >= 0
                 && !history.hasLostEntries(local.getLastEntryIndex())) {
             admitVoter();
+        } else if (hasAllPeers && areAllAtStart(statuses) && surveyWitnesses(peers)) {
+            admitVoter();
         } else if (updateCatchUpTarget(peers)) {
             LOGGER.info(
                     "The catalog is empty or outdated; catching up from log index {} to {} before voting",
@@ -195,6 +198,17 @@ public final class Admission {
                     catchUpTarget.getLastEntryIndex());
             stage = Stage.CATCHING_UP;
         }
+    }
+
+    /** The new coordinators of a generation may be its majority, and then have no leader to catch up from. */
+    private boolean areAllAtStart(List<CoordinatorStatus> statuses) {
+        CatalogPosition start = history.getCoordinators().start();
+        return start.getLogIndex() != 0
+                && statuses.stream().noneMatch(CoordinatorStatus::getLostEntries)
+                && statuses.stream()
+                        .map(Admission::getLastEntry)
+                        .max(TermIndex::compareTo)
+                        .equals(Optional.of(RollbackGuard.toEntry(start)));
     }
 
     private boolean surveyWitnesses(List<CoordinatorStatus> peers) throws IOException {
@@ -220,9 +234,9 @@ public final class Admission {
         return newLeader.isPresent();
     }
 
-    private void admitVoter() throws IOException {
+    /** Needs no survey in a process that ran before its generation started: it has cast no vote in it, and acknowledged no entry. */
+    public void admitVoter() throws IOException {
         history.recordAdmission();
-
         stageStartNanos = nanoClock.getAsLong();
         stage = Stage.VOTING;
     }

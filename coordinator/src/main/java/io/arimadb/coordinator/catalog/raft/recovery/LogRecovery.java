@@ -40,8 +40,7 @@ public final class LogRecovery {
      * Repairs the files, and records any loss of acknowledged entries in the history first. A single coordinator cannot
      * get them back, so it fails and changes nothing.
      */
-    public LogSyncer prepareLog() throws IOException {
-        StoredLog log = new StoredLog(files);
+    public LogSyncer prepareLog(StoredLog log) throws IOException {
         long lastIndex = log.getLastEntry().getIndex();
         Optional<Long> syncedIndex = LogSyncer.readSyncedIndex(files);
         long requiredIndex = Math.max(syncedIndex.orElse(-1L), history.getOwnCommitIndex());

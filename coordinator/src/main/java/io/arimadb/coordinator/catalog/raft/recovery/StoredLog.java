@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog.raft.recovery;
 import com.google.common.collect.Iterables;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
 import io.arimadb.coordinator.catalog.raft.log.LogEntries;
 import io.arimadb.coordinator.catalog.raft.log.SegmentFile;
@@ -12,6 +13,7 @@ import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.StoredCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -38,6 +41,7 @@ public final class StoredLog {
 
     private @Nullable Path snapshotFile;
     private TermIndex snapshotEntry = TermIndex.INITIAL_VALUE;
+    private CoordinatorSet snapshotCoordinators = CoordinatorSet.ORIGINAL;
     private boolean isDamaged;
     private boolean hasDamagedSnapshot;
 
@@ -46,7 +50,9 @@ public final class StoredLog {
         this.files = files;
         List<Path> snapshots = SnapshotFiles.listSnapshots(files);
         for (Path file : snapshots) {
-            if (SnapshotFiles.FORMAT.findMessage(file).isPresent()) {
+            Optional<StoredCatalog> snapshot = SnapshotFiles.FORMAT.findMessage(file);
+            if (snapshot.isPresent()) {
+                snapshotCoordinators = CoordinatorSet.fromMessage(snapshot.get().getCoordinators());
                 snapshotFile = file;
                 snapshotEntry = SnapshotFiles.getLastEntry(file);
                 break;
@@ -98,9 +104,7 @@ public final class StoredLog {
 
     /** Returns the state at {@code commitIndex}, or the latest that a command proves, and then the state after each later entry. */
     public List<CatalogState> replayEntries(long commitIndex) throws IOException {
-        CatalogState state = snapshotFile == null
-                ? CatalogState.EMPTY
-                : CatalogCodec.decodeState(SnapshotFiles.FORMAT.readMessage(snapshotFile));
+        CatalogState state = readSnapshot();
         List<CatalogState> states = new ArrayList<>();
         for (LogEntryProto entry : entries) {
             if (entry.getIndex() > commitIndex) {
@@ -111,6 +115,37 @@ public final class StoredLog {
         }
         states.add(state);
         return states;
+    }
+
+    /** Returns the state at {@code logIndex}, or else the nearest that this log has. */
+    CatalogState replayUpTo(long logIndex) throws IOException {
+        CatalogState state = readSnapshot();
+        for (LogEntryProto entry : entries) {
+            if (entry.getIndex() <= logIndex) {
+                state = LogEntries.applyEntry(state, entry);
+            }
+        }
+        return state;
+    }
+
+    /** Returns the coordinators whose generation has continued this log. Such a log begins with a snapshot that has them. */
+    CoordinatorSet getStartedCoordinators() {
+        long generation = snapshotCoordinators.getGeneration();
+        return generation != 0 && hasRecordsOfGeneration(generation) ? snapshotCoordinators : CoordinatorSet.ORIGINAL;
+    }
+
+    /** No snapshot of an earlier generation goes beyond the record that ends it. */
+    boolean hasRecordsOfGeneration(long generation) {
+        return snapshotEntry.getIndex() > generation
+                || entries.stream()
+                        .anyMatch(entry -> LogEntries.parseRecord(entry).getGeneration() >= generation);
+    }
+
+    /** The last segment goes first, so that a crash leaves a prefix. */
+    void deleteSegments() throws IOException {
+        for (SegmentFile.Name segment : listSegments().reversed()) {
+            Files.delete(segment.file());
+        }
     }
 
     /** Leaves only the readable prefix, in which the entries after {@code syncedIndex} are written again. */
@@ -148,6 +183,12 @@ public final class StoredLog {
         if (hasStarted.test(states.getLast())) {
             states.subList(0, Iterables.indexOf(states, hasStarted::test)).clear();
         }
+    }
+
+    private CatalogState readSnapshot() throws IOException {
+        return snapshotFile == null
+                ? CatalogState.EMPTY
+                : CatalogCodec.decodeState(SnapshotFiles.FORMAT.readMessage(snapshotFile));
     }
 
     private List<SegmentFile.Name> listSegments() throws IOException {

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.rpc.CatalogPositions;
 import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.MessageFile;
@@ -18,6 +19,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -29,7 +31,10 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class DiskHistoryStore {
     public static final MessageFile<StoredDiskHistory> FORMAT =
-            new MessageFile<>(0x41524448, 6, StoredDiskHistory.parser());
+            new MessageFile<>(0x41524448, 7, StoredDiskHistory.parser());
+
+    /** Cluster version 1 reads it. */
+    private static final MessageFile<StoredDiskHistory> FORMAT_OF_GENERATION_0 = FORMAT.withVersion(6);
 
     private final Path file;
     private final int coordinatorId;
@@ -44,16 +49,20 @@ public final class DiskHistoryStore {
     private boolean hasLostEntries;
     private volatile Optional<IOException> saveFailure = Optional.empty();
     private StoredDiskHistory saved;
+    private volatile CoordinatorSet coordinators;
+    private boolean isLogResetPending;
+    private boolean isClosed;
     /** The bounds that the file has or is about to have. */
     private final Set<Integer> savedBoundIds = new HashSet<>();
 
-    public DiskHistoryStore(Path file, int coordinatorId, int coordinatorCount) throws IOException {
+    /** {@code originalCount} is the number of coordinators in generation 0. */
+    public DiskHistoryStore(Path file, int coordinatorId, int originalCount) throws IOException {
         this.file = file;
         this.coordinatorId = coordinatorId;
-        history.addAllBootCounts(Collections.nCopies(coordinatorCount, 0L))
-                .addAllCommitIndexes(Collections.nCopies(coordinatorCount, -1L))
-                .addAllSavedCommitIndexes(Collections.nCopies(coordinatorCount, -1L));
         saved = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
+        coordinators = CoordinatorSet.fromMessage(saved.getCoordinators());
+        isLogResetPending = saved.getIsLogResetPending();
+        resetCoordinators(saved.hasCoordinators() ? coordinators.members().size() : originalCount);
         expectsSyncedIndex = saved.getHasSyncedIndex();
         isNew = !saved.hasHistory();
         position = saved.getPosition();
@@ -74,6 +83,54 @@ public final class DiskHistoryStore {
     public static Optional<CatalogPosition> readPosition(Path file) throws IOException {
         StoredDiskHistory stored = FORMAT.findMessage(file).orElse(StoredDiskHistory.getDefaultInstance());
         return stored.getHistory().getBootCountsCount() == 1 ? Optional.empty() : Optional.of(stored.getPosition());
+    }
+
+    public CoordinatorSet getCoordinators() {
+        return coordinators;
+    }
+
+    /** Durably moves to the generation of {@code next}, whose logs are all reset, unless this history has it. No node may use this store yet. */
+    public void startGeneration(CoordinatorSet next) throws IOException {
+        synchronized (this) {
+            if (next.getGeneration() <= coordinators.getGeneration()) {
+                return;
+            }
+            List<Long> bootCounts = List.copyOf(history.getBootCountsList());
+            List<Integer> keptIds = next.listIdsKeptSince(coordinators.getGeneration());
+            resetCoordinators(next.members().size());
+            keptIds.stream()
+                    .filter(id -> id < bootCounts.size())
+                    .forEach(id -> history.setBootCounts(id, bootCounts.get(id)));
+            if (!keptIds.contains(coordinatorId)) {
+                ownBootCount = 0;
+            }
+            history.setClusterId(next.start().getClusterId());
+            recordClusterVersion(ClusterVersion.SECOND.number());
+            recordConfirmation(next.getStartCommit());
+            logBounds.clear();
+            coordinators = next;
+            isLogResetPending = true;
+        }
+        saveChanges();
+    }
+
+    /** Returns whether the log may still have entries of an earlier generation. */
+    public synchronized boolean isLogResetPending() {
+        return isLogResetPending;
+    }
+
+    public void recordLogReset() throws IOException {
+        synchronized (this) {
+            isLogResetPending = false;
+        }
+        saveChanges();
+    }
+
+    /** Makes further saves fail, so that a late handler cannot overwrite the file of the next generation. */
+    public void close() {
+        synchronized (fileLock) {
+            isClosed = true;
+        }
     }
 
     /** Returns whether the file was missing or corrupt, and the cluster is still unknown. */
@@ -99,7 +156,7 @@ public final class DiskHistoryStore {
         if (other.getBootCountsCount() != history.getBootCountsCount()) {
             throw new ArimadbException(
                     ErrorCode.INVALID_PARAMETER_VALUE,
-                    "the cluster has %d coordinators, but coordinator %d is configured for %d"
+                    "the cluster has %d coordinators, but coordinator %d is configured for %d; arimadb_set_coordinators changes the number, and a coordinator that has missed such a change needs its earlier --coordinators or an empty data directory"
                             .formatted(other.getBootCountsCount(), coordinatorId, history.getBootCountsCount()));
         }
         checkClusterId(other.getClusterId());
@@ -141,7 +198,7 @@ public final class DiskHistoryStore {
         }
     }
 
-    synchronized void recordConfirmation(ConfirmedCommit commit) {
+    public synchronized void recordConfirmation(ConfirmedCommit commit) {
         if (commit.getLogIndex() > history.getConfirmedCommit().getLogIndex()) {
             history.setConfirmedCommit(commit);
             completeWatches();
@@ -281,10 +338,14 @@ public final class DiskHistoryStore {
 
     public void saveChanges() throws IOException {
         synchronized (fileLock) {
+            if (isClosed) {
+                throw new ArimadbException(
+                        ErrorCode.UNAVAILABLE, "the catalog of coordinator %d is not running".formatted(coordinatorId));
+            }
             StoredDiskHistory current = createMessage();
             if (!current.equals(saved)) {
                 try {
-                    FORMAT.replaceFile(file, current);
+                    getWriteFormat().replaceFile(file, current);
                 } catch (IOException e) {
                     saveFailure = Optional.of(e);
                     throw e;
@@ -316,12 +377,30 @@ public final class DiskHistoryStore {
                             .build();
                 }
                 // Even if the bound is absent, since the failure may have been that of a sync.
-                FORMAT.overwriteFile(file, stored);
+                getWriteFormat().overwriteFile(file, stored);
                 MessageFile.syncPath(file.resolveSibling("."));
                 saved = stored;
                 recordSavedBounds(stored);
             }
         }
+    }
+
+    private MessageFile<StoredDiskHistory> getWriteFormat() {
+        return coordinators.getGeneration() == 0 ? FORMAT_OF_GENERATION_0 : FORMAT;
+    }
+
+    private synchronized void resetCoordinators(int count) {
+        if (coordinatorId >= count) {
+            throw new ArimadbException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "the cluster has %d coordinators, but --index is %d".formatted(count, coordinatorId));
+        }
+        history.clearBootCounts()
+                .clearCommitIndexes()
+                .clearSavedCommitIndexes()
+                .addAllBootCounts(Collections.nCopies(count, 0L))
+                .addAllCommitIndexes(Collections.nCopies(count, -1L))
+                .addAllSavedCommitIndexes(Collections.nCopies(count, -1L));
     }
 
     private synchronized void recordClusterVersion(int number) {
@@ -337,8 +416,11 @@ public final class DiskHistoryStore {
     }
 
     private synchronized StoredDiskHistory createMessage() {
-        return StoredDiskHistory.newBuilder()
-                .setHistory(history)
+        StoredDiskHistory.Builder message = StoredDiskHistory.newBuilder();
+        if (coordinators.getGeneration() != 0) {
+            message.setCoordinators(coordinators.toMessage()).setIsLogResetPending(isLogResetPending);
+        }
+        return message.setHistory(history)
                 .setOwnBootCount(ownBootCount)
                 .setPosition(position)
                 .setHasLostEntries(hasLostEntries)

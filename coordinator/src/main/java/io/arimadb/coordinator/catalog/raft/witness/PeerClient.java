@@ -15,6 +15,7 @@ import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import io.arimadb.rpc.proto.RaftServiceGrpc;
 import io.arimadb.rpc.proto.WitnessServiceGrpc;
+import io.grpc.Channel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,13 +32,15 @@ public final class PeerClient implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
     private final CoordinatorConfig config;
+    private final long generation;
     private final RpcChannels channels;
     private final List<Integer> peerIds;
     /** The peers whose replies sufficed for the last read, which the next one asks. All, until that read has succeeded. */
     private final AtomicReference<List<Integer>> readPeerIds;
 
-    public PeerClient(CoordinatorConfig config) {
+    public PeerClient(CoordinatorConfig config, long generation) {
         this.config = config;
+        this.generation = generation;
         channels = new RpcChannels(config.tls());
         peerIds = IntStream.range(0, config.peers().size())
                 .filter(id -> id != config.coordinatorId())
@@ -51,8 +54,9 @@ public final class PeerClient implements AutoCloseable {
     }
 
     public RaftServiceGrpc.RaftServiceFutureStub createStub(int coordinatorId, Duration timeout) {
+        Channel channel = channels.getChannel(config.peers().get(coordinatorId).raftAddress());
         return RaftServiceGrpc.newFutureStub(NodeIdCheck.attachCoordinatorId(
-                        channels.getChannel(config.peers().get(coordinatorId).raftAddress()), coordinatorId))
+                        GenerationCheck.attachGeneration(channel, generation), coordinatorId))
                 .withExecutor(MoreExecutors.directExecutor())
                 .withDeadlineAfter(timeout);
     }

@@ -57,7 +57,7 @@ public record WitnessQuorums(boolean isSingleCoordinator) {
      * Returns whether {@code savedIds} intersect every survey that starts from a log between {@code previous} and {@code state}. Such a
      * log may lack the latest workers, still have those that were removed, or have others in their former zones.
      */
-    boolean confirmsCommit(CatalogState state, ConfirmedCommit previous, Set<Integer> savedIds) {
+    public boolean confirmsCommit(CatalogState state, ConfirmedCommit previous, Set<Integer> savedIds) {
         // No survey of a log without workers is complete.
         int lastKnownId = previous.getLastWorkerId() == 0 ? Integer.MAX_VALUE : previous.getLastWorkerId();
         int witnessCount = 0;
@@ -98,7 +98,7 @@ public record WitnessQuorums(boolean isSingleCoordinator) {
     }
 
     /** Returns whether the answers of all {@code witnesses} except {@code missingIds} account for every acknowledged commit. */
-    boolean completesSurvey(CatalogState state, List<WorkerEntry> witnesses, Set<Integer> missingIds) {
+    public boolean completesSurvey(CatalogState state, List<WorkerEntry> witnesses, Set<Integer> missingIds) {
         return witnesses.size() - missingIds.size() >= getSurveyCount(state, witnesses.size())
                 || !spansZones(state, missingIds);
     }

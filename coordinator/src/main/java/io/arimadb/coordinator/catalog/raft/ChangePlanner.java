@@ -1,0 +1,114 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import com.google.errorprone.annotations.FormatMethod;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CoordinatorSet;
+import io.arimadb.coordinator.catalog.CoordinatorSet.Member;
+import io.arimadb.coordinator.config.CoordinatorConfig;
+import io.arimadb.coordinator.config.CoordinatorConfig.Peer;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.proto.CoordinatorProfile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Checks a requested list of coordinators against the processes at its addresses, so that a mistake cannot start a generation without a majority.
+ *
+ * @param currentPeers the addresses that are in use
+ * @param profileFetcher takes a coordinator id and its requested addresses
+ */
+record ChangePlanner(
+        int ownId,
+        List<Peer> currentPeers,
+        CoordinatorSet current,
+        BiFunction<Integer, Peer, Future<CoordinatorProfile>> profileFetcher) {
+
+    /** Returns the members of the next generation, or throws. */
+    List<Member> planMembers(List<Peer> peers) {
+        checkAddresses(peers);
+        List<Future<CoordinatorProfile>> replies = IntStream.range(0, peers.size())
+                .mapToObj(id -> profileFetcher.apply(id, peers.get(id)))
+                .toList();
+        List<Member> members = new ArrayList<>();
+        List<Integer> voterIds = new ArrayList<>();
+        for (int id = 0; id < peers.size(); id++) {
+            Peer peer = peers.get(id);
+            Optional<CoordinatorProfile> profile = waitForProfile(id, peer, replies.get(id));
+            boolean isVoter = id < currentPeers.size()
+                    && profile.filter(found -> found.getIsVoter() && found.getGeneration() == current.getGeneration())
+                            .isPresent();
+            if (isVoter) {
+                voterIds.add(id);
+            } else if (!hasAddress(id, peer) && !profile.orElseThrow().getHasEmptyLog()) {
+                throw createRefusal(
+                        "the new coordinator %d at %s must start with an empty data directory", id, peer.rpcAddress());
+            }
+            members.add(new Member(
+                    peer,
+                    profile.map(CoordinatorProfile::getBootId).orElse(0L),
+                    isVoter || hasAddress(id, peer) ? getFirstGeneration(id) : Member.NEW));
+        }
+        int requiredCount = CoordinatorSet.getRequiredCopyCount(currentPeers.size(), peers.size());
+        if (voterIds.size() < requiredCount) {
+            throw createRefusal(
+                    "the list must keep at least %d running coordinators at their positions, but keeps %s; start the others, or make the change in steps",
+                    requiredCount, voterIds);
+        }
+        return members;
+    }
+
+    private void checkAddresses(List<Peer> peers) {
+        CoordinatorConfig.checkCoordinatorCount(peers.size());
+        if (Stream.of(peers.stream().map(Peer::rpcAddress), peers.stream().map(Peer::raftAddress))
+                .anyMatch(addresses -> addresses.distinct().count() < peers.size())) {
+            throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "two coordinators have the same address");
+        }
+        if (ownId >= peers.size() || !hasAddress(ownId, peers.get(ownId))) {
+            throw createRefusal(
+                    "the list lacks this session's coordinator, %s, at position %d; connect to a coordinator that stays",
+                    currentPeers.get(ownId).rpcAddress(), ownId);
+        }
+    }
+
+    /** Returns nothing for a coordinator that stays and is down. */
+    private Optional<CoordinatorProfile> waitForProfile(int id, Peer peer, Future<CoordinatorProfile> reply) {
+        CoordinatorProfile profile;
+        try {
+            profile = RpcCalls.call(reply::get);
+        } catch (ArimadbException e) {
+            Blocking.checkInterrupted();
+            if (id < currentPeers.size() && currentPeers.get(id).equals(peer)) {
+                return Optional.empty();
+            }
+            throw createRefusal(
+                    "coordinator %d does not answer at its Raft address %s (%s); start it first, with --index %d",
+                    id, peer.raftAddress(), e.getMessage(), id);
+        }
+        if (!profile.getRpcAddress().equals(peer.rpcAddress().toString())) {
+            throw createRefusal(
+                    "the list has %s at position %d, but that coordinator's own --coordinators has %s",
+                    peer.rpcAddress(), id, profile.getRpcAddress());
+        }
+        return Optional.of(profile);
+    }
+
+    private boolean hasAddress(int id, Peer peer) {
+        return id < currentPeers.size() && currentPeers.get(id).rpcAddress().equals(peer.rpcAddress());
+    }
+
+    private long getFirstGeneration(int id) {
+        return current.members().isEmpty() ? 0 : current.members().get(id).firstGeneration();
+    }
+
+    @FormatMethod
+    private static ArimadbException createRefusal(String format, Object... arguments) {
+        return new ArimadbException(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, format.formatted(arguments));
+    }
+}

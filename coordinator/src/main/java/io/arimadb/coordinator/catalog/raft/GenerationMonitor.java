@@ -1,0 +1,205 @@
+package io.arimadb.coordinator.catalog.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.arimadb.common.GuardedTask;
+import io.arimadb.coordinator.catalog.CoordinatorSet;
+import io.arimadb.coordinator.config.CoordinatorConfig;
+import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.NodeAddress;
+import io.arimadb.rpc.NodeIdCheck;
+import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.proto.CoordinatorProfile;
+import io.arimadb.rpc.proto.CoordinatorSetMessage;
+import io.arimadb.rpc.proto.CoordinatorSetServiceGrpc;
+import io.arimadb.rpc.proto.CoordinatorStatus;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A background thread that moves this coordinator to the latest generation that has started. It learns of one from the {@link StartCondition}
+ * of its own log, or from any coordinator that knows it. Only started sets are exchanged.
+ */
+final class GenerationMonitor extends CoordinatorSetServiceGrpc.CoordinatorSetServiceImplBase implements AutoCloseable {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration SEALED_CHECK_INTERVAL = Duration.ofMillis(20);
+    private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final CoordinatorConfig config;
+    private final RaftHost host;
+    private final RpcChannels channels;
+    private final AtomicReference<CoordinatorSet> learnedSet = new AtomicReference<>(CoordinatorSet.ORIGINAL);
+    private final RateLimiter exchangeLimiter = RateLimiter.create(1);
+    private final Semaphore wakeups = new Semaphore(0);
+    private final Thread thread =
+            Thread.ofPlatform().daemon().name("catalog-generations").unstarted(this::runRounds);
+    private volatile boolean isClosed;
+    private volatile Optional<String> joinFailure = Optional.empty();
+    private long announcedGeneration;
+    private @Nullable StartCondition startCondition;
+
+    /** {@code config} has the addresses of the command line. */
+    GenerationMonitor(CoordinatorConfig config, RaftHost host) {
+        this.config = config;
+        this.host = host;
+        channels = new RpcChannels(config.tls());
+        channels.setClusterId(() -> host.getNode().getClusterId());
+    }
+
+    void start() {
+        thread.start();
+    }
+
+    void requestCheck() {
+        wakeups.release();
+    }
+
+    /** Describes why the last attempt to join a generation has failed. */
+    Optional<String> findJoinFailure() {
+        return joinFailure;
+    }
+
+    /** Exchanges the latest sets with the process that runs as {@code coordinatorId} at {@code raftAddress}. */
+    ListenableFuture<CoordinatorProfile> fetchProfile(int coordinatorId, NodeAddress raftAddress) {
+        return Futures.transform(
+                CoordinatorSetServiceGrpc.newFutureStub(
+                                NodeIdCheck.attachCoordinatorId(channels.getChannel(raftAddress), coordinatorId))
+                        .withDeadlineAfter(EXCHANGE_TIMEOUT)
+                        .exchangeSet(getLatestSet().toMessage()),
+                profile -> {
+                    learnSet(CoordinatorSet.fromMessage(profile.getLatestSet()));
+                    return profile;
+                },
+                MoreExecutors.directExecutor());
+    }
+
+    CoordinatorProfile getProfile() {
+        RaftNode node = host.getNode();
+        CoordinatorProfile.Builder profile = CoordinatorProfile.newBuilder()
+                .setLatestSet(getLatestSet().toMessage())
+                .setRpcAddress(getOwnAddress().toString())
+                .setBootId(host.getBootId())
+                .setGeneration(node.getGeneration());
+        node.getServer().findDivision().ifPresent(division -> {
+            CoordinatorStatus status = node.createReadStatus(division).build();
+            profile.setIsVoter(status.getVoter())
+                    .setHasEmptyLog(node.getServer().getLastEntry(division).getIndex() < 0);
+        });
+        return profile.build();
+    }
+
+    @Override
+    public void exchangeSet(CoordinatorSetMessage request, StreamObserver<CoordinatorProfile> observer) {
+        RpcCalls.respond(observer, () -> {
+            learnSet(CoordinatorSet.fromMessage(request));
+            return getProfile();
+        });
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        requestCheck();
+        Uninterruptibles.joinUninterruptibly(thread);
+        channels.close();
+    }
+
+    /** A state stops at the start of the next generation, so a set that starts before it is of a history that a recovery has discarded. */
+    private CoordinatorSet getLatestSet() {
+        CoordinatorSet learned = requireNonNull(learnedSet.get());
+        RaftNode node = host.getNode();
+        return learned.getGeneration() > node.getGeneration()
+                        && !CatalogPositions.isAfter(node.getHistory().getPosition(), learned.start())
+                ? learned
+                : node.getCoordinators();
+    }
+
+    private NodeAddress getOwnAddress() {
+        return config.peers().get(config.coordinatorId()).rpcAddress();
+    }
+
+    private void learnSet(CoordinatorSet set) {
+        if (set.getGeneration() > requireNonNull(learnedSet.get()).getGeneration()) {
+            host.getNode().getHistory().checkClusterId(set.start().getClusterId());
+            learnedSet.updateAndGet(known -> set.getGeneration() > known.getGeneration() ? set : known);
+            requestCheck();
+        }
+    }
+
+    private void runRounds() {
+        GuardedTask round = new GuardedTask("catalog generations", this::runRound);
+        while (!isClosed) {
+            round.run();
+            var _ = Uninterruptibles.tryAcquireUninterruptibly(
+                    wakeups, startCondition != null ? SEALED_CHECK_INTERVAL : CHECK_INTERVAL);
+            wakeups.drainPermits();
+        }
+    }
+
+    private void runRound() throws IOException {
+        RaftNode node = host.getNode();
+        checkOwnLog(node);
+        CoordinatorSet latest = getLatestSet();
+        boolean isBehind = latest.getGeneration() > host.getOpenGeneration();
+        if (latest.getGeneration() > announcedGeneration
+                || ((isBehind || node.hasUnreachablePeer()) && exchangeLimiter.tryAcquire())) {
+            announcedGeneration = latest.getGeneration();
+            exchangeWithAll(node.getConfig().peers());
+            exchangeWithAll(latest.getPeers());
+        }
+        if (isBehind) {
+            if (latest.hasMember(config.coordinatorId(), getOwnAddress())) {
+                joinGeneration(latest);
+            } else {
+                node.exclude("%s is not coordinator %d of the cluster; stop it, or add it with arimadb_set_coordinators"
+                        .formatted(getOwnAddress(), config.coordinatorId()));
+            }
+        }
+    }
+
+    private void checkOwnLog(RaftNode node) {
+        CoordinatorSet logged = node.getLocalState().getCoordinators();
+        if (logged.getGeneration() <= getLatestSet().getGeneration()) {
+            startCondition = null;
+            return;
+        }
+        StartCondition condition = startCondition == null ? new StartCondition(node, logged) : startCondition;
+        startCondition = condition;
+        if (condition.pollResult()) {
+            learnSet(logged);
+        }
+    }
+
+    private void exchangeWithAll(List<CoordinatorConfig.Peer> peers) {
+        for (int id = 0; id < peers.size(); id++) {
+            if (id != config.coordinatorId()) {
+                Future<?> _ = fetchProfile(id, peers.get(id).raftAddress());
+            }
+        }
+    }
+
+    private void joinGeneration(CoordinatorSet set) throws IOException {
+        try {
+            host.joinGeneration(set);
+            joinFailure = Optional.empty();
+        } catch (IOException | RuntimeException e) {
+            joinFailure = Optional.of("cannot join the new coordinators: "
+                    + Throwables.getRootCause(e).getMessage());
+            throw e;
+        }
+    }
+}
