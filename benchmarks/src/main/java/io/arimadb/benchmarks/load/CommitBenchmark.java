@@ -31,6 +31,12 @@ public final class CommitBenchmark implements Callable<Integer> {
     @Option(names = "--tables", description = "The number of tables over which the clients are spread.")
     private int tableCount = 1;
 
+    @Option(
+            names = "--series",
+            description =
+                    "If positive, the tables have a primary key, and this many series that get a reading in turn.")
+    private int seriesCount;
+
     @Option(names = "--coordinators", description = "Coordinators of the cluster.")
     private int coordinatorCount = 3;
 
@@ -45,7 +51,7 @@ public final class CommitBenchmark implements Callable<Integer> {
         try (ProcessCluster cluster = ProcessCluster.start(options, LaunchSettings.DEFAULT);
                 Client client = new Client(cluster.connect())) {
             for (int index = 0; index < tableCount; index++) {
-                client.executeUpdate("CREATE TABLE commits_%d (ts bigint, value float8)".formatted(index));
+                createTable(client, "commits_" + index);
             }
             System.out.printf(
                     "%8s %10s %8s %8s %8s %8s%n", "clients", "commits/s", "p50 ms", "p99 ms", "max ms", "blocks");
@@ -57,6 +63,22 @@ public final class CommitBenchmark implements Callable<Integer> {
         }
         System.out.printf("The tables have each of the %d rows once.%n", lastKey.get());
         return 0;
+    }
+
+    /** Each series starts with a reading, so that no commit has to register one. */
+    private void createTable(Client client, String name) throws SQLException {
+        if (seriesCount == 0) {
+            client.executeUpdate("CREATE TABLE %s (ts bigint, value float8)".formatted(name));
+            return;
+        }
+        client.executeUpdate(
+                "CREATE TABLE %s (meter bigint, ts bigint, value float8, PRIMARY KEY (meter, ts))".formatted(name));
+        client.executeUpdate("INSERT INTO %s SELECT meter, -1, 0 FROM generate_series(0, %d) AS meter"
+                .formatted(name, seriesCount - 1));
+    }
+
+    private String formatRow(long key) {
+        return seriesCount == 0 ? key + ", 1.5" : key % seriesCount + ", " + key / seriesCount + ", 1.5";
     }
 
     private void measureRun(ProcessCluster cluster, int clientCount) throws SQLException {
@@ -89,7 +111,7 @@ public final class CommitBenchmark implements Callable<Integer> {
         do {
             long startNanos = System.nanoTime();
             client.executeUpdate(
-                    "INSERT INTO commits_" + tableIndex + " VALUES (" + lastKey.incrementAndGet() + ", 1.5)");
+                    "INSERT INTO commits_" + tableIndex + " VALUES (" + formatRow(lastKey.incrementAndGet()) + ")");
             latencies.add((System.nanoTime() - startNanos) / 1e6);
         } while (System.nanoTime() - endNanos < 0);
         return latencies;
@@ -99,7 +121,10 @@ public final class CommitBenchmark implements Callable<Integer> {
         String rows = String.join(
                 " UNION ALL ",
                 IntStream.range(0, tableCount)
-                        .mapToObj(index -> "SELECT ts FROM commits_" + index)
+                        .mapToObj(index -> seriesCount == 0
+                                ? "SELECT ts FROM commits_" + index
+                                : "SELECT ts * %d + meter AS ts FROM commits_%d WHERE ts >= 0"
+                                        .formatted(seriesCount, index))
                         .toList());
         for (String aggregate : List.of("count(*)", "count(DISTINCT ts)")) {
             long count = queryNumber(client, "SELECT %s AS n FROM (%s) AS keys".formatted(aggregate, rows));

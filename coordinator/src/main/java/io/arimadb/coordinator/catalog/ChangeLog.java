@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.catalog;
 
 import com.google.common.collect.Lists;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TimeRange;
@@ -22,6 +23,12 @@ public record ChangeLog(long baseVersion, PVector<Entry> entries) {
     /** More ranges are coarsened, so that scattered corrections do not displace the whole log. */
     private static final int MAX_ADDED_COUNT = 1024;
 
+    /** From cluster version 2 on, a full log with times does not merge this many newest entries, against which small commits are checked. */
+    private static final int EXACT_ENTRY_COUNT = MAX_ENTRY_COUNT / 2;
+
+    /** It then keeps at most this many, so that the next commits need not copy it. */
+    private static final int COMPACTED_ENTRY_COUNT = MAX_ENTRY_COUNT * 7 / 8;
+
     /**
      * One range that {@code version} changed.
      *
@@ -36,28 +43,45 @@ public record ChangeLog(long baseVersion, PVector<Entry> entries) {
     }
 
     /** {@code rowKeys} covers every row that was written or deleted in {@code ranges}. */
-    ChangeLog addRanges(long version, List<KeyRange> ranges, KeyRangeSet rowKeys, TimeRange times) {
+    ChangeLog addRanges(
+            long version, List<KeyRange> ranges, KeyRangeSet rowKeys, TimeRange times, ClusterVersion clusterVersion) {
         PVector<Entry> extended = entries.plusAll(Lists.transform(
                 new KeyRangeSet(ranges).coarsen(MAX_ADDED_COUNT).ranges(),
                 range -> new Entry(version, range, !rowKeys.overlaps(range), times)));
-        extended = mergeOldVersions(extended);
-        boolean isFull = extended.size() > MAX_ENTRY_COUNT;
+        if (extended.size() <= MAX_ENTRY_COUNT) {
+            return createTrimmed(baseVersion, extended);
+        }
+        if (times.equals(TimeRange.ALL)) {
+            return retainNewest(extended, MAX_ENTRY_COUNT);
+        }
+        return clusterVersion.isAtLeast(ClusterVersion.SECOND)
+                ? retainNewest(
+                        mergeOldVersions(extended, extended.size() - EXACT_ENTRY_COUNT, Integer.MAX_VALUE),
+                        COMPACTED_ENTRY_COUNT)
+                : retainNewest(
+                        mergeOldVersions(extended, extended.size(), extended.size() - MAX_ENTRY_COUNT),
+                        MAX_ENTRY_COUNT);
+    }
+
+    private ChangeLog retainNewest(PVector<Entry> allEntries, int maxCount) {
         return createTrimmed(
-                isFull ? extended.get(extended.size() - MAX_ENTRY_COUNT - 1).version() : baseVersion, extended);
+                allEntries.size() > maxCount
+                        ? allEntries.get(allEntries.size() - maxCount - 1).version()
+                        : baseVersion,
+                allEntries);
     }
 
     /**
-     * Makes room by giving each of the oldest versions one entry, if they have times. A write to many series has up to {@link
+     * Makes room by merging the entries of each version before {@code endIndex}, until {@code maxRemovedCount} are gone. A write to many series has up to {@link
      * #MAX_ADDED_COUNT} entries, so the log would otherwise forget it four commits later.
      */
-    private static PVector<Entry> mergeOldVersions(PVector<Entry> entries) {
-        if (entries.size() <= MAX_ENTRY_COUNT || entries.getLast().times().equals(TimeRange.ALL)) {
-            return entries;
-        }
-        int surplusCount = entries.size() - MAX_ENTRY_COUNT;
+    private static PVector<Entry> mergeOldVersions(PVector<Entry> entries, int endIndex, int maxRemovedCount) {
+        int index = 0;
         List<Entry> merged = new ArrayList<>(entries.size());
         for (Entry entry : entries) {
-            if (!merged.isEmpty() && merged.getLast().version() == entry.version() && surplusCount-- > 0) {
+            boolean mayMerge = index < endIndex && index - merged.size() < maxRemovedCount;
+            index++;
+            if (mayMerge && !merged.isEmpty() && merged.getLast().version() == entry.version()) {
                 Entry last = merged.removeLast();
                 merged.add(new Entry(
                         entry.version(),

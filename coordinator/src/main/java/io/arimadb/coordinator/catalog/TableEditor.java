@@ -267,7 +267,8 @@ final class TableEditor {
                         order.version(),
                         TableStatements.listChangedRanges(append),
                         KeyRangeSet.ALL,
-                        TableStatements.findChangedTimes(append, table.schema().getKeyCodec())));
+                        TableStatements.findChangedTimes(append, table.schema().getKeyCodec()),
+                        previous.getClusterVersion()));
     }
 
     private void deleteRange(TableSnapshot table, Tombstone tombstone) {
@@ -297,7 +298,8 @@ final class TableEditor {
                         added.getFirst().commitOrder().version(),
                         ranges,
                         rowKeys,
-                        TableStatements.findTimes(ranges, table.schema().getKeyCodec()));
+                        TableStatements.findTimes(ranges, table.schema().getKeyCodec()),
+                        previous.getClusterVersion());
         next.putTable(dropSpentTombstones(
                 table.withManifest(table.blocksById(), table.tombstones().plus(added))));
     }

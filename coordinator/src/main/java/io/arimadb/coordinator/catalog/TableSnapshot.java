@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog;
 import com.google.common.collect.Comparators;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
@@ -154,7 +155,12 @@ public record TableSnapshot(
         return new TableSnapshot(id, name, owner, schema, version, newBlocks, newTombstones, changeLog, grants, series);
     }
 
-    TableSnapshot withChange(long newVersion, List<KeyRange> ranges, KeyRangeSet rowKeys, TimeRange times) {
+    TableSnapshot withChange(
+            long newVersion,
+            List<KeyRange> ranges,
+            KeyRangeSet rowKeys,
+            TimeRange times,
+            ClusterVersion clusterVersion) {
         return new TableSnapshot(
                 id,
                 name,
@@ -163,7 +169,7 @@ public record TableSnapshot(
                 newVersion,
                 blocksById,
                 tombstones,
-                changeLog.addRanges(newVersion, ranges, rowKeys, times),
+                changeLog.addRanges(newVersion, ranges, rowKeys, times, clusterVersion),
                 grants,
                 series);
     }

@@ -3,6 +3,8 @@ package io.arimadb.coordinator.table;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.IdleMemoryReclaimer;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.Catalog;
@@ -362,9 +364,7 @@ final class BlockTransaction implements Transaction {
         Optional<PendingRows> smallAppend =
                 statements.isEmpty() && transaction.findId().isEmpty() ? buffers.findSmallAppend() : Optional.empty();
         if (smallAppend.isPresent()) {
-            // A duplicate key must fail only its own transaction.
-            if (!smallAppend.get().getTable().schema().hasPrimaryKey()) {
-                commitInGroup(smallAppend.get());
+            if (tryCommitInGroup(smallAppend.get())) {
                 return;
             }
             transaction.useSpares(tables.getSpares());
@@ -418,14 +418,37 @@ final class BlockTransaction implements Transaction {
         markClosed();
     }
 
-    private void commitInGroup(PendingRows pending) {
+    /** Returns false, with the transaction open, if a conflict of keys has refused the batch. It may be that of another transaction. */
+    private boolean tryCommitInGroup(PendingRows pending) {
+        boolean hasPrimaryKey = pending.getTable().schema().hasPrimaryKey();
+        Optional<TableSnapshot> table = hasPrimaryKey ? findCheckedTable(pending) : Optional.of(pending.getTable());
+        if (table.isEmpty()) {
+            return false;
+        }
+        boolean isOpen = false;
         try {
             tables.getGroupCommitter()
-                    .commitRows(user, pending.getTable(), pending.copyBuffer().orElseThrow());
+                    .commitRows(user, table.get(), pending.copyBuffer().orElseThrow());
+        } catch (ArimadbException e) {
+            isOpen = hasPrimaryKey && e.getCode() == ErrorCode.SERIALIZATION_FAILURE;
+            if (!isOpen) {
+                throw e;
+            }
         } finally {
-            buffers.discardAll();
-            markClosed();
+            if (!isOpen) {
+                buffers.discardAll();
+                markClosed();
+            }
         }
+        return !isOpen;
+    }
+
+    /** Before cluster version 2, a full change log merges the ranges of the newest batch, with which the next one would conflict. */
+    private Optional<TableSnapshot> findCheckedTable(PendingRows pending) {
+        pending.checkKeys();
+        return uniqueKeys
+                .findCheckedTable(pending.getTable().id())
+                .filter(_ -> catalog.getLocalState().getClusterVersion().isAtLeast(ClusterVersion.SECOND));
     }
 
     private synchronized void appendStoredRows(String tableName, RowBatch rows) {
@@ -461,7 +484,7 @@ final class BlockTransaction implements Transaction {
 
     private void checkUnusedKeys(TableSnapshot table, long[] keys) {
         try (SnapshotView view = openKeyView(readSnapshot(), table, KeyCounts.getSpan(keys))) {
-            UniqueKeys.checkKeys(view, table, keys);
+            uniqueKeys.checkKeys(view, table, keys);
         }
     }
 

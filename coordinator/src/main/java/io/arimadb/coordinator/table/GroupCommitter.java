@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.table;
 
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
@@ -11,6 +12,8 @@ import io.arimadb.storage.RowBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +45,11 @@ final class GroupCommitter {
 
     /** Commits rows as one transaction. */
     interface Writer {
-        /** Runs {@code precondition} once the rows are durable, and sends no record if it throws. */
+        /**
+         * Runs {@code precondition} once the rows are durable, and sends no record if it throws.
+         *
+         * @param table the oldest of the transactions' versions
+         */
         void commitRows(UserIdentity user, TableSnapshot table, RowBatch rows, Runnable precondition);
     }
 
@@ -56,6 +63,7 @@ final class GroupCommitter {
     }
 
     private final class Request {
+        final TableSnapshot table;
         final RowBatch rows;
         final Condition change = lock.newCondition();
         Stage stage = Stage.QUEUED;
@@ -63,7 +71,8 @@ final class GroupCommitter {
         @Nullable
         RuntimeException failure;
 
-        Request(RowBatch rows) {
+        Request(TableSnapshot table, RowBatch rows) {
+            this.table = table;
             this.rows = rows;
         }
     }
@@ -92,13 +101,13 @@ final class GroupCommitter {
         this.maxQueueDelay = maxQueueDelay;
     }
 
-    /** Returns once {@code rows} are committed, or throws as {@link Transaction#commit} does. */
+    /** Returns once {@code rows} are committed, or throws as {@link Transaction#commit} does. With a primary key, their keys are unused in {@code table}. */
     void commitRows(UserIdentity user, TableSnapshot table, RowBatch rows) {
         Key key = new Key(user, table.id());
-        Request request = new Request(rows);
+        Request request = new Request(table, rows);
         Queue queue = enqueueRequest(key, request);
         for (List<Request> batch; !(batch = waitForBatch(key, queue, request)).isEmpty(); ) {
-            commitBatch(key, queue, table, batch);
+            commitBatch(key, queue, batch);
         }
         if (request.failure != null) {
             throw request.failure;
@@ -192,7 +201,9 @@ final class GroupCommitter {
         return batch;
     }
 
-    private void commitBatch(Key key, Queue queue, TableSnapshot table, List<Request> batch) {
+    private void commitBatch(Key key, Queue queue, List<Request> batch) {
+        TableSnapshot table = Collections.min(
+                Lists.transform(batch, request -> request.table), Comparator.comparingLong(TableSnapshot::version));
         RuntimeException failure = null;
         try {
             RowBatch.Builder rows = RowBatch.builder(table.schema().getColumnTypes());

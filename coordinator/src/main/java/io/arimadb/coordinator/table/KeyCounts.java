@@ -15,6 +15,7 @@ import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 
 /**
@@ -29,20 +30,24 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
     private static final int MAX_CONCURRENT_PROBES = 16;
 
     /** The range of {@code reader} encloses {@code keys}. */
-    static KeyCounts probeKeys(TableReader reader, long[] keys) {
+    static KeyCounts probeKeys(TableReader reader, long[] keys, SmallBlockKeys smallBlocks) {
         KeyCounts counts = new KeyCounts(
                 reader.getTable().schema().getKeyCodec(), keys, new long[keys.length], new long[keys.length]);
         List<BlockEntry> probedBlocks = new ArrayList<>();
         for (BlockEntry block : reader.listBlocks()) {
             int index = counts.countKeysBelow(block.keyRange().firstKey());
             if (index < keys.length && block.keyRange().contains(keys[index])) {
-                probedBlocks.add(block);
+                if (!counts.tryCountGaps(smallBlocks.findKeys(block))) {
+                    probedBlocks.add(block);
+                }
             } else if (index < keys.length) {
                 counts.gapCounts[index] += block.rowCount();
             }
         }
         var _ = TaskGroup.mapConcurrently(probedBlocks, MAX_CONCURRENT_PROBES, block -> {
-            counts.probeBlock(reader, block);
+            if (!counts.tryCountGaps(smallBlocks.readKeys(reader, block))) {
+                counts.probeBlock(reader, block);
+            }
             return block;
         });
         return counts;
@@ -79,6 +84,28 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
     /** Returns the keys of {@link #findRuns}. */
     KeyRangeSet selectKeys(IntPredicate isSelected) {
         return new KeyRangeSet(Lists.transform(findRuns(isSelected), Run::keys));
+    }
+
+    /** Counts the rows of a block whose keys are known, unless it has one of {@link #keys}. Only a probe can tell whether that row is deleted. */
+    private synchronized boolean tryCountGaps(Optional<long[]> knownKeys) {
+        if (knownKeys.isEmpty()) {
+            return false;
+        }
+        long[] blockKeys = knownKeys.get();
+        int startIndex = countKeysBelow(blockKeys[0]);
+        int endIndex = Math.min(keys.length, countKeysBelow(blockKeys[blockKeys.length - 1]) + 1);
+        int[] lowerCounts = new int[endIndex - startIndex + 1];
+        for (int index = startIndex; index < endIndex; index++) {
+            int position = Arrays.binarySearch(blockKeys, keys[index]);
+            if (position >= 0) {
+                return false;
+            }
+            lowerCounts[index - startIndex + 1] = -position - 1;
+        }
+        for (int index = startIndex; index < endIndex; index++) {
+            gapCounts[index] += lowerCounts[index - startIndex + 1] - lowerCounts[index - startIndex];
+        }
+        return true;
     }
 
     /** Sends the keys in the block's range with one neighbour on each side, so that the rows at its ends are counted too. */

@@ -9,11 +9,9 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.block.BlockMessages;
-import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
@@ -60,6 +58,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
     private final BlockRegistrar registrar;
     private final SnapshotPins pins;
     private final SpareTransactions spares;
+    private final SmallBlockKeys smallBlockKeys = new SmallBlockKeys();
     private final GroupCommitter groupCommitter = new GroupCommitter(this::commitRows);
     private final FairExecutor encoder =
             new FairExecutor("encode", Runtime.getRuntime().availableProcessors());
@@ -139,6 +138,10 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         return groupCommitter;
     }
 
+    SmallBlockKeys getSmallBlockKeys() {
+        return smallBlockKeys;
+    }
+
     BlockRegistrar getRegistrar() {
         return registrar;
     }
@@ -174,8 +177,7 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         transaction.useSpares(spares);
         try {
             WrittenBlock block = writeBlock(encodeBlock(transaction.createBlockId(), rows, table), rows, table);
-            List<TableStatement> statements =
-                    Lists.newArrayList(TableStatements.appendBlocks(table, List.of(joinAppendedRanges(block, table))));
+            List<TableStatement> statements = Lists.newArrayList(BatchAppends.createStatement(table, block, rows));
             transaction.verifyReplicas(statements);
             precondition.run();
             transaction.executeCommit(CatalogCommands.commitTransaction(transaction.getId(), user, statements));
@@ -183,30 +185,6 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
         } finally {
             transaction.abort();
         }
-    }
-
-    /**
-     * Joins the block's ranges after the table's last key, between which no chunk has rows. A batch of the newest readings then takes one
-     * entry of the change log, not one for each transaction.
-     */
-    private static WrittenBlock joinAppendedRanges(WrittenBlock block, TableSnapshot table) {
-        if (block.getOccupiedRangesCount() < 2) {
-            return block;
-        }
-        long lastKey = table.getBlocks().stream()
-                .mapToLong(entry -> entry.keyRange().lastKey())
-                .max()
-                .orElse(Long.MAX_VALUE);
-        WrittenBlock.Builder joined = block.toBuilder().clearOccupiedRanges();
-        for (KeyRangeMessage range : block.getOccupiedRangesList()) {
-            if (range.getFirstKey() > lastKey) {
-                return joined.addOccupiedRanges(
-                                range.toBuilder().setLastKey(block.getKeyRange().getLastKey()))
-                        .build();
-            }
-            joined.addOccupiedRanges(range);
-        }
-        return block;
     }
 
     private EncodedBlock encodeBlock(BlockId id, RowBatch rows, TableSnapshot table) {

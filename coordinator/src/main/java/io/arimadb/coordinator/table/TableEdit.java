@@ -54,7 +54,10 @@ final class TableEdit implements AutoCloseable {
 
     /** {@code keys} are ascending and distinct. */
     KeyCounts probeKeys(long[] keys) {
-        return KeyCounts.probeKeys(view.openReader(table, KeyCounts.getSpan(keys)), keys);
+        return KeyCounts.probeKeys(
+                view.openReader(table, KeyCounts.getSpan(keys)),
+                keys,
+                context.tables().getSmallBlockKeys());
     }
 
     /** Passes the rows that have {@code keys} to {@code consumer}, in key order. */

@@ -13,6 +13,7 @@ import io.arimadb.storage.KeyRangeSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -44,22 +45,34 @@ final class UniqueKeys {
         }
     }
 
+    /** Returns the version of a table in which all keys that have been checked were unused. */
+    Optional<TableSnapshot> findCheckedTable(long tableId) {
+        return Optional.ofNullable(checkedTablesById.get(tableId));
+    }
+
     /** Makes a key that another transaction inserts a conflict, after which the transaction can succeed if it is repeated. */
     void markUpsert() {
         hasUpsert = true;
     }
 
     /** Throws {@code UNIQUE_VIOLATION} if the ascending {@code keys} repeat one, or if {@code view} has one in {@code table}. */
-    static void checkKeys(SnapshotView view, TableSnapshot table, long[] keys) {
-        for (int index = 1; index < keys.length; index++) {
-            if (keys[index] == keys[index - 1]) {
-                throw createViolation(table, keys[index]);
-            }
-        }
+    void checkKeys(SnapshotView view, TableSnapshot table, long[] keys) {
+        findRepeatedKey(keys).ifPresent(key -> {
+            throw createViolation(table, key);
+        });
         findUsedKey(view.openReader(table.name(), KeyCounts.getSpan(keys)), keys)
                 .ifPresent(key -> {
                     throw createViolation(table, key);
                 });
+    }
+
+    static OptionalLong findRepeatedKey(long[] sortedKeys) {
+        for (int index = 1; index < sortedKeys.length; index++) {
+            if (sortedKeys[index] == sortedKeys[index - 1]) {
+                return OptionalLong.of(sortedKeys[index]);
+            }
+        }
+        return OptionalLong.empty();
     }
 
     static ArimadbException createViolation(TableSnapshot table, long key) {
@@ -149,8 +162,9 @@ final class UniqueKeys {
                 TreePMap.from(Maps.filterValues(table.blocksById(), isSelected::test)), table.tombstones());
     }
 
-    private static OptionalLong findUsedKey(TableReader reader, long[] keys) {
-        long[] matchCounts = KeyCounts.probeKeys(reader, keys).matchCounts();
+    private OptionalLong findUsedKey(TableReader reader, long[] keys) {
+        long[] matchCounts = KeyCounts.probeKeys(reader, keys, context.tables().getSmallBlockKeys())
+                .matchCounts();
         return IntStream.range(0, keys.length)
                 .filter(index -> matchCounts[index] > 0)
                 .mapToLong(index -> keys[index])

@@ -58,8 +58,7 @@ final class WriteBuffers {
         pendingByTable.clear();
     }
 
-    /** Returns the only rows that the transaction has appended, if they are all buffered and few enough for {@link GroupCommitter}. A
-     * primary key could refuse one transaction of a batch. */
+    /** Returns the only rows that the transaction has appended, if they are all buffered and few enough for {@link GroupCommitter}. */
     Optional<PendingRows> findSmallAppend() {
         List<PendingRows> appends =
                 pendingByTable.values().stream().filter(rows -> !rows.isEmpty()).toList();
