@@ -29,13 +29,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs this coordinator's tasks on short series: on a worker that stores most of their rows, unless all of those are busy. Thread-safe. */
 public final class SeriesWorkers {
     private static final Duration PROBE_TIMEOUT = Duration.ofMinutes(1);
 
     private final ChunkCluster cluster;
+    private final @Nullable SlowStart slowStart;
     private final Multiset<Integer> busyWorkerIds = ConcurrentHashMultiset.create();
 
     /** Starts one attempt without blocking. */
@@ -44,7 +47,17 @@ public final class SeriesWorkers {
     }
 
     public SeriesWorkers(ChunkCluster cluster) {
+        this(cluster, null);
+    }
+
+    private SeriesWorkers(ChunkCluster cluster, @Nullable SlowStart slowStart) {
         this.cluster = cluster;
+        this.slowStart = slowStart;
+    }
+
+    /** Returns an instance for whole searches, whose few rows cost less to fetch than their code does to compile. See {@link SlowStart}. */
+    public static SeriesWorkers createForSearches(ChunkCluster cluster) {
+        return new SeriesWorkers(cluster, new SlowStart());
     }
 
     /** Waits for a task that reads {@code keys}. Interruption cancels it. */
@@ -83,9 +96,7 @@ public final class SeriesWorkers {
                 .min(Comparator.<WorkerStatus, Boolean>comparing(worker -> avoidedIds.contains(worker.id()))
                         .thenComparing(worker -> !workers.isPreferred(worker.id()))
                         .thenComparing(worker -> worker.id() != ownerId)
-                        .thenComparingInt(worker -> (int) getLoad(worker))
-                        .thenComparingInt(worker -> -replicaIds.count(worker.id()))
-                        .thenComparingDouble(this::getLoad))
+                        .thenComparing(createLoadOrder(replicaIds)))
                 .map(worker -> {
                     BlockSources.Selection selection = sources.selectForReader(worker.id(), keys);
                     return RowSource.newBuilder()
@@ -102,7 +113,7 @@ public final class SeriesWorkers {
             int workerId, Function<SeriesServiceGrpc.SeriesServiceFutureStub, ListenableFuture<R>> method) {
         busyWorkerIds.add(workerId);
         ListenableFuture<R> response = startCall(workerId, method);
-        response.addListener(() -> busyWorkerIds.remove(workerId), MoreExecutors.directExecutor());
+        response.addListener(() -> finishTask(workerId, response.state()), MoreExecutors.directExecutor());
         return response;
     }
 
@@ -122,6 +133,23 @@ public final class SeriesWorkers {
                 () -> method.apply(SeriesServiceGrpc.newFutureStub(
                         cluster.client().directory().getChannel(workerId))),
                 MoreExecutors.directExecutor());
+    }
+
+    private void finishTask(int workerId, Future.State state) {
+        if (slowStart != null && state == Future.State.SUCCESS) {
+            cluster.membership().getWorkers().stream()
+                    .filter(worker -> worker.id() == workerId)
+                    .forEach(slowStart::recordSearch);
+        }
+        busyWorkerIds.remove(workerId);
+    }
+
+    private Comparator<WorkerStatus> createLoadOrder(Multiset<Integer> replicaIds) {
+        return slowStart != null
+                ? slowStart.createOrder(worker -> busyWorkerIds.count(worker.id()))
+                : Comparator.<WorkerStatus>comparingInt(worker -> (int) getLoad(worker))
+                        .thenComparingInt(worker -> -replicaIds.count(worker.id()))
+                        .thenComparingDouble(this::getLoad);
     }
 
     /** Returns the running tasks for each core. */

@@ -23,8 +23,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Runs the whole search of a short series as one task. While there are few, this coordinator computes them: it has compiled the optimizer, and
- * runs no passes. Otherwise workers do. See journal/analysts-under-load.md. Thread-safe.
+ * Runs the whole search of a short series as one task on a worker. If the workers have fewer cores than this coordinator, it computes the searches itself
+ * while there are few: it has compiled the optimizer, and runs no passes. See journal/analysts-under-load.md. Thread-safe.
  */
 public final class ShortSearchClient implements ShortSearchRunner, AutoCloseable {
     /** Longer series gain from the summaries that their chunks cache. */
@@ -45,8 +45,8 @@ public final class ShortSearchClient implements ShortSearchRunner, AutoCloseable
     ShortSearchClient(ChunkCluster cluster, MemoryBudget budget, int localThreadCount) {
         this.cluster = cluster;
         this.localThreadCount = localThreadCount;
-        workers = new SeriesWorkers(cluster);
-        localSearches = new LocalShortSearches(workers, budget, localThreadCount);
+        workers = SeriesWorkers.createForSearches(cluster);
+        localSearches = new LocalShortSearches(new SeriesWorkers(cluster), budget, localThreadCount);
     }
 
     @Override
@@ -92,7 +92,9 @@ public final class ShortSearchClient implements ShortSearchRunner, AutoCloseable
 
     private boolean allowsLocalSearch(SeriesContext context) {
         return context.getPriority() == Priority.INTERACTIVE
-                && cluster.catalog().getLocalState().getClusterVersion().isAtLeast(ClusterVersion.SECOND);
+                && cluster.catalog().getLocalState().getClusterVersion().isAtLeast(ClusterVersion.SECOND)
+                && cluster.getWorkers().getLiveWorkers().stream()
+                        .allMatch(worker -> worker.coreCount() <= localThreadCount);
     }
 
     private List<FitOutcome> runOnWorker(SeriesContext context, ShortSearchRequest template) {

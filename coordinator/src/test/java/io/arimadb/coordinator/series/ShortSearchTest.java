@@ -55,6 +55,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Compares the searches that run as one task, on a worker or on the coordinator, with those that run on chunks. */
 class ShortSearchTest {
     private static final int WORKER_COUNT = 3;
+    /** No worker has more cores. */
+    private static final int LOCAL_THREAD_COUNT = Runtime.getRuntime().availableProcessors();
+
     private static final long STEP_MICROS = 1_800_000_000L;
     private static final String ORDERS = "(0..2,1,0..1); (1,0,1); (1,0,0)(0,1,1)[24]";
     private static final TableSchema SCHEMA = new TableSchema(
@@ -77,7 +80,7 @@ class ShortSearchTest {
                 cluster.budget);
         provider.setDrivenTables(_ -> true);
         workerClient = new ShortSearchClient(chunks, cluster.budget, 0);
-        localClient = new ShortSearchClient(chunks, cluster.budget, 2);
+        localClient = new ShortSearchClient(chunks, cluster.budget, LOCAL_THREAD_COUNT);
     }
 
     @AfterAll
@@ -138,7 +141,8 @@ class ShortSearchTest {
         SeriesDescriptor key = createKey(table, OnGap.DEFAULT);
         MeterRegistry registry = new SimpleMeterRegistry();
         Metrics.addRegistry(registry);
-        try (ShortSearchClient smallClient = new ShortSearchClient(chunks, new MemoryBudget(1 << 10), 2)) {
+        try (ShortSearchClient smallClient =
+                new ShortSearchClient(chunks, new MemoryBudget(1 << 10), LOCAL_THREAD_COUNT)) {
             List<FitOutcome> expected = runSearch(localClient, table, key, FitOptions.DEFAULT);
             assertThat(runSearch(smallClient, table, key, FitOptions.DEFAULT)).isEqualTo(expected);
             assertThat(runSearch(workerClient, table, key, FitOptions.DEFAULT)).isEqualTo(expected);
