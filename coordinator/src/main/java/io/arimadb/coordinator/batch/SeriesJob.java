@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.rpc.proto.RowSource;
 import io.arimadb.rpc.scheduler.Attempt;
 import io.arimadb.rpc.scheduler.Job;
 import io.arimadb.rpc.scheduler.JobState;
+import io.arimadb.rpc.scheduler.NoResponseException;
 import io.arimadb.storage.KeyRange;
 import java.time.Duration;
 import java.util.HashSet;
@@ -21,11 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One task on short series, on any worker. Its duration is unknown, so an attempt is a straggler only once its worker has stopped
- * computing or answering.
+ * computing or answering. A task that keeps ending its workers fails.
  */
 final class SeriesJob<R> implements Job {
     private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
     private static final long MAX_IDLE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Failures of machines rarely hit one task this often, even in a fault test. */
+    private static final int MAX_LOST_WORKER_COUNT = 8;
 
     /** An owner waits for its sources during an exchange, and a hedge would fetch all its series again. */
     private static final long MAX_OWNER_IDLE_NANOS = Duration.ofSeconds(4).toNanos();
@@ -37,6 +43,8 @@ final class SeriesJob<R> implements Job {
     private final SeriesWorkers.Call<R> call;
     private final Set<Integer> runningWorkerIds = new HashSet<>();
     private @Nullable R result;
+    private boolean hasLostContact;
+    private int lostWorkerCount;
 
     SeriesJob(
             SeriesWorkers workers,
@@ -91,6 +99,7 @@ final class SeriesJob<R> implements Job {
         private long probeNanos;
         private long activityNanos;
         private @Nullable Long marker;
+        private volatile boolean wasWorkerReachable;
 
         SeriesAttempt(RowSource rows) {
             this.rows = rows;
@@ -109,7 +118,19 @@ final class SeriesJob<R> implements Job {
         @Override
         public ListenableFuture<R> startCall() {
             runningWorkerIds.add(getWorkerId());
-            return workers.startTask(getWorkerId(), stub -> call.startCall(stub, rows));
+            if (!hasLostContact) {
+                return workers.startTask(getWorkerId(), stub -> call.startCall(stub, rows));
+            }
+            // A worker that was down already, as after the loss of a zone, must not count against the task.
+            return workers.startTask(
+                    getWorkerId(),
+                    stub -> Futures.transformAsync(
+                            workers.startProbe(getWorkerId(), rows.getQueueKey()),
+                            _ -> {
+                                wasWorkerReachable = true;
+                                return call.startCall(stub, rows);
+                            },
+                            MoreExecutors.directExecutor()));
         }
 
         @Override
@@ -120,6 +141,18 @@ final class SeriesJob<R> implements Job {
         @Override
         public void acceptFailure(ArimadbException failure) {
             runningWorkerIds.remove(getWorkerId());
+            if (failure instanceof NoResponseException) {
+                lostWorkerCount += wasWorkerReachable || !hasLostContact ? 1 : 0;
+                hasLostContact = true;
+            }
+            if (lostWorkerCount >= MAX_LOST_WORKER_COUNT) {
+                throw new ArimadbException(
+                        ErrorCode.LIMIT_EXCEEDED,
+                        ("workers stopped responding %d times while they ran the same task, last worker %d, so it is not retried again;"
+                                        + " check that a worker's heap and --memory-budget fit in its container, or lower the orders")
+                                .formatted(lostWorkerCount, getWorkerId()),
+                        failure);
+            }
         }
 
         @Override

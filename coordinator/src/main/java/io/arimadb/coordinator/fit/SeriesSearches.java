@@ -28,6 +28,8 @@ import io.arimadb.rpc.search.StoredFits;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,9 +76,13 @@ public final class SeriesSearches {
             SearchRequest request,
             TableSnapshot table,
             BatchRegressors regressors,
+            BitSet skippedOrdinals,
             Function<List<SeriesFits>, T> mapper) {
         Run run = new Run(fits.pinEstimatorVersion(request), table, regressors);
-        List<Integer> ordinals = Ints.asList(request.series().selection().listOrdinals(table));
+        List<Integer> ordinals =
+                Ints.asList(Arrays.stream(request.series().selection().listOrdinals(table))
+                        .filter(ordinal -> !skippedOrdinals.get(ordinal))
+                        .toArray());
         return batches.mapSeries(
                 run.operation,
                 ordinals,

@@ -1,11 +1,14 @@
 package io.arimadb.coordinator.series;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.batch.SeriesWorkers;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.ChunkCluster;
@@ -28,10 +31,12 @@ import io.arimadb.model.search.SearchSpec;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StoredFit;
+import io.arimadb.rpc.scheduler.NoResponseException;
 import io.arimadb.rpc.search.FitRecorder;
 import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -42,6 +47,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -133,6 +139,21 @@ class ShortSearchTest {
                 cluster.setPaused(workerId, false);
             }
         }
+    }
+
+    @Test
+    void taskThatKeepsEndingItsWorkerIsNotRetriedForever() {
+        SeriesContext context = new SeriesContext(
+                createTable(100, _ -> true), UserIdentity.FIRST_ADMINISTRATOR, InProcessCluster.TIMEOUT, _ -> {});
+        AtomicInteger callCount = new AtomicInteger();
+
+        assertThatThrownBy(() -> new SeriesWorkers(chunks).runTask(context, List.of(KeyRange.ALL), (_, _) -> {
+                    callCount.incrementAndGet();
+                    return Futures.immediateFailedFuture(new NoResponseException(new IOException("connection reset")));
+                }))
+                .hasMessageContaining("workers stopped responding 8 times")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+        assertThat(callCount).hasValueGreaterThanOrEqualTo(8);
     }
 
     @Test

@@ -24,10 +24,12 @@ import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.view.FitColumns;
 import io.arimadb.storage.PrimaryKey;
+import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeResolution;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +43,7 @@ import java.util.stream.Stream;
 /** {@code arima_fit_each}, which runs a search on each series of a table, and stores the fits in a new table. */
 final class FitEachFunction {
     private static final Parameter OUTPUT_TABLE = Parameter.createRequired("output_table", PgType.TEXT);
+    private static final Parameter RESUME = Parameter.createOptional("resume", PgType.BOOL);
 
     private static final ImmutableList<SearchOption<?>> OPTIONS = ImmutableList.of(
             SearchOptions.INCLUDE_MEAN,
@@ -73,7 +76,7 @@ final class FitEachFunction {
                                     SearchArguments.VALUE_COLUMN,
                                     Parameter.createRequired("orders", PgType.TEXT),
                                     OUTPUT_TABLE),
-                            OPTIONS.stream().map(SearchArguments::toParameter))
+                            Stream.concat(OPTIONS.stream().map(SearchArguments::toParameter), Stream.of(RESUME)))
                     .toList(),
             new RowType<Summary>()
                     .withColumn("table_name", PgType.TEXT, Summary::tableName)
@@ -147,6 +150,7 @@ final class FitEachFunction {
             StatementScope scope,
             SearchRequest request,
             TableSnapshot source,
+            BitSet skippedOrdinals,
             Function<List<SeriesFits>, T> encoder,
             Consumer<T> writer) {
         Tally tally = new Tally();
@@ -160,6 +164,7 @@ final class FitEachFunction {
                         new BatchRegressors(
                                 request.series(),
                                 RegressionForecasts.pinRegressorTable(scope, scope.getTables(), request.regression())),
+                        skippedOrdinals,
                         series -> {
                             series.forEach(tally::addSeries);
                             return encoder.apply(series);
@@ -189,30 +194,49 @@ final class FitEachFunction {
 
     private static List<Summary> fitTable(FunctionCall call) {
         StatementScope scope = call.scope();
-        String tableName = CreatedTable.checkNewName(scope, call.getArgument(OUTPUT_TABLE.name(), String.class));
+        String tableName = CreatedTable.checkName(call.getArgument(OUTPUT_TABLE.name(), String.class));
+        boolean resumes = call.findArgument(RESUME.name(), Boolean.class).orElse(false);
+        if (!resumes) {
+            var _ = CreatedTable.checkNewName(scope, tableName);
+        }
         TableSnapshot source = pinKeyedTable(scope, SearchArguments.getSourceTableName(call));
         SearchRequest request = SearchArguments.createRequest(call, call.getArgument("orders", String.class));
         request.options()
                 .findValue(SearchOptions.REGRESSOR_TABLE)
                 .ifPresent(name -> FunctionAccess.checkCommitted("arima_fit_each", call, name));
+        long callDigest = resumes ? ResumableOutput.computeCallDigest(request, source) : 0;
         RowType<Row> rowType = createRowType(
-                ColumnTypes.toPgType(source.schema().getSeriesColumn().type()));
-        Transaction transaction = scope.getTransaction();
-        transaction.createTable(
-                tableName, new TableSchema(rowType.toTableColumns(), 1, new PrimaryKey(0, TimeResolution.SECOND)));
-        Tally tally = searchSeries(
-                scope,
-                request,
-                source,
-                batch -> rowType.toBatch(batch.stream()
-                        .flatMap(series ->
-                                IntStream.range(0, series.fits().size()).mapToObj(index -> new Row(series, index)))
-                        .toList()),
-                rows -> transaction.append(tableName, rows));
-        return List.of(new Summary(tableName, tally));
+                ColumnTypes.toPgType(source.schema().getSeriesColumn().type()), callDigest);
+        TableSchema schema = new TableSchema(rowType.toTableColumns(), 1, new PrimaryKey(0, TimeResolution.SECOND));
+        Function<List<SeriesFits>, RowBatch> encoder = batch -> rowType.toBatch(batch.stream()
+                .flatMap(series -> IntStream.range(0, series.fits().size()).mapToObj(index -> new Row(series, index)))
+                .toList());
+        if (!resumes) {
+            Transaction transaction = scope.getTransaction();
+            transaction.createTable(tableName, schema);
+            return List.of(new Summary(
+                    tableName,
+                    searchSeries(
+                            scope,
+                            request,
+                            source,
+                            new BitSet(),
+                            encoder,
+                            rows -> transaction.append(tableName, rows))));
+        }
+        FunctionAccess.checkCommitted("arima_fit_each with resume", call, source.name());
+        FunctionAccess.checkCommitted("arima_fit_each with resume", call, tableName);
+        try (ResumableOutput output = new ResumableOutput(scope, tableName)) {
+            BitSet fittedOrdinals = output.openTable(schema, source, callDigest);
+            scope.getContext()
+                    .recordCommittedChange("table \"%s\" keeps the series that were committed".formatted(tableName));
+            Tally tally = searchSeries(scope, request, source, fittedOrdinals, encoder, output::appendRows);
+            output.commitRows();
+            return List.of(new Summary(tableName, tally));
+        }
     }
 
-    private static RowType<Row> createRowType(PgType idType) {
+    private static RowType<Row> createRowType(PgType idType, long callDigest) {
         Set<String> otherOptions = SearchOptions.ALL.stream()
                 .filter(option -> !OPTIONS.contains(option))
                 .map(SearchOption::name)
@@ -227,7 +251,9 @@ final class FitEachFunction {
                         ModelTable.STATE_COLUMN,
                         PgType.TEXT,
                         row -> row.orderIndex == row.series.getModelIndex()
-                                ? ModelTable.encodeState(row.series.model())
+                                ? ModelTable.encodeState(row.series.model().toBuilder()
+                                        .setCallDigest(callDigest)
+                                        .build())
                                 : null);
     }
 }

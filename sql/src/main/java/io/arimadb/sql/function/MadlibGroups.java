@@ -30,6 +30,7 @@ import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeResolution;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,7 @@ final class MadlibGroups {
                 scope,
                 request,
                 source,
+                new BitSet(),
                 series -> List.of(models.toBatch(series), summaries.toBatch(series)),
                 batches -> {
                     transaction.append(modelTable, batches.getFirst());

@@ -184,6 +184,43 @@ class FitEachTest extends KeyedTableTestBase {
     }
 
     @Test
+    void resumedCallFitsOnlyTheSeriesThatTheTableLacks() throws SQLException {
+        insertMeters();
+        String selection = "SELECT series_id, %s FROM models ORDER BY series_id, order_number".formatted(MODEL_COLUMNS);
+        execute(formatCall(""));
+        List<String> expected = queryRows(selection);
+        execute("DROP TABLE models");
+
+        execute("BEGIN");
+        assertThat(queryRows(formatCall(", resume => true, series_ids => ARRAY['gaps', 'short']")))
+                .containsExactly("models|6|2|1");
+        execute("ROLLBACK");
+
+        assertThat(queryRows(formatCall(", resume => true"))).containsExactly("models|9|3|0");
+        assertThat(queryRows(selection)).isEqualTo(expected);
+        assertThat(queryRows(formatCall(", resume => true"))).containsExactly("models|0|0|0");
+        execute("DELETE FROM models WHERE series_id = 'complete'");
+        assertThat(queryRows(formatCall(", resume => true"))).containsExactly("models|3|1|0");
+        assertThat(queryRows(selection)).isEqualTo(expected);
+    }
+
+    @Test
+    void refusesToResumeTheTableOfAnotherCall() throws SQLException {
+        insertSeries("a", 300, "true");
+        execute(formatCall(""));
+        assertSqlError("42P07", () -> execute(formatCall(", resume => true")))
+                .hasMessageContaining("series a was fitted without resume");
+        execute("DROP TABLE models");
+        execute(formatCall(", resume => true"));
+
+        assertSqlError("42P07", () -> execute(formatCall(", resume => true, method => 'ml'")));
+        assertSqlError(
+                "42P07", () -> execute("SELECT arima_fit_each('t', 'value', '(0,1,1)', 'models', resume => true)"));
+        assertSqlError("42P07", () -> execute("SELECT arima_fit_each('t', 'value', '(0,1,1)', 't', resume => true)"))
+                .hasMessageContaining("other columns");
+    }
+
+    @Test
     void fitsAnEmptyTable() throws SQLException {
         assertThat(queryRows(formatCall(""))).containsExactly("models|0|0|0");
         assertThat(queryRows("SELECT * FROM arima_forecast_each('models')")).isEmpty();
