@@ -33,3 +33,19 @@ readings off the grid and for irregular times.
 | An output table that the workers write, as for residuals | A dashboard could not call it in a read-only transaction |
 | A cursor on the driver | State that a failover loses |
 | **Row ranges as independent analyses** | Chosen. The first pass counts each chunk's results, and returns them if they are few |
+
+## Long series with a long season
+
+The residuals of such a series use a filter of rank 32, and I first used it here too. On vic_elec with `(2,0,1)(1,0,1)[48](0,1,1)[336]`, treated as part of 3e9 rows; CPU time on a loaded machine:
+
+| Filter | 2% missing: shift of the fill in standard errors, rms / max | CPU | Five gaps of three days | CPU |
+|---|---|---|---|---|
+| Exact | 0 | 7.4 s | 0 | 6.7 s |
+| Rank 32, dropping columns below 0.03 | 0.23 / 1.1 | 0.23 s | 0.51 / 1.7 | 0.09 s |
+| Any rank, dropping below 0.03 | 0.20 / 0.94 | 0.29 s | 0.26 / 0.79 | 0.19 s |
+| Below 1e-3 | 0.044 / 0.26 | 1.4 s | 0.063 / 0.23 | 1.0 s |
+| **Below 1e-4** | 0.013 / 0.065 | 2.1 s | 0.020 / 0.072 | 1.8 s |
+
+Rank 32 raised the fill's mean absolute error in the long gaps from 149 to 197 MW, and listed 703 anomalies instead of 676. Both functions now use the last row, at about 40 microseconds a row for such an order.
+
+With 2% of vic_elec deleted at random, the fill's MAPE against the deleted readings was 0.20%, and its 95% intervals covered 95.6% of 1,066.

@@ -15,9 +15,6 @@ final class CovarianceFactor {
     /** Variances are in residual variances, so this changes a forecast by about 1e-9 standard errors. */
     private static final double NEGLIGIBLE_VARIANCE = 1e-18;
 
-    /** Dropping columns of this size changes residuals by 0.003 standard deviations. See journal/time-grid.md. */
-    private static final double SMALL_VARIANCE = 0.03;
-
     /** This many columns cost little, so they are kept even if they are small. */
     private static final int ALWAYS_KEPT_COUNT = 4;
 
@@ -71,9 +68,9 @@ final class CovarianceFactor {
      * Called once per step. Bounds the number of columns exactly where it can, and beyond {@code maxRank} by dropping the
      * smallest, whose direction then counts as known.
      *
-     * @param dropsSmallColumns whether to drop those too whose readings are nearly determined
+     * @param smallVariance the size below which a column is dropped too, since its reading is nearly determined
      */
-    void compactColumns(int maxRank, boolean dropsSmallColumns) {
+    void compactColumns(int maxRank, double smallVariance) {
         if (columns.size() > rowCount + Math.max(8, rowCount / 8)) {
             triangularize();
         } else if (columns.size() <= maxRank && ++updateCount % Math.max(MIN_COMPACTION_INTERVAL, rowCount) != 0) {
@@ -87,7 +84,7 @@ final class CovarianceFactor {
                 .toList();
         List<double[]> keptColumns = new ArrayList<>();
         for (Map.Entry<Double, double[]> entry : largest) {
-            if (!dropsSmallColumns || keptColumns.size() < ALWAYS_KEPT_COUNT || entry.getKey() >= SMALL_VARIANCE) {
+            if (keptColumns.size() < ALWAYS_KEPT_COUNT || entry.getKey() >= smallVariance) {
                 keptColumns.add(entry.getValue());
             }
         }

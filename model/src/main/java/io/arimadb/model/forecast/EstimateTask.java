@@ -157,6 +157,7 @@ public record EstimateTask(
     private void findAnomalies(
             double[] values, TaskInput input, RowRange reportedRows, MissingValues.Listener listener) {
         SegmentFilter segments = filter.createFilter(input, Double.NaN);
+        segments.reduceWork(GapResiduals.OPERATION_COUNT, filter.seriesRowCount());
         for (int row = 0; row < reportedRows.endRowIndex(); row++) {
             double residual = segments.consumeValue(values[row]);
             if (Math.abs(residual) > threshold && reportedRows.containsRow(row)) {

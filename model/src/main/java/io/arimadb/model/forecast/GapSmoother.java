@@ -77,7 +77,7 @@ final class GapSmoother {
             double[] firstValues =
                     Arrays.copyOfRange(values, start, Math.min(end, start + lagCount + MAX_GAP_LENGTH + 1));
             KalmanFilter filter = KalmanFilter.startSegment(equation, firstValues, stationaryRow, missingValues);
-            filter.limitWork(GapResiduals.OPERATION_COUNT, seriesRowCount);
+            filter.reduceWork(GapResiduals.OPERATION_COUNT, seriesRowCount);
             for (int row = start + lagCount;
                     row < end && (row <= lastMissingRow || missingValues.hasPendingValues());
                     row++) {

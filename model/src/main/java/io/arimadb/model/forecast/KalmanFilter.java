@@ -25,6 +25,12 @@ final class KalmanFilter {
     /** A double-double number with its reference. */
     private static final int BYTES_PER_DD = 40;
 
+    /** Dropping columns of this size changes residuals by 0.003 standard deviations. See journal/time-grid.md. */
+    private static final double SMALL_VARIANCE = 0.03;
+
+    /** Dropping these moves smoothed values by 0.02 standard errors. See journal/fill-and-anomalies.md. */
+    private static final double TINY_VARIANCE = 1e-4;
+
     private static final int MIN_RANK = 32;
     private static final int MAX_FACTOR_ELEMENT_COUNT = 1 << 22;
 
@@ -48,7 +54,7 @@ final class KalmanFilter {
     private int startRowCount;
     private int head;
     private int maxRank;
-    private boolean workLimited;
+    private double smallVariance;
 
     private KalmanFilter(ModelEquation equation, @Nullable MissingValues missingValues) {
         this.equation = equation;
@@ -82,7 +88,7 @@ final class KalmanFilter {
                 filter.addColumn(LAG_DEVIATION, 0);
                 filter.trackValue(row, lags[row], new double[0], LAG_DEVIATION);
             }
-            filter.covariance.compactColumns(filter.maxRank, false);
+            filter.covariance.compactColumns(filter.maxRank, 0);
         }
         return filter;
     }
@@ -106,7 +112,7 @@ final class KalmanFilter {
                 errors[row] = LAG_DEVIATION;
                 filter.covariance.getColumns().add(filter.predictFromLags(errors, 0));
                 filter.trackValue(row, lags[row], new double[0], LAG_DEVIATION);
-                filter.covariance.compactColumns(filter.maxRank, false);
+                filter.covariance.compactColumns(filter.maxRank, 0);
             }
         }
         return filter;
@@ -147,7 +153,14 @@ final class KalmanFilter {
     void limitWork(long operationCount, long rowCount) {
         long affordableRank = Math.max(MIN_RANK, operationCount / rowCount / state.length);
         maxRank = (int) Math.min(affordableRank, MAX_FACTOR_ELEMENT_COUNT / state.length);
-        workLimited = affordableRank < state.length;
+        smallVariance = affordableRank < state.length ? SMALL_VARIANCE : 0;
+    }
+
+    /** As {@link #limitWork}, but only drops what hardly changes any single estimate, and so bounds no work. */
+    void reduceWork(long operationCount, long rowCount) {
+        limitWork(operationCount, rowCount);
+        maxRank = MAX_FACTOR_ELEMENT_COUNT / state.length;
+        smallVariance = Math.min(smallVariance, TINY_VARIANCE);
     }
 
     /** Moves past one row. Returns its prediction error scaled to the residual variance, or NaN if it is missing. */
@@ -184,7 +197,7 @@ final class KalmanFilter {
                     errors, 1 / (variance + Math.sqrt(variance)), (value - prediction) / variance);
             CovarianceFactor.addScaled(state, (value - prediction) / variance, gain);
         }
-        covariance.compactColumns(maxRank, workLimited);
+        covariance.compactColumns(maxRank, smallVariance);
         lastVariance = variance;
         return (value - prediction) / Math.sqrt(variance);
     }

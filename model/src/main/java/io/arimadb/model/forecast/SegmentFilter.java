@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import io.arimadb.model.Arguments;
 import io.arimadb.model.series.GapRule;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.commons.numbers.core.DD;
 import org.hipparchus.util.ResizableDoubleArray;
@@ -31,8 +32,7 @@ final class SegmentFilter {
     private @Nullable KalmanFilter filter;
     private boolean hasStationaryStart;
     private long missingCount;
-    private long operationCount = Long.MAX_VALUE;
-    private long remainingRowCount = 1;
+    private Consumer<KalmanFilter> workSetter = _ -> {};
 
     /**
      * @param hasStationaryStart whether the first segment has one too; otherwise it starts with zero residuals
@@ -54,11 +54,19 @@ final class SegmentFilter {
     }
 
     /** As {@link KalmanFilter#limitWork}, for later segments too. */
-    void limitWork(long maxOperationCount, long rowCount) {
-        operationCount = maxOperationCount;
-        remainingRowCount = rowCount;
+    void limitWork(long operationCount, long rowCount) {
+        setWork(segment -> segment.limitWork(operationCount, rowCount));
+    }
+
+    /** As {@link KalmanFilter#reduceWork}, for later segments too. */
+    void reduceWork(long operationCount, long rowCount) {
+        setWork(segment -> segment.reduceWork(operationCount, rowCount));
+    }
+
+    private void setWork(Consumer<KalmanFilter> setter) {
+        workSetter = setter;
         if (filter != null) {
-            filter.limitWork(operationCount, remainingRowCount);
+            setter.accept(filter);
         }
     }
 
@@ -148,7 +156,7 @@ final class SegmentFilter {
 
     private void startFilter(double[] rows) {
         filter = KalmanFilter.startSegment(equation, rows, findStationaryRow());
-        filter.limitWork(operationCount, remainingRowCount);
+        workSetter.accept(filter);
         pendingRows.clear();
         for (int row = countLagRows(); row < rows.length; row++) {
             pendingRows.addElement(rows[row]);
