@@ -1,5 +1,6 @@
 package io.arimadb.cli.load;
 
+import io.arimadb.cli.load.file.CellTable;
 import io.arimadb.cli.load.file.FilePart;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.cli.load.file.Row;
@@ -29,6 +30,7 @@ final class CellForms {
     /** Bounds the memory for a column of free text. Numbers and times have far fewer forms. */
     static final int MAX_FORM_COUNT = 1 << 14;
 
+    private static final int SHAPE_SLOT_BITS = 8;
     private static final int MAX_CELL_LENGTH = 128;
 
     private static final long HASH_FACTOR = 0x9E3779B97F4A7C15L;
@@ -53,14 +55,7 @@ final class CellForms {
     /** The latest rows, which are not examined until it is known that they are not the footer. */
     private final Deque<Row> tail = new ArrayDeque<>();
 
-    /** By column, the cell of the preceding row, and the last form that was added. Most cells repeat one of them. */
-    private final String[] previousTexts;
-
-    private final long[] previousForms;
-
     private CellForms(RowLayout layout, LoadOptions options) {
-        previousTexts = new String[layout.getColumnNames().size()];
-        previousForms = new long[previousTexts.length];
         this.layout = layout;
         this.options = options;
         layout.getColumnNames().forEach(_ -> columns.add(new LinkedHashMap<>()));
@@ -89,7 +84,19 @@ final class CellForms {
     }
 
     private CellForms scanPart(FilePart part) {
-        part.readRows(this::addRow);
+        Optional<CellTable> table = layout.readCells(part);
+        if (table.isEmpty()) {
+            part.readRows(this::addRow);
+            return this;
+        }
+        CellTable cells = table.get();
+        int tailStart = Math.max(0, cells.getRowCount() - Footer.MAX_ROW_COUNT);
+        for (int column = 0; column < columns.size(); column++) {
+            addColumn(cells, column, tailStart);
+        }
+        for (int row = tailStart; row < cells.getRowCount(); row++) {
+            addRow(cells.getRow(row).copyCells());
+        }
         return this;
     }
 
@@ -131,20 +138,34 @@ final class CellForms {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // A reader shares a string only between cells of the same kind.
     private void addCells(Row row) {
         for (int column = 0; column < columns.size(); column++) {
-            String text = row.getCell(column);
-            if (text != previousTexts[column] && text.length() <= MAX_CELL_LENGTH && !options.isMissing(text)) {
-                long form = hashForm(text, row.numericCells().test(column));
-                if (form != previousForms[column]) {
-                    addCell(row, column, form);
-                }
-                addCell(row, column, hashClockTimes(text));
-                previousTexts[column] = text;
-                previousForms[column] = form;
+            var _ = addForms(row, column);
+        }
+    }
+
+    /** Examines only the first cell of each shape. */
+    private void addColumn(CellTable cells, int column, int rowCount) {
+        long[] knownShapes = new long[1 << SHAPE_SLOT_BITS];
+        for (int row = 0; row < rowCount; row++) {
+            long shape = cells.hashShape(column, row);
+            int slot = (int) (shape * HASH_FACTOR >>> (Long.SIZE - SHAPE_SLOT_BITS));
+            if (knownShapes[slot] != shape + 1 && addForms(cells.getRow(row), column)) {
+                knownShapes[slot] = shape + 1;
             }
         }
+    }
+
+    /** Returns whether another cell of the same shape can add no form. */
+    private boolean addForms(Row row, int column) {
+        String text = row.getCell(column);
+        if (text.length() > MAX_CELL_LENGTH || options.isMissing(text)) {
+            return text.isEmpty();
+        }
+        long clockTimes = hashClockTimes(text);
+        addCell(row, column, hashForm(text, row.numericCells().test(column)));
+        addCell(row, column, clockTimes);
+        return clockTimes == 0;
     }
 
     private void addCell(Row row, int column, long form) {

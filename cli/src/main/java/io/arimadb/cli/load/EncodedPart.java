@@ -12,6 +12,9 @@ final class EncodedPart {
     final KeyOrder keyOrder = new KeyOrder();
     final ColumnTotals totals;
 
+    /** Of {@link #rows}, once they are complete. */
+    long checksum;
+
     EncodedPart(TableSchema schema) {
         rows = new RowBuffer(schema);
         totals = new ColumnTotals(schema.columns().size());

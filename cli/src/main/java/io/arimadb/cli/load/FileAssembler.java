@@ -34,7 +34,7 @@ final class FileAssembler {
 
     /** Returns the rows that are now final. */
     Optional<RowBuffer> addPart(EncodedPart part) {
-        checksum = part.rows.extendChecksum(checksum);
+        checksum = RowBuffer.mixHash(checksum, part.checksum);
         footer.append(part.footer);
         keySample.addAll(part.keySample);
         deferredRows.append(part.deferredRows);
@@ -57,7 +57,7 @@ final class FileAssembler {
             keyOrder.checkClockTimes(file, parser);
         }
         EncodedPart deferredPart = encodeDeferredRows();
-        file.version().finishPass(deferredPart.rows.extendChecksum(checksum));
+        file.version().finishPass(RowBuffer.mixHash(checksum, deferredPart.rows.computeChecksum()));
         RowBuffer lastRows = heldRows;
         heldRows = null;
         if (lastRows == null) {

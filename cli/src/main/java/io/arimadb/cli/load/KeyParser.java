@@ -6,15 +6,18 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Range;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.TimeParser.ParsedTime;
+import io.arimadb.cli.load.file.CellTable;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.text.DateFormat;
 import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.DateOrder;
+import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.PeriodLabel;
 import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.expression.type.DateTimes;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -87,6 +90,33 @@ final class KeyParser {
     /** Returns a parser for the rows of one part. It caches the last date, time and UTC offset, so it is not thread-safe. */
     Consumer<Row> createPartParser(Receiver receiver) {
         return new PartParser(receiver);
+    }
+
+    /** Returns the times of all rows as the file states them, if they need no more than {@link #resolveTimes}. */
+    Optional<ColumnVector> findPlainTimes(CellTable cells) {
+        if (secondColumn != ColumnMapping.ABSENT
+                || !parser.readsIsoTimes()
+                || file.options().subtotals == LoadOptions.Subtotals.SKIP) {
+            return Optional.empty();
+        }
+        return Stream.of(ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ, ColumnType.DATE)
+                .filter(type -> type != ColumnType.TIMESTAMPTZ || parser.type() == type || parser.timeZone() != null)
+                .flatMap(type -> cells.findValues(timeColumn, type, DecimalSeparator.POINT).stream())
+                .findFirst();
+    }
+
+    /** Passes on each row of {@code cells}, as a part's parser would. An error does not name its row. */
+    void resolveTimes(CellTable cells, ColumnVector times, Receiver receiver) {
+        PartParser partParser = new PartParser(receiver);
+        long microsPerUnit = times.getType() == ColumnType.DATE ? DateTimes.MICROS_PER_DAY : 1;
+        boolean areInstants = times.getType() == ColumnType.TIMESTAMPTZ;
+        for (int index = 0; index < times.size(); index++) {
+            Row row = cells.getRow(index);
+            partParser.passTime(
+                    row,
+                    partParser.resolveTime(
+                            row, new ParsedTime(times.getLongs()[index] * microsPerUnit, areInstants, false)));
+        }
     }
 
     /** Returns the date of a row that has a period or a time of day. */
@@ -215,6 +245,8 @@ final class KeyParser {
         private @Nullable Day day;
         private String timeText = "";
         private @Nullable ParsedTime lastTime;
+        private boolean isDeferred;
+        private long key;
 
         PartParser(Receiver receiver) {
             this.receiver = receiver;
@@ -224,8 +256,6 @@ final class KeyParser {
         public void accept(Row row) {
             int column = timeColumn;
             ParsedTime time;
-            long key;
-            boolean isDeferred;
             try {
                 if (secondColumn == ColumnMapping.ABSENT) {
                     time = parseTime(row.getCell(column));
@@ -236,21 +266,32 @@ final class KeyParser {
                             ? parsePeriodStart(rowDay, parsePeriod(row.getCell(column)))
                             : parseTimeOfDay(rowDay.date, row.getCell(column));
                 }
-                if (file.options().midnight == LoadOptions.Midnight.END && isWrittenAsMidnight(row)) {
-                    time = new ParsedTime(time.micros() + DateTimes.MICROS_PER_DAY, time.isInstant(), time.isRepeat());
-                }
-                if (time.isInstant() || !(hasPeriods || parser.isZoned())) {
-                    isDeferred = false;
-                    key = parser.toStoredValue(time);
-                } else {
-                    isDeferred = hasPeriods || time.isRepeat() || !offsets.seekOffset(time.micros());
-                    key = time.micros() - offsets.getOffsetMicros();
-                }
+                time = resolveTime(row, time);
             } catch (ArimadbException e) {
                 throw file.createCellError(row, column, e.getMessage());
             }
+            passTime(row, time);
+        }
+
+        /** Applies --midnight, and sets {@link #isDeferred} and {@link #key}. */
+        ParsedTime resolveTime(Row row, ParsedTime writtenTime) {
+            ParsedTime time = writtenTime;
+            if (file.options().midnight == LoadOptions.Midnight.END && isWrittenAsMidnight(row)) {
+                time = new ParsedTime(time.micros() + DateTimes.MICROS_PER_DAY, time.isInstant(), time.isRepeat());
+            }
+            if (time.isInstant() || !(hasPeriods || parser.isZoned())) {
+                isDeferred = false;
+                key = parser.toStoredValue(time);
+            } else {
+                isDeferred = hasPeriods || time.isRepeat() || !offsets.seekOffset(time.micros());
+                key = time.micros() - offsets.getOffsetMicros();
+            }
+            return time;
+        }
+
+        void passTime(Row row, ParsedTime resolvedTime) {
             if (isDeferred) {
-                receiver.deferRow(row, DateTimes.toLocalDateTime(time.micros()), time.isRepeat());
+                receiver.deferRow(row, DateTimes.toLocalDateTime(resolvedTime.micros()), resolvedTime.isRepeat());
             } else {
                 receiver.acceptKey(row, key);
             }

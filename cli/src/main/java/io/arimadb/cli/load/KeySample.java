@@ -30,7 +30,12 @@ final class KeySample {
     }
 
     void addAll(KeySample other) {
-        other.rowsByHash.headMap(maxHash, true).forEach((hash, rows) -> rows.forEach(row -> addRowByHash(hash, row)));
+        other.rowsByHash
+                .headMap(maxHash, true)
+                .forEach((hash, rows) -> rows.stream()
+                        .limit(MAX_ROWS_PER_KEY
+                                - rowsByHash.getOrDefault(hash, List.of()).size())
+                        .forEach(row -> addRowByHash(hash, row.copyCells())));
     }
 
     /** Returns the rows of each sampled key. */

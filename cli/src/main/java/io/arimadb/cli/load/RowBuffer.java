@@ -1,6 +1,5 @@
 package io.arimadb.cli.load;
 
-import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.vector.VectorBatch;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.RowBatch;
@@ -10,7 +9,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.LongConsumer;
 
-/** Rows with the columns of the table, and statistics about them. The values of a row are written in the order of the columns. */
+/** Rows with the columns of the table, and statistics about them. The caller gives each other column a value for every row that it starts. */
 final class RowBuffer {
     private static final long HASH_FACTOR = 0x9E3779B97F4A7C15L;
 
@@ -18,8 +17,6 @@ final class RowBuffer {
     private final int timeColumnIndex;
     private final LongSummaryStatistics keys = new LongSummaryStatistics();
     private int rowCount;
-    private int columnIndex;
-    private long checksum;
 
     RowBuffer(TableSchema schema) {
         columns = schema.getColumnTypes().stream().map(ColumnVector::new).toArray(ColumnVector[]::new);
@@ -29,7 +26,7 @@ final class RowBuffer {
     void startRow(long key) {
         keys.accept(key);
         rowCount++;
-        columnIndex = 0;
+        columns[timeColumnIndex].appendLong(key);
     }
 
     /** Removes the last row, but not its key from {@link #getKeys}. */
@@ -38,26 +35,12 @@ final class RowBuffer {
         Arrays.setAll(columns, index -> columns[index].selectRows(keptRows));
     }
 
-    void writeNull() {
-        takeColumn(Long.MIN_VALUE).appendNull();
+    ColumnVector getColumn(int index) {
+        return columns[index];
     }
 
-    /** Writes a fixed-width value as {@link ColumnVector} holds it. */
-    void writeLong(long value) {
-        takeColumn(value).appendLong(value);
-    }
-
-    void writeDouble(double value) {
-        writeLong(Double.doubleToLongBits(value));
-    }
-
-    void writeText(String text) {
-        takeColumn(text.hashCode()).appendText(text);
-    }
-
-    /** Writes a value in the representation of {@link ColumnTypes#toPgType}. */
-    void writeValue(Object value) {
-        ColumnTypes.appendValue(takeColumn(value.hashCode()), value);
+    void setColumn(int index, ColumnVector values) {
+        columns[index] = values;
     }
 
     RowBatch toBatch() {
@@ -82,17 +65,19 @@ final class RowBuffer {
                 .sum();
     }
 
-    /** Returns a hash of {@code earlierChecksum} and of all values that were written. */
-    long extendChecksum(long earlierChecksum) {
-        return mixHash(earlierChecksum, checksum);
+    long computeChecksum() {
+        long checksum = 0;
+        for (ColumnVector column : columns) {
+            boolean isText = column.getType().isStoredAsText();
+            for (int row = 0; row < rowCount; row++) {
+                checksum = mixHash(checksum, isText ? column.getText(row).hashCode() : column.getLongs()[row]);
+            }
+            checksum = mixHash(checksum, column.getNulls(0, rowCount).hashCode());
+        }
+        return checksum;
     }
 
-    private ColumnVector takeColumn(long valueHash) {
-        checksum = mixHash(checksum, valueHash);
-        return columns[columnIndex++];
-    }
-
-    private static long mixHash(long hash, long value) {
+    static long mixHash(long hash, long value) {
         return (Long.rotateLeft(hash, 23) ^ value) * HASH_FACTOR;
     }
 }

@@ -1,14 +1,12 @@
 package io.arimadb.cli.load;
 
-import static io.arimadb.cli.load.LoadOptions.formatOption;
 import static io.arimadb.expression.type.TextValues.quoteForMessage;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import com.google.common.math.DoubleMath;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.file.CellTable;
 import io.arimadb.cli.load.file.FilePart;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.cli.load.file.Row;
@@ -16,17 +14,16 @@ import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.expression.type.ColumnTypes;
-import io.arimadb.expression.type.PgType;
-import io.arimadb.expression.type.TextValues;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.TableSchema;
-import java.math.BigDecimal;
 import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class RowEncoder {
     private final SourceFile file;
     private final TableSchema schema;
-    private final DecimalSeparator decimalSeparator;
-    private final NullMarkers nullMarkers;
+    private final CellConverter converter;
     private final List<Integer> seriesSources;
     private final List<Field> fields = new ArrayList<>();
     private final Field keyField;
@@ -45,19 +41,8 @@ final class RowEncoder {
 
     private final @Nullable SubtotalRangeCheck subtotalCheck;
 
-    /**
-     * A column of the table and the index of the file's column that fills it.
-     *
-     * @param isIdentifier whether the column identifies a series, and --column-type does not confirm that it holds numbers
-     */
-    private record Field(
-            int index,
-            ColumnType type,
-            PgType pgType,
-            int source,
-            boolean isKey,
-            boolean isIdentifier,
-            @Nullable TimeParser timeParser) {}
+    /** The numeric columns other than the time and the period, whose sums can reveal a total. */
+    private final int[] summedColumns;
 
     RowEncoder(SourceFile file, TableSchema schema, List<Integer> seriesColumns) {
         this.file = file;
@@ -72,31 +57,29 @@ final class RowEncoder {
                             type, FormatDetector.detectDateFormat(file, source, false), file.options().timeZone)
                     : null;
             boolean isIdentifier = seriesColumns.contains(index) && !isDeclaredFloatingPoint(source);
-            fields.add(new Field(index, type, ColumnTypes.toPgType(type), source, isKey, isIdentifier, timeParser));
+            fields.add(new Field(index, type, source, isKey, isIdentifier, timeParser));
         }
         keyField = fields.get(schema.timeColumnIndex());
         String secondName = file.options().getSecondTimeColumn();
-        if (secondName != null && (!keyField.type.isTemporal() || keyField.type == ColumnType.DATE)) {
+        if (secondName != null && (!keyField.type().isTemporal() || keyField.type() == ColumnType.DATE)) {
             throw new InvalidInputException(
                     "the time column \"%s\" has type %s, which cannot store the times of day in \"%s\"",
-                    schema.getTimeColumn().name(), keyField.type.getSqlName(), secondName);
+                    schema.getTimeColumn().name(), keyField.type().getSqlName(), secondName);
         }
-        keyParser = keyField.type.isTemporal() ? new KeyParser(file, keyField.source, keyField.type) : null;
+        keyParser = keyField.type().isTemporal() ? new KeyParser(file, keyField.source(), keyField.type()) : null;
         String periodName = file.options().getPeriodColumn();
         periodColumn = periodName == null ? ColumnMapping.ABSENT : file.getColumnIndex(periodName);
-        decimalSeparator = FormatDetector.detectDecimalSeparator(
-                file,
-                fields.stream()
-                        .filter(field -> field.type.isNumeric() && field.source != ColumnMapping.ABSENT)
-                        .map(Field::source)
-                        .toList());
-        nullMarkers = new NullMarkers(file.options(), decimalSeparator);
+        converter = new CellConverter(file, schema, fields, periodColumn);
+        summedColumns = fields.stream()
+                .filter(field -> field.type().isNumeric() && !field.isKey() && field.source() != periodColumn)
+                .mapToInt(Field::index)
+                .toArray();
         seriesSources = seriesColumns.stream()
                 .map(sources::get)
                 .filter(source -> source != ColumnMapping.ABSENT)
                 .toList();
         fields.stream()
-                .filter(field -> field.source != ColumnMapping.ABSENT && field.source != periodColumn)
+                .filter(field -> field.source() != ColumnMapping.ABSENT && field.source() != periodColumn)
                 .forEach(this::checkForms);
         subtotalCheck = keyParser == null ? null : new SubtotalRangeCheck(file, keyParser);
     }
@@ -110,16 +93,16 @@ final class RowEncoder {
     }
 
     int getTimeColumn() {
-        return keyField.source;
+        return keyField.source();
     }
 
     /** Returns the index of the file's column that fills {@code tableColumn}, or {@link ColumnMapping#ABSENT}. */
     int getSourceColumn(int tableColumn) {
-        return fields.get(tableColumn).source;
+        return fields.get(tableColumn).source();
     }
 
     ColumnType getTimeType() {
-        return keyField.type;
+        return keyField.type();
     }
 
     @Nullable
@@ -133,8 +116,8 @@ final class RowEncoder {
 
     /** Returns whether --series-columns names a floating-point column that --column-type does not confirm. */
     boolean isUnconfirmedIdentifier(int tableColumn) {
-        return fields.get(tableColumn).isIdentifier
-                && fields.get(tableColumn).type.isFloatingPoint();
+        return fields.get(tableColumn).isIdentifier()
+                && fields.get(tableColumn).type().isFloatingPoint();
     }
 
     /** Returns the indexes of the file's columns that --series-columns names. */
@@ -144,19 +127,16 @@ final class RowEncoder {
 
     private List<Field> listReadingFields() {
         return fields.stream()
-                .filter(field -> field.type.isNumeric()
-                        && field.source != ColumnMapping.ABSENT
-                        && field.source != periodColumn
-                        && !seriesSources.contains(field.source))
+                .filter(field -> field.type().isNumeric()
+                        && field.source() != ColumnMapping.ABSENT
+                        && field.source() != periodColumn
+                        && !seriesSources.contains(field.source()))
                 .toList();
     }
 
     private boolean hasReading(Row row) {
         List<Field> readings = listReadingFields();
-        return readings.isEmpty()
-                || readings.stream()
-                        .anyMatch(
-                                field -> !isMissing(file.getValue(row, field.source), field, getSeparator(row, field)));
+        return readings.isEmpty() || readings.stream().anyMatch(field -> !converter.isMissing(row, field));
     }
 
     private List<String> getSeries(Row row) {
@@ -171,46 +151,21 @@ final class RowEncoder {
     }
 
     EncodedPart encodePart(FilePart filePart) {
-        EncodedPart part = new EncodedPart(schema);
-        boolean recordsNeighbors = keyParser != null
-                && keyParser.getTimeParser().isZoned()
-                && !keyParser.getTimeParser().getZone().getRules().isFixedOffset()
-                && periodColumn == ColumnMapping.ABSENT;
-        KeyParser.Receiver receiver = new KeyParser.Receiver() {
-            @Override
-            public void acceptKey(Row row, long key) {
-                encodeRow(row, key, part);
-                if (recordsNeighbors) {
-                    part.deferredRows.addEntry(getSeries(row), new DeferredRows.Entry(key, null));
-                }
-            }
+        EncodedPart part =
+                file.layout().readCells(filePart).flatMap(this::encodeColumns).orElseGet(() -> encodeRows(filePart));
+        part.checksum = part.rows.computeChecksum();
+        return part;
+    }
 
-            @Override
-            public void deferRow(Row row, LocalDateTime localTime, boolean isRepeat) {
-                DeferredRows.Entry entry = DeferredRows.Entry.of(
-                        new DeferredRow(row, localTime, isRepeat, hasReading(row)),
-                        requireNonNull(keyParser).getTimeParser().getZone());
-                part.deferredRows.addEntry(getSeries(row), entry);
-                part.keyOrder.addToWindow(row, entry.key());
-            }
-        };
-        Consumer<Row> keyReader = keyParser != null
-                ? keyParser.createPartParser(receiver)
-                : row -> encodeRow(row, parseIntegerKey(row), part);
-        Consumer<Row> rowConsumer = row -> {
-            if (row.getCell(keyField.source).isEmpty()) {
-                throw file.createCellError(row, keyField.source, "the time is missing");
-            }
-            if (subtotalCheck == null || !subtotalCheck.isSkipped(row)) {
-                keyReader.accept(row);
-            }
-        };
+    EncodedPart encodeRows(FilePart filePart) {
+        EncodedPart part = new EncodedPart(schema);
+        Consumer<Row> keyReader = createKeyReader(createReceiver(part, (row, key) -> encodeRow(row, key, part)));
         filePart.readRows(row -> {
             long rowCount = part.rows.getKeys().getCount();
             try {
                 checkWidth(row);
                 checkIsNoExcludedHeader(row);
-                file.layout().convertRow(row, rowConsumer);
+                file.layout().convertRow(row, keyReader);
             } catch (InvalidInputException e) {
                 // A row with a valid time is data, whatever its label.
                 part.footer.recordInvalidRow(
@@ -227,41 +182,128 @@ final class RowEncoder {
     void encodeRow(Row row, long key, EncodedPart part) {
         part.startRow(row, key);
         for (Field field : fields) {
-            if (field.isKey) {
-                part.rows.writeLong(key);
-                continue;
-            }
-            String cell = field.source == ColumnMapping.ABSENT ? "" : file.getValue(row, field.source);
-            try {
-                encodeCell(cell, field, getSeparator(row, field), part);
-            } catch (ArimadbException e) {
-                throw file.createCellError(
-                        row,
-                        field.source,
-                        e.getMessage() + CellAdvice.formatAdvice(file, field.source, field.type, cell));
+            if (!field.isKey()) {
+                converter.appendCell(row, field, part.rows.getColumn(field.index()));
             }
         }
+        for (int index : summedColumns) {
+            ColumnVector column = part.rows.getColumn(index);
+            part.totals.setValue(index, column.getDouble(column.size() - 1));
+        }
+    }
+
+    /** Gives the result of {@link #encodeRows} in a fraction of its time, or empty if a row is invalid, which only that method can judge. */
+    Optional<EncodedPart> encodeColumns(CellTable cells) {
+        EncodedPart part = new EncodedPart(schema);
+        int[] keptRows = new int[cells.getRowCount()];
+        try {
+            fields.stream()
+                    .filter(field -> !field.isKey())
+                    .forEach(field -> part.rows.setColumn(field.index(), converter.convertColumn(cells, field)));
+            part.rows.getColumn(keyField.index()).reserveLongs(keptRows.length);
+            readKeys(cells, createReceiver(part, (row, key) -> {
+                int rowIndex = (int) (row.number() - cells.getFirstRowNumber());
+                keptRows[(int) part.rows.getKeys().getCount()] = rowIndex;
+                part.startRow(row, key);
+                for (int index : summedColumns) {
+                    part.totals.setValue(index, part.rows.getColumn(index).getDouble(rowIndex));
+                }
+            }));
+        } catch (ArimadbException _) {
+            return Optional.empty();
+        }
+        int keptCount = (int) part.rows.getKeys().getCount();
+        if (keptCount < keptRows.length) {
+            fields.stream()
+                    .filter(field -> !field.isKey())
+                    .forEach(field -> part.rows.setColumn(
+                            field.index(),
+                            part.rows.getColumn(field.index()).selectRows(Arrays.copyOf(keptRows, keptCount))));
+        }
+        part.footer.recordDataRow();
+        return Optional.of(part);
+    }
+
+    private void readKeys(CellTable cells, KeyParser.Receiver receiver) {
+        Optional<ColumnVector> times = (keyParser == null
+                        ? converter.findPlainValues(cells, keyField)
+                        : keyParser.findPlainTimes(cells))
+                .filter(found -> found.getNulls(0, found.size()).isEmpty());
+        if (times.isEmpty()) {
+            Consumer<Row> keyReader = createKeyReader(receiver);
+            for (int row = 0; row < cells.getRowCount(); row++) {
+                keyReader.accept(cells.getRow(row));
+            }
+        } else if (keyParser == null) {
+            for (int row = 0; row < cells.getRowCount(); row++) {
+                receiver.acceptKey(cells.getRow(row), times.get().getLongs()[row]);
+            }
+        } else {
+            keyParser.resolveTimes(cells, times.get(), receiver);
+        }
+    }
+
+    /** {@code rowEncoder} gets each row that is not deferred, and its key. */
+    private KeyParser.Receiver createReceiver(EncodedPart part, ObjLongConsumer<Row> rowEncoder) {
+        boolean recordsNeighbors = keyParser != null
+                && keyParser.getTimeParser().isZoned()
+                && !keyParser.getTimeParser().getZone().getRules().isFixedOffset()
+                && periodColumn == ColumnMapping.ABSENT;
+        return new KeyParser.Receiver() {
+            @Override
+            public void acceptKey(Row row, long key) {
+                rowEncoder.accept(row, key);
+                if (recordsNeighbors) {
+                    part.deferredRows.addEntry(getSeries(row), new DeferredRows.Entry(key, null));
+                }
+            }
+
+            @Override
+            public void deferRow(Row rowView, LocalDateTime localTime, boolean isRepeat) {
+                Row row = rowView.copyCells();
+                DeferredRows.Entry entry = DeferredRows.Entry.of(
+                        new DeferredRow(row, localTime, isRepeat, hasReading(row)),
+                        requireNonNull(keyParser).getTimeParser().getZone());
+                part.deferredRows.addEntry(getSeries(row), entry);
+                part.keyOrder.addToWindow(row, entry.key());
+            }
+        };
+    }
+
+    private Consumer<Row> createKeyReader(KeyParser.Receiver receiver) {
+        Consumer<Row> parser = keyParser != null
+                ? keyParser.createPartParser(receiver)
+                : row -> receiver.acceptKey(row, converter.parseIntegerKey(row, keyField));
+        return row -> {
+            if (row.getCell(keyField.source()).isEmpty()) {
+                throw file.createCellError(row, keyField.source(), "the time is missing");
+            }
+            if (subtotalCheck == null || !subtotalCheck.isSkipped(row)) {
+                parser.accept(row);
+            }
+        };
     }
 
     /** A table's only column beside the time holds readings, whatever they look like. */
     private void checkForms(Field field) {
-        if (field.type != ColumnType.TEXT && file.forms().getCells(field.source).size() == CellForms.MAX_FORM_COUNT) {
+        if (field.type() != ColumnType.TEXT
+                && file.forms().getCells(field.source()).size() == CellForms.MAX_FORM_COUNT) {
             throw new InvalidInputException(
                     "%s, column \"%s\": the cells have %d or more different forms, too many for the type %s",
                     getInput().getPath(),
-                    file.columnNames().get(field.source),
+                    file.columnNames().get(field.source()),
                     CellForms.MAX_FORM_COUNT,
-                    field.type.getSqlName());
+                    field.type().getSqlName());
         }
         if (mayHoldIdentifiers(field)) {
-            TypeInference.findIdentifier(file, field.source, field.type).ifPresent(value -> {
-                throw file.createValueError(field.source, value, describeIdentifierLoss(field.index));
+            TypeInference.findIdentifier(file, field.source(), field.type()).ifPresent(value -> {
+                throw file.createValueError(field.source(), value, converter.describeIdentifierLoss(field));
             });
         }
     }
 
     private boolean mayHoldIdentifiers(Field field) {
-        return field.type.isFloatingPoint() && fields.size() > 2 && !isDeclaredFloatingPoint(field.source);
+        return field.type().isFloatingPoint() && fields.size() > 2 && !isDeclaredFloatingPoint(field.source());
     }
 
     private boolean isDeclaredFloatingPoint(int source) {
@@ -272,32 +314,20 @@ final class RowEncoder {
                                 && LoadOptions.parseType(entry.getValue()).isFloatingPoint());
     }
 
-    private String describeIdentifierLoss(int tableColumn) {
-        Field field = fields.get(tableColumn);
-        String name = file.columnNames().get(field.source);
-        return "the type %s drops leading zeros and final zeros of a fraction, and rounds long numbers, so identifiers could become equal; for identifiers, %s; for readings, pass %s"
-                .formatted(
-                        field.type.getSqlName(),
-                        file.isNewTable()
-                                ? "pass " + formatOption("--column-type", name + "=text")
-                                : "use a table in which the column is text",
-                        formatOption("--column-type", name + "=" + field.type.getSqlName()));
-    }
-
     private Footer.Kind classifyInvalidRow(Row fileRow) {
         List<Row> rows = new ArrayList<>();
         file.layout().convertRow(fileRow, rows::add);
         if (fileRow.isNote() && rows.stream().noneMatch(this::hasTimeAndReading)) {
             return Footer.Kind.NOTE;
         }
-        return !rows.isEmpty() && rows.getFirst().getCell(keyField.source).isEmpty()
+        return !rows.isEmpty() && rows.getFirst().getCell(keyField.source()).isEmpty()
                 ? Footer.Kind.UNTIMED
                 : Footer.Kind.DATA;
     }
 
     /** Returns whether the time column of an invalid row has the form of a time, and another column a number. */
     private boolean hasTimeAndReading(Row row) {
-        String time = row.getCell(keyField.source);
+        String time = row.getCell(keyField.source());
         boolean isTime = keyParser == null || file.options().serialDates
                 ? DecimalSeparator.isNumber(time)
                 : DateFormats.findType(TimeRanges.removeSeparatedEnd(time))
@@ -306,13 +336,7 @@ final class RowEncoder {
         return isTime
                 && IntStream.range(0, row.cells().size())
                         .anyMatch(column ->
-                                column != keyField.source && DecimalSeparator.isNumber(file.getValue(row, column)));
-    }
-
-    private DecimalSeparator getSeparator(Row row, Field field) {
-        return field.source != ColumnMapping.ABSENT && row.numericCells().test(field.source)
-                ? DecimalSeparator.POINT
-                : decimalSeparator;
+                                column != keyField.source() && DecimalSeparator.isNumber(file.getValue(row, column)));
     }
 
     private void checkWidth(Row row) {
@@ -345,76 +369,5 @@ final class RowEncoder {
                     row.getCell(0),
                     "the row looks like another header, so the columns after it may differ; load each part of the file separately");
         }
-    }
-
-    private long parseIntegerKey(Row row) {
-        try {
-            return parseInteger(row.getCell(keyField.source), getSeparator(row, keyField), keyField.pgType);
-        } catch (ArimadbException e) {
-            throw file.createCellError(row, keyField.source, e.getMessage());
-        }
-    }
-
-    private boolean isMissing(String cell, Field field, DecimalSeparator separator) {
-        if (field.type == ColumnType.TEXT) {
-            return cell.isEmpty();
-        }
-        return field.type.isNumeric() && field.source != periodColumn
-                ? nullMarkers.isMissing(cell, separator, field.type)
-                : file.options().isMissing(cell);
-    }
-
-    private void encodeCell(String cell, Field field, DecimalSeparator separator, EncodedPart part) {
-        RowBuffer buffer = part.rows;
-        if (isMissing(cell, field, separator)) {
-            if (field.index == schema.getSeriesColumnIndex()) {
-                throw new InvalidInputException("the series is missing");
-            }
-            buffer.writeNull();
-        } else if (field.timeParser != null) {
-            buffer.writeLong(field.timeParser.parseValue(cell));
-        } else if (field.type.isNumeric()) {
-            nullMarkers.checkIsNoMarker(cell, separator);
-            String number = field.source == periodColumn
-                    ? Integer.toString(KeyParser.parsePeriod(cell).number())
-                    : cell;
-            encodeNumber(number, field, separator, part);
-        } else if (cell.indexOf(0) >= 0) {
-            throw new InvalidInputException("a text cannot hold a zero character");
-        } else if (field.type == ColumnType.TEXT) {
-            buffer.writeText(cell);
-        } else {
-            buffer.writeValue(field.pgType.parseText(cell, ZoneOffset.UTC));
-        }
-    }
-
-    private void encodeNumber(String cell, Field field, DecimalSeparator separator, EncodedPart part) {
-        if (field.type.isFloatingPoint()) {
-            byte[] bytes = separator.normalizeNumber(cell).getBytes(UTF_8);
-            double value = TextValues.parseFloatingPoint(bytes, 0, bytes.length, field.pgType);
-            if (field.isIdentifier && cell.endsWith("0") && !DoubleMath.isMathematicalInteger(value)) {
-                throw new InvalidInputException("%s", describeIdentifierLoss(field.index));
-            }
-            part.rows.writeDouble(value);
-            part.totals.setValue(field.index, value);
-        } else {
-            long value = parseInteger(cell, separator, field.pgType);
-            part.rows.writeLong(value);
-            part.totals.setValue(field.index, field.source == periodColumn ? 0 : (double) value);
-        }
-    }
-
-    /** Accepts 12.0 and 1e+05, as pandas and R write integers. */
-    private static long parseInteger(String cell, DecimalSeparator separator, PgType type) {
-        String text = separator.normalizeNumber(cell);
-        if (text.indexOf('.') >= 0 || text.indexOf('e') >= 0 || text.indexOf('E') >= 0) {
-            try {
-                text = Long.toString(new BigDecimal(text).longValueExact());
-            } catch (ArithmeticException | NumberFormatException e) {
-                throw new InvalidInputException("expected an integer");
-            }
-        }
-        byte[] bytes = text.getBytes(UTF_8);
-        return TextValues.parseInteger(bytes, 0, bytes.length, type);
     }
 }

@@ -4,6 +4,8 @@ import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.file.CellTable;
+import io.arimadb.cli.load.file.FilePart;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.PeriodColumns;
@@ -14,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -123,6 +126,19 @@ final class RowLayout {
         return unpivotedColumns.stream().map(fileColumnNames::get).anyMatch(PeriodColumns::containsClockTime);
     }
 
+    /** Returns the rows that {@link #convertRow} would yield for {@code part}, if they are its own and form a table. */
+    Optional<CellTable> readCells(FilePart part) {
+        return filters.isEmpty() && dateColumns.isEmpty() && unpivotedColumns.isEmpty()
+                ? part.readCells(fileColumnNames.size())
+                : Optional.empty();
+    }
+
+    /** Returns the index of the file's column that {@code column} of the converted rows copies, or -1 if it is computed. */
+    int findFileColumn(int column) {
+        int index = dateColumns.isEmpty() ? column : column - 1;
+        return index >= 0 && index < copiedColumns.size() ? copiedColumns.get(index) : -1;
+    }
+
     /** Yields no row, one, or with --unpivot one for each period whose cell is not empty. */
     void convertRow(Row row, Consumer<Row> consumer) {
         if (isExcluded(row)) {
@@ -178,10 +194,8 @@ final class RowLayout {
     }
 
     private boolean isCopiedNumber(Row fileRow, int column) {
-        int index = dateColumns.isEmpty() ? column : column - 1;
-        return index >= 0
-                && index < copiedColumns.size()
-                && fileRow.numericCells().test(copiedColumns.get(index));
+        int fileColumn = findFileColumn(column);
+        return fileColumn >= 0 && fileRow.numericCells().test(fileColumn);
     }
 
     private String joinDateParts(Row row) {

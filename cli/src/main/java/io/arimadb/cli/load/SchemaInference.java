@@ -44,15 +44,33 @@ final class SchemaInference {
         file.options()
                 .columnTypes
                 .forEach((name, type) -> givenTypes.put(file.getColumnIndex(name), LoadOptions.parseType(type)));
-        seriesColumns.forEach(column -> givenTypes.putIfAbsent(column, ColumnType.TEXT));
+        seriesColumns.forEach(column -> givenTypes.putIfAbsent(
+                column,
+                file.findDeclaredType(column).filter(ColumnType::isSeriesType).orElse(ColumnType.TEXT)));
         String periodColumn = file.options().getPeriodColumn();
         if (periodColumn != null) {
             givenTypes.putIfAbsent(file.getColumnIndex(periodColumn), ColumnType.INTEGER);
         }
         for (int column = 0; column < file.columnNames().size(); column++) {
             samples.add(file.readSampleValues(column));
-            types.add(givenTypes.containsKey(column) ? givenTypes.get(column) : TypeInference.inferType(file, column));
+            types.add(givenTypes.containsKey(column) ? givenTypes.get(column) : chooseType(column));
         }
+    }
+
+    /** A declared type holds, except that text may be the time of a file that declares none, or have a unit. */
+    private ColumnType chooseType(int column) {
+        Optional<ColumnType> declaredType = file.findDeclaredType(column);
+        if (declaredType.isPresent() && declaredType.get() != ColumnType.TEXT) {
+            return declaredType.get();
+        }
+        ColumnType type = TypeInference.inferType(file, column);
+        boolean declaresTime = IntStream.range(0, file.columnNames().size())
+                .anyMatch(index -> file.findDeclaredType(index)
+                        .filter(ColumnType::isTemporal)
+                        .isPresent());
+        return declaredType.isEmpty() || file.units().containsKey(column) || (type.isTemporal() && !declaresTime)
+                ? type
+                : ColumnType.TEXT;
     }
 
     /** The file's columns at {@code seriesColumns} are text by default. A single one, of text or integers, forms a primary key with the time. */
@@ -142,7 +160,7 @@ final class SchemaInference {
             file.printNotice(
                     column, "storing integer times, as they are not dates in a known format; see --column-type");
         }
-        return ColumnType.BIGINT;
+        return file.findDeclaredType(column).filter(ColumnType::isInteger).orElse(ColumnType.BIGINT);
     }
 
     /** Readings can be integers too, so an integer column needs its name, its position or its order as evidence. */

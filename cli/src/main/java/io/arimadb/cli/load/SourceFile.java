@@ -10,6 +10,7 @@ import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.Quantities;
 import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -93,6 +95,14 @@ record SourceFile(
 
     int getColumnIndex(String name) {
         return ColumnNames.getIndex(columnNames(), FileColumnNames.truncateName(name), input.getPath());
+    }
+
+    /** Returns the type that the file declares for {@code column}, if it is a column of the file. */
+    Optional<ColumnType> findDeclaredType(int column) {
+        int fileColumn = layout.findFileColumn(column);
+        return fileColumn < 0 || fileColumn >= input.getHeader().size()
+                ? Optional.empty()
+                : input.findColumnType(fileColumn);
     }
 
     /** Returns a cell without the unit that --unit names. */

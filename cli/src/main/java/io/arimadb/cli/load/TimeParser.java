@@ -56,8 +56,13 @@ record TimeParser(
         return toStoredValue(parseTime(text));
     }
 
+    /** Returns whether a time such as 2024-01-31 13:30:00 means only itself, as opposed to a range's start or an invalid serial number. */
+    boolean readsIsoTimes() {
+        return format.ranges() == TimeRanges.Kind.NONE && format.serialEpoch() == null;
+    }
+
     ParsedTime parseTime(String text) {
-        if (format.ranges() != TimeRanges.Kind.NONE || format.serialEpoch() != null) {
+        if (!readsIsoTimes()) {
             return parseText(text, format);
         }
         if (DateFormats.hasCanonicalLayout(text, text.length())) {

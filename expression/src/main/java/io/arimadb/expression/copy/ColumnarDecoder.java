@@ -4,7 +4,6 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.type.ColumnTypes;
-import io.arimadb.expression.type.DateTimes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
@@ -98,19 +97,9 @@ public final class ColumnarDecoder {
         ColumnType type = column.getType();
         long[] values = column.getLongs();
         for (int row = 0; row < rowCount; row++) {
-            boolean isValid = switch (type) {
-                case BIGINT -> true;
-                case SMALLINT -> values[row] == (short) values[row];
-                case INTEGER -> values[row] == (int) values[row];
-                case BOOLEAN -> values[row] >>> 1 == 0;
-                case DOUBLE_PRECISION -> values[row] == Double.doubleToLongBits(column.getDouble(row));
-                case REAL -> values[row] == Double.doubleToLongBits((float) column.getDouble(row));
-                case DATE -> DateTimes.isDayInRange(values[row]);
-                case TIMESTAMP, TIMESTAMPTZ ->
-                    DateTimes.isDayInRange(Math.floorDiv(values[row], DateTimes.MICROS_PER_DAY));
-                case TEXT, DOUBLE_ARRAY, INTEGER_ARRAY, TEXT_ARRAY ->
-                    column.isNull(row) || isValidText(column.getText(row), type);
-            };
+            boolean isValid = type.isStoredAsText()
+                    ? column.isNull(row) || isValidText(column.getText(row), type)
+                    : ColumnTypes.isStorable(type, values[row]);
             if (!isValid) {
                 throw createFormatError(
                         "a column of type %s has a value that is not of that type".formatted(type.getSqlName()));

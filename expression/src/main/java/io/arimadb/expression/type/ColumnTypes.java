@@ -94,6 +94,20 @@ public final class ColumnTypes {
         };
     }
 
+    /** Returns whether {@code stored} is the stored form of a value of the fixed-width {@code type}. */
+    public static boolean isStorable(ColumnType type, long stored) {
+        return switch (type) {
+            case SMALLINT -> stored == (short) stored;
+            case INTEGER -> stored == (int) stored;
+            case BOOLEAN -> stored >>> 1 == 0;
+            case DOUBLE_PRECISION -> stored == Double.doubleToLongBits(Double.longBitsToDouble(stored));
+            case REAL -> stored == Double.doubleToLongBits((float) Double.longBitsToDouble(stored));
+            case DATE -> DateTimes.isDayInRange(stored);
+            case TIMESTAMP, TIMESTAMPTZ -> DateTimes.isDayInRange(Math.floorDiv(stored, DateTimes.MICROS_PER_DAY));
+            default -> true;
+        };
+    }
+
     /** Appends a non-null value in the representation of {@link #toPgType}. */
     public static void appendValue(ColumnVector vector, Object value) {
         switch (value) {

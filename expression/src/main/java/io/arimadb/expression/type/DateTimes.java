@@ -116,7 +116,7 @@ public final class DateTimes {
     }
 
     /** Returns whether {@code epochDay} is in the years 1 to 9999, or is the day before or after them. */
-    public static boolean isDayInRange(long epochDay) {
+    static boolean isDayInRange(long epochDay) {
         return epochDay >= MIN_EPOCH_DAY && epochDay <= MAX_EPOCH_DAY;
     }
 

@@ -51,7 +51,7 @@ final class CsvFile implements InputFile {
         sample = rows.stream().filter(header::isDataRow).toList();
         indexedParts = compressed || !encoding.equals(UTF_8)
                 ? Optional.empty()
-                : new CsvIndexer(path, delimiter, BLOCK_LENGTH, header::isDataRow).findParts();
+                : new CsvIndexer(path, delimiter, BLOCK_LENGTH, header).findParts();
     }
 
     @Override
@@ -102,7 +102,7 @@ final class CsvFile implements InputFile {
     @Override
     public void visitParts(Predicate<FilePart> visitor) {
         if (indexedParts.isEmpty()) {
-            visitParts(header::isDataRow, visitor);
+            visitParts(header, visitor);
             return;
         }
         for (FilePart part : indexedParts.get()) {
@@ -112,14 +112,14 @@ final class CsvFile implements InputFile {
         }
     }
 
-    private void visitParts(Predicate<Row> filter, Predicate<FilePart> visitor) {
+    private void visitParts(Header partHeader, Predicate<FilePart> visitor) {
         try (CountingInputStream input = new CountingInputStream(Files.newInputStream(path));
                 Reader reader = openReader(input)) {
             CsvSplitter splitter = new CsvSplitter(reader, delimiter, BLOCK_LENGTH);
             long position = 0;
             CsvSplitter.Block block;
             while ((block = splitter.readBlock()) != null
-                    && visitor.test(new CsvPart(path, delimiter, block, filter, input.getCount() - position))) {
+                    && visitor.test(new CsvPart(path, delimiter, block, partHeader, input.getCount() - position))) {
                 position = input.getCount();
             }
         } catch (IOException e) {
@@ -147,8 +147,12 @@ final class CsvFile implements InputFile {
 
     private List<Row> readFirstRows() {
         List<Row> rows = new ArrayList<>();
-        visitParts(_ -> rows.size() < SAMPLE_ROW_COUNT, part -> {
-            part.readRows(rows::add);
+        visitParts(Header.NONE, part -> {
+            part.readRows(row -> {
+                if (rows.size() < SAMPLE_ROW_COUNT) {
+                    rows.add(row);
+                }
+            });
             return rows.size() < SAMPLE_ROW_COUNT;
         });
         if (rows.isEmpty()) {

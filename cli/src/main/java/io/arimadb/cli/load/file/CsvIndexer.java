@@ -15,19 +15,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
  * Divides an uncompressed UTF-8 file into parts on all cores. It assumes that the first line feed after each multiple of {@code partBytes} ends a
  * record, and verifies that: a part that starts a record and ends outside quotes proves that the next one starts a record.
  */
-record CsvIndexer(Path path, char delimiter, int partBytes, Predicate<Row> filter) {
+record CsvIndexer(Path path, char delimiter, int partBytes, Header header) {
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
     private static final int SEARCH_BYTES = 1 << 10;
 
-    /** @param isPlain see {@link PlainCsv} */
-    private record Extent(long offset, int byteCount, int lineCount, boolean isPlain) {}
+    private record Extent(long offset, int byteCount, int lineCount) {}
 
     /**
      * Returns empty if only a {@link CsvSplitter} can divide the file, or report its defect: a quoted line feed is at a boundary, a line is longer than a
@@ -60,15 +58,15 @@ record CsvIndexer(Path path, char delimiter, int partBytes, Predicate<Row> filte
             return Optional.empty();
         }
         byte[] bytes = readBytes(start, (int) (end - start));
-        int lineCount = delimiter < 0x80 ? PlainCsv.countLines(bytes) : -1;
+        int lineCount = ByteWords.countPlainLines(bytes);
         if (lineCount >= 0) {
-            return Optional.of(new Extent(start, bytes.length, lineCount, /* isPlain= */ true));
+            return Optional.of(new Extent(start, bytes.length, lineCount));
         }
         String text = new String(bytes, UTF_8);
         lineCount = end == fileBytes ? 0 : CsvSplitter.countRecordLines(text, delimiter);
         return lineCount < 0 || text.indexOf(0) >= 0 || !Utf8.isWellFormed(bytes)
                 ? Optional.empty()
-                : Optional.of(new Extent(start, bytes.length, lineCount, /* isPlain= */ false));
+                : Optional.of(new Extent(start, bytes.length, lineCount));
     }
 
     /** Returns the offset after the first line feed from {@code offset}, or the file's size at its end, or -1 if neither is within a part's length. */
@@ -104,19 +102,24 @@ record CsvIndexer(Path path, char delimiter, int partBytes, Predicate<Row> filte
 
         @Override
         public void readRows(Consumer<Row> consumer) {
-            byte[] bytes = file.readBytes(extent.offset, extent.byteCount);
-            if (extent.isPlain) {
-                PlainCsv.readRows(bytes, (byte) file.delimiter, precedingLineCount, file.filter, consumer);
-            } else {
-                char[] text = new String(bytes, UTF_8).toCharArray();
-                new CsvPart(
-                                file.path,
-                                file.delimiter,
-                                new CsvSplitter.Block(text, text.length, precedingLineCount),
-                                file.filter,
-                                extent.byteCount)
-                        .readRows(consumer);
-            }
+            char[] text = new String(file.readBytes(extent.offset, extent.byteCount), UTF_8).toCharArray();
+            new CsvPart(
+                            file.path,
+                            file.delimiter,
+                            new CsvSplitter.Block(text, text.length, precedingLineCount),
+                            file.header,
+                            extent.byteCount)
+                    .readRows(consumer);
+        }
+
+        @Override
+        public Optional<CellTable> readCells(int columnCount) {
+            return CsvTokenizer.findCells(
+                    file.readBytes(extent.offset, extent.byteCount),
+                    file.delimiter,
+                    precedingLineCount,
+                    file.header,
+                    columnCount);
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.arimadb.cli.load.file;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -9,13 +11,12 @@ import java.io.CharArrayReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** Parses one block of a CSV file, and yields the rows that are not blank and that pass {@code filter}. */
-record CsvPart(Path path, char delimiter, CsvSplitter.Block block, Predicate<Row> filter, long byteCount)
-        implements FilePart {
+/** Parses one block of a CSV file, and yields the rows that are not blank and that are data by {@code header}. */
+record CsvPart(Path path, char delimiter, CsvSplitter.Block block, Header header, long byteCount) implements FilePart {
     static CsvReader.CsvReaderBuilder createDialect(char delimiter) {
         return CsvReader.builder()
                 .fieldSeparator(delimiter)
@@ -34,7 +35,7 @@ record CsvPart(Path path, char delimiter, CsvSplitter.Block block, Predicate<Row
         RowBuilder builder = new RowBuilder();
         try {
             for (Row row : chooseDialect().build(builder, new CharArrayReader(block.text(), 0, block.length()))) {
-                if (row.getWidth() > 0 && filter.test(row)) {
+                if (row.getWidth() > 0 && header.isDataRow(row)) {
                     consumer.accept(row);
                 }
             }
@@ -43,6 +44,16 @@ record CsvPart(Path path, char delimiter, CsvSplitter.Block block, Predicate<Row
                     "%s, line %d, column %d: the closing quote is missing or is followed by text",
                     path, builder.getLineNumber(), builder.cells.size() + 1);
         }
+    }
+
+    @Override
+    public Optional<CellTable> readCells(int columnCount) {
+        return CsvTokenizer.findCells(
+                new String(block.text(), 0, block.length()).getBytes(UTF_8),
+                delimiter,
+                block.precedingLineCount(),
+                header,
+                columnCount);
     }
 
     /** Trimming selects a slower parser, so it is enabled only where it is needed. */

@@ -9,8 +9,12 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.duckdb.DuckDBChunkedResult;
 import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBPreparedStatement;
 
 /** The in-memory DuckDB that detects CSV delimiters and decodes Parquet. It takes a second to load, on first use. */
 final class EmbeddedDuckDb {
@@ -27,10 +31,22 @@ final class EmbeddedDuckDb {
     static void runQuery(Path file, String sql, RowHandler handler) {
         try (Connection connection = DATABASE.get().duplicate();
                 Statement statement = connection.createStatement()) {
-            statement.execute("SET TimeZone = 'UTC'");
             ResultSet result = statement.executeQuery(sql);
             while (result.next()) {
                 handler.handleRow(result);
+            }
+        } catch (SQLException e) {
+            throw new InvalidInputException("cannot read %s: %s", file, e.getMessage());
+        }
+    }
+
+    /** As {@link #runQuery}, for the result's vectors. */
+    static void readChunks(Path file, String sql, Consumer<DuckDBDataChunkReader> consumer) {
+        try (Connection connection = DATABASE.get().duplicate();
+                DuckDBPreparedStatement statement = (DuckDBPreparedStatement) connection.prepareStatement(sql);
+                DuckDBChunkedResult result = statement.query()) {
+            while (result.nextChunk()) {
+                consumer.accept(result.chunk());
             }
         } catch (SQLException e) {
             throw new InvalidInputException("cannot read %s: %s", file, e.getMessage());
@@ -47,7 +63,12 @@ final class EmbeddedDuckDb {
         Properties properties = new Properties();
         properties.setProperty("autoinstall_known_extensions", "false");
         try {
-            return (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:", properties);
+            DuckDBConnection database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:", properties);
+            try (Statement statement = database.createStatement()) {
+                // Each part of a file is a query of its own.
+                statement.execute("SET GLOBAL TimeZone = 'UTC'; SET GLOBAL parquet_metadata_cache = true");
+            }
+            return database;
         } catch (SQLException e) {
             throw new IllegalStateException("cannot start DuckDB", e);
         }

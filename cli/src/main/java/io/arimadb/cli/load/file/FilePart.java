@@ -1,5 +1,6 @@
 package io.arimadb.cli.load.file;
 
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Consecutive rows of a file. Parts can be read concurrently. */
@@ -8,4 +9,9 @@ public interface FilePart {
     long getByteCount();
 
     void readRows(Consumer<Row> consumer);
+
+    /** Returns the rows of {@link #readRows}, if they are regular enough for a table of {@code columnCount} columns. */
+    default Optional<CellTable> readCells(int columnCount) {
+        return Optional.empty();
+    }
 }

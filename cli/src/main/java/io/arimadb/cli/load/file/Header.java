@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param line that of the names, or 0
  */
 record Header(List<String> names, int cellCount, long line, long firstDataLine) {
+    /** Takes every row for data. */
+    static final Header NONE = new Header(List.of(), 0, 0, 0);
+
     /** Applies {@code options} to the first {@code rows} that are not blank, and detects what they leave open. */
     static Header find(Path path, List<Row> rows, FileOptions options) {
         Optional<Row> row = findRow(path, rows, options.headerLine);

@@ -2,6 +2,7 @@ package io.arimadb.cli.load.file;
 
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.storage.ColumnType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -48,6 +49,11 @@ public interface InputFile {
 
     /** Returns about the first {@link #SAMPLE_ROW_COUNT} data rows. */
     List<Row> getSample();
+
+    /** Returns the type that holds the values of a column, if the file declares one. */
+    default Optional<ColumnType> findColumnType(int column) {
+        return Optional.empty();
+    }
 
     /** Returns the decimal separator that files of this dialect normally use, if there is one. */
     Optional<DecimalSeparator> findConventionalSeparator();

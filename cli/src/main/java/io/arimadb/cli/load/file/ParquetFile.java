@@ -1,29 +1,28 @@
 package io.arimadb.cli.load.file;
 
+import static java.util.stream.Collectors.joining;
+
+import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.storage.ColumnType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
-/** A Parquet file. Its values are read as text, which is exact, so that CSV's rules and messages apply to them. */
+/** A Parquet file. DuckDB decodes it. */
 final class ParquetFile implements InputFile {
     private static final long CELLS_PER_PART = 1 << 19;
     private static final String ROW_NUMBER_COLUMN = "file_row_number";
-    private static final Pattern NUMERIC_TYPE = Pattern.compile("FLOAT|DOUBLE|DECIMAL\\(.*\\)|U?(\\w+INT|INTEGER)");
 
     private final Path path;
     private final String source;
     private final List<String> header = new ArrayList<>();
-    private final BitSet numericColumns = new BitSet();
+    private final List<ParquetColumn> columns = new ArrayList<>();
     private final List<Row> sample = new ArrayList<>();
     private final long byteCount;
     private long rowCount;
@@ -33,13 +32,12 @@ final class ParquetFile implements InputFile {
         source = EmbeddedDuckDb.quotePath(path) + ", hive_partitioning = false";
         byteCount = Files.size(path);
         EmbeddedDuckDb.runQuery(path, "DESCRIBE FROM read_parquet(" + source + ")", result -> {
-            numericColumns.set(
-                    header.size(), NUMERIC_TYPE.matcher(result.getString(2)).matches());
+            columns.add(ParquetColumn.of(header.size() + 1, result.getString(2)));
             header.add(result.getString(1));
         });
         EmbeddedDuckDb.runQuery(
                 path, "SELECT count(*) FROM read_parquet(" + source + ")", result -> rowCount = result.getLong(1));
-        new Part(0, SAMPLE_ROW_COUNT).readRows(sample::add);
+        new Part(0, Math.min(rowCount, SAMPLE_ROW_COUNT)).readRows(row -> sample.add(row.copyCells()));
     }
 
     @Override
@@ -60,6 +58,11 @@ final class ParquetFile implements InputFile {
     @Override
     public Optional<DecimalSeparator> findConventionalSeparator() {
         return Optional.of(DecimalSeparator.POINT);
+    }
+
+    @Override
+    public Optional<ColumnType> findColumnType(int column) {
+        return Optional.ofNullable(columns.get(column).type());
     }
 
     @Override
@@ -98,20 +101,34 @@ final class ParquetFile implements InputFile {
 
         @Override
         public void readRows(Consumer<Row> consumer) {
+            CellTable cells = readCells();
+            for (int row = 0; row < cells.getRowCount(); row++) {
+                consumer.accept(cells.getRow(row).copyCells());
+            }
+        }
+
+        @Override
+        public Optional<CellTable> readCells(int columnCount) {
+            return columnCount == columns.size() ? Optional.of(readCells()) : Optional.empty();
+        }
+
+        private CellTable readCells() {
             // A column of the file can hide DuckDB's row numbers. OFFSET is slower, since it reads the skipped rows.
             String selection = header.stream().anyMatch(ROW_NUMBER_COLUMN::equalsIgnoreCase)
                     ? "LIMIT %s OFFSET %s".formatted(endRow - startRow, startRow)
                     : "WHERE %1$s >= %2$s AND %1$s < %3$s".formatted(ROW_NUMBER_COLUMN, startRow, endRow);
-            String sql =
-                    "SELECT coalesce(COLUMNS(*)::VARCHAR, '') FROM read_parquet(%s) %s".formatted(source, selection);
-            AtomicLong rowNumber = new AtomicLong(startRow);
-            EmbeddedDuckDb.runQuery(path, sql, result -> {
-                String[] cells = new String[header.size()];
-                for (int index = 0; index < cells.length; index++) {
-                    cells[index] = result.getString(index + 1);
-                }
-                consumer.accept(new Row(rowNumber.incrementAndGet(), Arrays.asList(cells), numericColumns::get));
-            });
+            String expressions = columns.stream().map(ParquetColumn::expression).collect(joining(", "));
+            ParquetCells cells = new ParquetCells(columns, startRow + 1);
+            EmbeddedDuckDb.readChunks(
+                    path,
+                    "SELECT %s FROM read_parquet(%s) %s".formatted(expressions, source, selection),
+                    cells::appendChunk);
+            if (cells.getRowCount() != endRow - startRow) {
+                throw new InvalidInputException(
+                        "cannot read %s: found %d of its rows %d to %d",
+                        path, cells.getRowCount(), startRow + 1, endRow);
+            }
+            return cells;
         }
     }
 }

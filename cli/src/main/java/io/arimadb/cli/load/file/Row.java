@@ -29,6 +29,11 @@ public record Row(long number, List<String> cells, IntPredicate numericCells) {
         this(number, cells, _ -> false);
     }
 
+    /** Returns an equal row that is no view of a {@link CellTable}. */
+    public Row copyCells() {
+        return new Row(number, List.copyOf(cells), numericCells);
+    }
+
     /** Returns an empty string past the last cell. */
     public String getCell(int index) {
         return index < cells.size() ? cells.get(index) : "";

@@ -40,12 +40,12 @@ class CsvIndexerTest {
             }
             Path path = Files.writeString(directory.resolve("data.csv"), (trial % 5 == 0 ? "\uFEFF" : "") + text);
             Optional<List<FilePart>> parts =
-                    new CsvIndexer(path, delimiter, 8 + random.nextInt(100), _ -> true).findParts();
+                    new CsvIndexer(path, delimiter, 8 + random.nextInt(100), Header.NONE).findParts();
             if (parts.isPresent()) {
                 CsvSplitter.Block whole = new CsvSplitter.Block(text.toString().toCharArray(), text.length(), 0);
                 assertThat(formatRows(parts.get()))
                         .as("%s", text)
-                        .isEqualTo(formatRows(List.of(new CsvPart(path, delimiter, whole, _ -> true, 0))));
+                        .isEqualTo(formatRows(List.of(new CsvPart(path, delimiter, whole, Header.NONE, 0))));
                 indexedCount++;
             }
         }
@@ -56,7 +56,7 @@ class CsvIndexerTest {
     @ValueSource(strings = {"1,2\n3,\"a\nb\"\n4,5\n", "1,2\n3,\0\n", "1,2\n3,\377\n"})
     void leavesQuotedBoundariesAndInvalidTextToTheSplitter(String text) throws IOException {
         Path path = Files.writeString(directory.resolve("data.csv"), text, ISO_8859_1);
-        assertThat(new CsvIndexer(path, ',', 6, _ -> true).findParts()).isEmpty();
+        assertThat(new CsvIndexer(path, ',', 6, Header.NONE).findParts()).isEmpty();
     }
 
     private static List<String> formatRows(List<FilePart> parts) {

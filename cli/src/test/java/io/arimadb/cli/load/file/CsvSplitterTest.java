@@ -38,7 +38,7 @@ class CsvSplitterTest {
         CsvSplitter splitter = new CsvSplitter(new StringReader(text), ',', blockLength);
         List<Row> rows = new ArrayList<>();
         for (CsvSplitter.Block block = splitter.readBlock(); block != null; block = splitter.readBlock()) {
-            new CsvPart(Path.of("data.csv"), ',', block, _ -> true, 0).readRows(rows::add);
+            new CsvPart(Path.of("data.csv"), ',', block, Header.NONE, 0).readRows(rows::add);
         }
         return rows;
     }

@@ -1,0 +1,205 @@
+package io.arimadb.cli.load;
+
+import static io.arimadb.cli.load.LoadOptions.formatOption;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.math.DoubleMath;
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.file.CellTable;
+import io.arimadb.cli.load.file.Row;
+import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.expression.type.PgType;
+import io.arimadb.expression.type.TextValues;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
+import io.arimadb.storage.TableSchema;
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Converts the cells of one file, apart from its times, to the types of the table. Thread-safe. */
+final class CellConverter {
+    private static final int MAX_SHARED_TEXT_COUNT =
+            (int) Math.min(1 << 21, Runtime.getRuntime().maxMemory() >> 11);
+    private static final int MAX_SHARED_TEXT_LENGTH = 64;
+
+    /** Rows wait for their frame, and the garbage collector would copy a string for each of them. */
+    private static final Map<String, String> SHARED_TEXTS = new ConcurrentHashMap<>();
+
+    private final SourceFile file;
+    private final int seriesColumnIndex;
+    private final int periodColumn;
+    private final DecimalSeparator decimalSeparator;
+    private final NullMarkers nullMarkers;
+
+    /** {@code periodColumn} is a column of the file, or {@link ColumnMapping#ABSENT}. */
+    CellConverter(SourceFile file, TableSchema schema, List<Field> fields, int periodColumn) {
+        this.file = file;
+        this.periodColumn = periodColumn;
+        seriesColumnIndex = schema.getSeriesColumnIndex();
+        decimalSeparator = FormatDetector.detectDecimalSeparator(
+                file,
+                fields.stream()
+                        .filter(field -> field.type().isNumeric() && field.source() != ColumnMapping.ABSENT)
+                        .map(Field::source)
+                        .toList());
+        nullMarkers = new NullMarkers(file.options(), decimalSeparator);
+    }
+
+    /** Appends the value of {@code field} in {@code row} to {@code column}. An error names the row and the cell. */
+    void appendCell(Row row, Field field, ColumnVector column) {
+        String cell = field.source() == ColumnMapping.ABSENT ? "" : file.getValue(row, field.source());
+        try {
+            appendValue(cell, field, getSeparator(row, field), column);
+        } catch (ArimadbException e) {
+            throw field.source() == ColumnMapping.ABSENT
+                    ? new InvalidInputException(
+                            "%s lacks the column of the table's series",
+                            file.input().getPath())
+                    : file.createCellError(
+                            row,
+                            field.source(),
+                            e.getMessage() + CellAdvice.formatAdvice(file, field.source(), field.type(), cell));
+        }
+    }
+
+    /** Returns what {@link #appendCell} gives for all rows. It reads them as text only if an option or a cell needs that. */
+    ColumnVector convertColumn(CellTable cells, Field field) {
+        boolean isSeries = field.index() == seriesColumnIndex;
+        Optional<ColumnVector> values = findPlainValues(cells, field)
+                .filter(found -> !isSeries || found.getNulls(0, found.size()).isEmpty());
+        if (values.isPresent()) {
+            return values.get();
+        }
+        ColumnVector column = new ColumnVector(field.type());
+        boolean isPlainText = field.type() == ColumnType.TEXT
+                && field.source() != ColumnMapping.ABSENT
+                && !file.units().containsKey(field.source());
+        for (int row = 0; row < cells.getRowCount(); row++) {
+            if (isPlainText) {
+                appendValue(cells.getText(field.source(), row), field, decimalSeparator, column);
+            } else {
+                appendCell(cells.getRow(row), field, column);
+            }
+        }
+        return column;
+    }
+
+    /** Returns the values of {@code field}, if they follow from the cells without any option or rule. */
+    Optional<ColumnVector> findPlainValues(CellTable cells, Field field) {
+        boolean isPlain = field.source() != ColumnMapping.ABSENT
+                && field.source() != periodColumn
+                && !file.units().containsKey(field.source())
+                && !(field.isIdentifier() && field.type().isFloatingPoint())
+                && (field.isKey() || file.options().nullMarkers.isEmpty())
+                && (field.timeParser() == null || field.timeParser().readsIsoTimes());
+        return isPlain ? cells.findValues(field.source(), field.type(), decimalSeparator) : Optional.empty();
+    }
+
+    boolean isMissing(Row row, Field field) {
+        return isMissing(file.getValue(row, field.source()), field, getSeparator(row, field));
+    }
+
+    long parseIntegerKey(Row row, Field field) {
+        try {
+            return parseInteger(row.getCell(field.source()), getSeparator(row, field), field.getPgType());
+        } catch (ArimadbException e) {
+            throw file.createCellError(row, field.source(), e.getMessage());
+        }
+    }
+
+    String describeIdentifierLoss(Field field) {
+        String name = file.columnNames().get(field.source());
+        return "the type %s drops leading zeros and final zeros of a fraction, and rounds long numbers, so identifiers could become equal; for identifiers, %s; for readings, pass %s"
+                .formatted(
+                        field.type().getSqlName(),
+                        file.isNewTable()
+                                ? "pass " + formatOption("--column-type", name + "=text")
+                                : "use a table in which the column is text",
+                        formatOption("--column-type", name + "=" + field.type().getSqlName()));
+    }
+
+    private DecimalSeparator getSeparator(Row row, Field field) {
+        return field.source() != ColumnMapping.ABSENT && row.numericCells().test(field.source())
+                ? DecimalSeparator.POINT
+                : decimalSeparator;
+    }
+
+    private boolean isMissing(String cell, Field field, DecimalSeparator separator) {
+        if (field.type() == ColumnType.TEXT) {
+            return cell.isEmpty();
+        }
+        return field.type().isNumeric() && field.source() != periodColumn
+                ? nullMarkers.isMissing(cell, separator, field.type())
+                : file.options().isMissing(cell);
+    }
+
+    private void appendValue(String cell, Field field, DecimalSeparator separator, ColumnVector column) {
+        if (isMissing(cell, field, separator)) {
+            if (field.index() == seriesColumnIndex) {
+                throw new InvalidInputException("the series is missing");
+            }
+            column.appendNull();
+        } else if (field.type() == ColumnType.TEXT) {
+            column.appendText(shareText(cell, column));
+        } else if (field.timeParser() != null) {
+            column.appendLong(field.timeParser().parseValue(cell));
+        } else if (field.type().isNumeric()) {
+            nullMarkers.checkIsNoMarker(cell, separator);
+            String number = field.source() == periodColumn
+                    ? Integer.toString(KeyParser.parsePeriod(cell).number())
+                    : cell;
+            appendNumber(number, field, separator, column);
+        } else {
+            ColumnTypes.appendValue(column, field.getPgType().parseText(cell, ZoneOffset.UTC));
+        }
+    }
+
+    /** Validates {@code text} the first time, and returns an equal string that other rows hold if there is one. */
+    private static String shareText(String text, ColumnVector column) {
+        String previous = column.size() == 0 ? "" : column.getText(column.size() - 1);
+        String shared = text.equals(previous) ? previous : SHARED_TEXTS.get(text);
+        if (shared != null) {
+            return shared;
+        }
+        if (text.indexOf(0) >= 0) {
+            throw new InvalidInputException("a text cannot hold a zero character");
+        }
+        if (text.length() <= MAX_SHARED_TEXT_LENGTH && SHARED_TEXTS.size() < MAX_SHARED_TEXT_COUNT) {
+            SHARED_TEXTS.putIfAbsent(text, text);
+        }
+        return text;
+    }
+
+    private void appendNumber(String cell, Field field, DecimalSeparator separator, ColumnVector column) {
+        if (field.type().isFloatingPoint()) {
+            byte[] bytes = separator.normalizeNumber(cell).getBytes(UTF_8);
+            double value = TextValues.parseFloatingPoint(bytes, 0, bytes.length, field.getPgType());
+            if (field.isIdentifier() && cell.endsWith("0") && !DoubleMath.isMathematicalInteger(value)) {
+                throw new InvalidInputException("%s", describeIdentifierLoss(field));
+            }
+            column.appendDouble(value);
+        } else {
+            column.appendLong(parseInteger(cell, separator, field.getPgType()));
+        }
+    }
+
+    /** Accepts 12.0 and 1e+05, as pandas and R write integers. */
+    private static long parseInteger(String cell, DecimalSeparator separator, PgType type) {
+        String text = separator.normalizeNumber(cell);
+        if (text.indexOf('.') >= 0 || text.indexOf('e') >= 0 || text.indexOf('E') >= 0) {
+            try {
+                text = Long.toString(new BigDecimal(text).longValueExact());
+            } catch (ArithmeticException | NumberFormatException e) {
+                throw new InvalidInputException("expected an integer");
+            }
+        }
+        byte[] bytes = text.getBytes(UTF_8);
+        return TextValues.parseInteger(bytes, 0, bytes.length, type);
+    }
+}

@@ -1,0 +1,154 @@
+package io.arimadb.cli.load.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
+import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.expression.type.ColumnTypes;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
+import java.math.RoundingMode;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import org.duckdb.DuckDBDataChunkReader;
+import org.duckdb.DuckDBReadableVector;
+
+/** Rows of a Parquet file. A cell becomes text only for a message, a sample, or a conversion that has rules of its own. */
+final class ParquetCells implements CellTable {
+    private final List<ColumnVector> columns;
+    private final long firstRowNumber;
+    private final IntPredicate numericColumns;
+
+    ParquetCells(List<ParquetColumn> fileColumns, long firstRowNumber) {
+        columns = fileColumns.stream()
+                .map(column -> new ColumnVector(column.getVectorType()))
+                .toList();
+        numericColumns =
+                index -> index < fileColumns.size() && fileColumns.get(index).isNumeric();
+        this.firstRowNumber = firstRowNumber;
+    }
+
+    /** {@code chunk} has the {@link ParquetColumn#expression}s. NaN is a missing value, as in CSV. */
+    void appendChunk(DuckDBDataChunkReader chunk) {
+        long rowCount = chunk.rowCount();
+        for (int index = 0; index < columns.size(); index++) {
+            DuckDBReadableVector source = chunk.vector(index);
+            ColumnVector column = columns.get(index);
+            ColumnType type = column.getType();
+            for (int row = 0; row < rowCount; row++) {
+                if (source.isNull(row)) {
+                    column.appendNull();
+                } else if (type.isStoredAsText()) {
+                    column.appendText(source.getString(row));
+                } else if (type.isFloatingPoint()) {
+                    appendDouble(source.getDouble(row), column);
+                } else {
+                    column.appendLong(source.getLong(row));
+                }
+            }
+        }
+    }
+
+    @Override
+    public int getRowCount() {
+        return columns.getFirst().size();
+    }
+
+    @Override
+    public long getFirstRowNumber() {
+        return firstRowNumber;
+    }
+
+    @Override
+    public int getColumnCount() {
+        return columns.size();
+    }
+
+    @Override
+    public IntPredicate getNumericColumns() {
+        return numericColumns;
+    }
+
+    @Override
+    public String getText(int column, int row) {
+        ColumnVector values = columns.get(column);
+        ColumnType type = values.getType();
+        if (values.isNull(row) || type.isStoredAsText()) {
+            return values.isNull(row) ? "" : values.getText(row);
+        }
+        long value = values.getLongs()[row];
+        if (type == ColumnType.BOOLEAN) {
+            return Boolean.toString(value != 0);
+        }
+        if (!ColumnTypes.isStorable(type, value)) {
+            return "a time outside the years 1 to 9999";
+        }
+        String text = ColumnTypes.toPgType(type).formatText(ColumnTypes.decodeValue(type, value), ZoneOffset.UTC);
+        return type.isFloatingPoint() && Longs.tryParse(text) != null ? text + ".0" : text;
+    }
+
+    /** The number of a value's decimals is left out, since no rule depends on it where the type is known. */
+    @Override
+    public long hashShape(int column, int row) {
+        ColumnVector values = columns.get(column);
+        ColumnType type = values.getType();
+        if (values.isNull(row)) {
+            return 0;
+        }
+        if (type.isStoredAsText()) {
+            byte[] bytes = values.getText(row).getBytes(UTF_8);
+            return CsvCells.hashShape(bytes, 0, bytes.length);
+        }
+        long value = values.getLongs()[row];
+        if (type.isInteger()) {
+            return value == 0
+                    ? 1
+                    : Long.signum(value)
+                            * (2L
+                                    + LongMath.log10(
+                                            value < 0 ? LongMath.saturatedSubtract(0, value) : value,
+                                            RoundingMode.FLOOR));
+        }
+        return type.isFloatingPoint() && values.getDouble(row) != Math.rint(values.getDouble(row)) ? 2 : 1;
+    }
+
+    @Override
+    public Optional<ColumnVector> findValues(int column, ColumnType type, DecimalSeparator separator) {
+        ColumnVector values = columns.get(column);
+        boolean convertsInteger =
+                values.getType().isInteger() && (type.isInteger() || type == ColumnType.DOUBLE_PRECISION);
+        if (type.isStoredAsText() || (values.getType() != type && !convertsInteger)) {
+            return Optional.empty();
+        }
+        for (int row = 0; row < values.size(); row++) {
+            if (!type.isFloatingPoint() && !ColumnTypes.isStorable(type, values.getLongs()[row])) {
+                return Optional.empty();
+            }
+        }
+        if (values.getType() == type) {
+            return Optional.of(values);
+        }
+        ColumnVector converted = new ColumnVector(type);
+        for (int row = 0; row < values.size(); row++) {
+            if (values.isNull(row)) {
+                converted.appendNull();
+            } else if (type.isInteger()) {
+                converted.appendLong(values.getLongs()[row]);
+            } else {
+                converted.appendDouble(values.getDouble(row));
+            }
+        }
+        return Optional.of(converted);
+    }
+
+    private static void appendDouble(double value, ColumnVector column) {
+        if (Double.isNaN(value)) {
+            column.appendNull();
+        } else {
+            column.appendDouble(value);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package io.arimadb.cli.load.file;
+
+import io.arimadb.expression.type.Casts;
+import io.arimadb.storage.ColumnType;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How DuckDB passes on a column of a Parquet file.
+ *
+ * @param type the table's type for the file's, or null if none holds all its values. Such a column is read as text
+ * @param expression of a bigint that is the stored form of an integer, a time or a boolean, of a double, or of a text
+ */
+record ParquetColumn(@Nullable ColumnType type, boolean isNumeric, String expression) {
+    private static final Pattern DECIMAL = Pattern.compile("DECIMAL\\((?<precision>\\d+),\\d+\\)");
+
+    /** An infinite time becomes one that no table can store. */
+    private static final String TIME =
+            "CASE WHEN isfinite(%%1$s) THEN %s WHEN %%1$s IS NOT NULL THEN 9223372036854775807 END";
+
+    private static final String ARRAY = """
+            '{' || array_to_string(list_transform(%1$s, lambda element: coalesce('"' || replace(replace(element::VARCHAR, '\\', '\\\\'), '"', '\\"') || '"', 'NULL')), ',') || '}'""";
+
+    /** {@code position} counts from 1, and {@code typeName} is DuckDB's. */
+    static ParquetColumn of(int position, String typeName) {
+        Matcher decimal = DECIMAL.matcher(typeName);
+        ColumnType type = decimal.matches() && Integer.parseInt(decimal.group("precision")) <= Casts.DOUBLE_DIGIT_COUNT
+                ? ColumnType.DOUBLE_PRECISION
+                : findType(typeName);
+        String template = switch (type) {
+            case SMALLINT, INTEGER, BIGINT, BOOLEAN -> "%1$s::BIGINT";
+            case REAL, DOUBLE_PRECISION -> "%1$s::DOUBLE";
+            case DATE -> TIME.formatted("%1$s - DATE '1970-01-01'");
+            case TIMESTAMP, TIMESTAMPTZ ->
+                TIME.formatted(
+                        typeName.equals("TIMESTAMP_NS")
+                                ? "(epoch_ns(%1$s) + CASE WHEN epoch_ns(%1$s) < 0 THEN -500 ELSE 500 END) // 1000"
+                                : "epoch_us(%1$s)");
+            case DOUBLE_ARRAY, INTEGER_ARRAY, TEXT_ARRAY -> ARRAY;
+            case TEXT -> "%1$s";
+            case null -> "%1$s::VARCHAR";
+        };
+        boolean isNumeric = type == null ? decimal.matches() || typeName.endsWith("INT") : type.isNumeric();
+        return new ParquetColumn(type, isNumeric, template.formatted("#" + position));
+    }
+
+    ColumnType getVectorType() {
+        return type == null ? ColumnType.TEXT : type;
+    }
+
+    private static @Nullable ColumnType findType(String typeName) {
+        return switch (typeName) {
+            case "BOOLEAN" -> ColumnType.BOOLEAN;
+            case "TINYINT", "UTINYINT", "SMALLINT" -> ColumnType.SMALLINT;
+            case "USMALLINT", "INTEGER" -> ColumnType.INTEGER;
+            case "UINTEGER", "BIGINT" -> ColumnType.BIGINT;
+            case "FLOAT" -> ColumnType.REAL;
+            case "DOUBLE" -> ColumnType.DOUBLE_PRECISION;
+            case "DATE" -> ColumnType.DATE;
+            case "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS" -> ColumnType.TIMESTAMP;
+            case "TIMESTAMP WITH TIME ZONE" -> ColumnType.TIMESTAMPTZ;
+            case "VARCHAR" -> ColumnType.TEXT;
+            case "FLOAT[]", "DOUBLE[]" -> ColumnType.DOUBLE_ARRAY;
+            case "SMALLINT[]", "INTEGER[]" -> ColumnType.INTEGER_ARRAY;
+            case "VARCHAR[]" -> ColumnType.TEXT_ARRAY;
+            default -> null;
+        };
+    }
+}

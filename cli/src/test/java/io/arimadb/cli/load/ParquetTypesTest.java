@@ -1,0 +1,84 @@
+package io.arimadb.cli.load;
+
+import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
+import static io.arimadb.expression.token.SqlQuoting.quoteString;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.TableSchema;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ParquetTypesTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            9007199254740993::BIGINT                          | BIGINT           | 9007199254740993
+            4000000000::UINTEGER                              | BIGINT           | 4000000000
+            -7                                                | INTEGER          | -7
+            -7::TINYINT                                       | SMALLINT         | -7
+            0.1::FLOAT                                        | REAL             | 0.1
+            'NaN'::DOUBLE                                     | DOUBLE_PRECISION | NULL
+            '-inf'::DOUBLE                                    | DOUBLE_PRECISION | -Infinity
+            1234.567::DECIMAL(9, 3)                           | DOUBLE_PRECISION | 1234.567
+            0.1::DECIMAL(38, 20)                              | DOUBLE_PRECISION | 0.1
+            true                                              | BOOLEAN          | t
+            '1.10'                                            | TEXT             | 1.10
+            '2024-01-31'                                      | TEXT             | 2024-01-31
+            NULL::INTEGER                                     | INTEGER          | NULL
+            TIMESTAMP_NS '1969-12-31 23:59:59.9999986'        | TIMESTAMP        | 1969-12-31 23:59:59.999999
+            TIMESTAMPTZ '2024-01-31 13:30:00+11'              | TIMESTAMPTZ      | 2024-01-31 02:30:00+00
+            [1.5::DOUBLE, NULL]                               | DOUBLE_ARRAY     | {1.5,NULL}
+            []::INTEGER[]                                     | INTEGER_ARRAY    | {}
+            ['a,"b', 'NULL']                                  | TEXT_ARRAY       | {"a,\\"b","NULL"}
+            """)
+    void newTableHasTheTypeOfTheFile(String expression, ColumnType type, String text) throws Exception {
+        LoadedFile file = loadIntoNewTable(
+                writeParquet("SELECT DATE '2024-01-31' AS day, %s AS v".formatted(expression)), "--time-column=day");
+        assertThat(file.schema().getColumnTypes()).containsExactly(ColumnType.DATE, type);
+        assertThat(file.rows()).containsExactly("2024-01-31|" + text);
+    }
+
+    @Test
+    void keepsIntegerSeriesAndReadsTimesFromText() throws Exception {
+        LoadedFile file = LoadedFile.loadWithSeriesColumns(
+                null, List.of(0), writeParquet("SELECT 7 AS meter, '31.01.2024 13:30' AS ts, 2::SMALLINT AS kwh"));
+        assertThat(file.schema().getColumnTypes())
+                .containsExactly(ColumnType.INTEGER, ColumnType.TIMESTAMP, ColumnType.SMALLINT);
+        assertThat(file.schema().hasSeriesColumn()).isTrue();
+        assertThat(file.rows()).containsExactly("7|2024-01-31 13:30:00|2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SMALLINT  | i * 20                                                               | row 1640, column "v", value "32780"
+            INTEGER   | CASE i WHEN 1500 THEN 0.5::DOUBLE ELSE i END                         | row 1501, column "v", value "0.5"
+            TIMESTAMP | CASE i WHEN 1500 THEN 'infinity' ELSE make_timestamp(i) END          | row 1501, column "v"
+            """)
+    void namesTheRowOfAValueThatTheTableCannotHold(ColumnType type, String expression, String location)
+            throws Exception {
+        Path file = writeParquet("SELECT i AS ts, %s AS v FROM range(2000) t(i)".formatted(expression));
+        TableSchema schema = new TableSchema(List.of(new Column("ts", ColumnType.BIGINT), new Column("v", type)), 0);
+        assertThatThrownBy(() -> LoadedFile.loadIntoTable(schema, file)).hasMessageContaining(location);
+    }
+
+    private Path writeParquet(String query) throws SQLException {
+        Path file = directory.resolve("data.parquet");
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                var statement = duckDb.createStatement()) {
+            statement.execute("COPY (%s) TO %s".formatted(query, quoteString(file.toString())));
+        }
+        return file;
+    }
+}
