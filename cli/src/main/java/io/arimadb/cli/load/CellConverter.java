@@ -24,12 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Converts the cells of one file, apart from its times, to the types of the table. Thread-safe. */
 final class CellConverter {
-    private static final int MAX_SHARED_TEXT_COUNT =
-            (int) Math.min(1 << 21, Runtime.getRuntime().maxMemory() >> 11);
-    private static final int MAX_SHARED_TEXT_LENGTH = 64;
-
-    /** Rows wait for their frame, and the garbage collector would copy a string for each of them. */
-    private static final Map<String, String> SHARED_TEXTS = new ConcurrentHashMap<>();
+    private static final SharedTexts SHARED_TEXTS = new SharedTexts();
 
     private final SourceFile file;
     private final int seriesColumnIndex;
@@ -77,13 +72,17 @@ final class CellConverter {
             return values.get();
         }
         ColumnVector column = new ColumnVector(field.type());
-        boolean isPlainText = field.type() == ColumnType.TEXT
-                && field.source() != ColumnMapping.ABSENT
-                && !file.units().containsKey(field.source());
-        for (int row = 0; row < cells.getRowCount(); row++) {
-            if (isPlainText) {
-                appendValue(cells.getText(field.source(), row), field, decimalSeparator, column);
-            } else {
+        if (field.type() == ColumnType.TEXT && field.source() != ColumnMapping.ABSENT && !file.units().containsKey(field.source())) {
+            String[] texts = new String[cells.getRowCount()];
+            for (int row = 0; row < texts.length; row++) {
+                texts[row] = cells.getText(field.source(), row);
+            }
+            SHARED_TEXTS.shareTexts(texts);
+            for (String text : texts) {
+                appendValue(text, field, decimalSeparator, column);
+            }
+        } else {
+            for (int row = 0; row < cells.getRowCount(); row++) {
                 appendCell(cells.getRow(row), field, column);
             }
         }
@@ -146,7 +145,10 @@ final class CellConverter {
             }
             column.appendNull();
         } else if (field.type() == ColumnType.TEXT) {
-            column.appendText(shareText(cell, column));
+            if (cell.indexOf(0) >= 0) {
+                throw new InvalidInputException("a text cannot hold a zero character");
+            }
+            column.appendText(cell);
         } else if (field.timeParser() != null) {
             column.appendLong(field.timeParser().parseValue(cell));
         } else if (field.type().isNumeric()) {
@@ -158,22 +160,6 @@ final class CellConverter {
         } else {
             ColumnTypes.appendValue(column, field.getPgType().parseText(cell, ZoneOffset.UTC));
         }
-    }
-
-    /** Validates {@code text} the first time, and returns an equal string that other rows hold if there is one. */
-    private static String shareText(String text, ColumnVector column) {
-        String previous = column.size() == 0 ? "" : column.getText(column.size() - 1);
-        String shared = text.equals(previous) ? previous : SHARED_TEXTS.get(text);
-        if (shared != null) {
-            return shared;
-        }
-        if (text.indexOf(0) >= 0) {
-            throw new InvalidInputException("a text cannot hold a zero character");
-        }
-        if (text.length() <= MAX_SHARED_TEXT_LENGTH && SHARED_TEXTS.size() < MAX_SHARED_TEXT_COUNT) {
-            SHARED_TEXTS.putIfAbsent(text, text);
-        }
-        return text;
     }
 
     private void appendNumber(String cell, Field field, DecimalSeparator separator, ColumnVector column) {

@@ -1,5 +1,7 @@
 package io.arimadb.cli.load;
 
+import java.util.OptionalLong;
+
 import io.arimadb.cli.load.file.Row;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +19,9 @@ final class KeySample {
     private final TreeMap<Long, List<Row>> rowsByHash = new TreeMap<>();
     private long maxHash = Long.MAX_VALUE;
 
+    /** The last key that was found to have all its rows. In a file that is sorted by time, many more follow. */
+    private OptionalLong fullHash = OptionalLong.empty();
+
     /** An odd factor makes this a bijection, so the hash identifies the key. */
     static long hashKey(long key) {
         return (key ^ (key >>> 29)) * 0x9E3779B97F4A7C15L;
@@ -24,7 +29,7 @@ final class KeySample {
 
     void addRow(long key, Row row) {
         long hash = hashKey(key);
-        if (hash <= maxHash) {
+        if (hash <= maxHash && (fullHash.isEmpty() || fullHash.getAsLong() != hash)) {
             addRowByHash(hash, row);
         }
     }
@@ -57,6 +62,8 @@ final class KeySample {
         List<Row> rows = rowsByHash.computeIfAbsent(hash, _ -> new ArrayList<>());
         if (rows.size() < MAX_ROWS_PER_KEY) {
             rows.add(row);
+        } else {
+            fullHash = OptionalLong.of(hash);
         }
         if (rowsByHash.size() > KEY_COUNT) {
             rowsByHash.pollLastEntry();
