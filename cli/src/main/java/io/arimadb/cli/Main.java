@@ -6,6 +6,7 @@ import io.arimadb.cli.backup.BackupCommand;
 import io.arimadb.cli.backup.RestoreCommand;
 import io.arimadb.cli.client.UsageException;
 import io.arimadb.cli.cluster.ClusterCommand;
+import io.arimadb.cli.export.ExportCommand;
 import io.arimadb.cli.fit.BacktestCommand;
 import io.arimadb.cli.fit.DemoCommand;
 import io.arimadb.cli.fit.EstimateCommand;
@@ -44,6 +45,7 @@ public final class Main {
             DemoCommand.class,
             ClusterCommand.class,
             LoadCommand.class,
+            ExportCommand.class,
             FitCommand.class,
             ForecastCommand.class,
             BacktestCommand.class,

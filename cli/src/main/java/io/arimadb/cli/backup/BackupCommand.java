@@ -3,14 +3,13 @@ package io.arimadb.cli.backup;
 import com.google.common.collect.Lists;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
+import io.arimadb.cli.client.PartialFile;
 import io.arimadb.cli.client.ProgressBars;
 import io.arimadb.coordinator.backup.BackupOutline;
 import io.arimadb.expression.token.SqlQuoting;
-import io.arimadb.rpc.MessageFile;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -52,24 +51,16 @@ public final class BackupCommand implements Callable<Integer> {
     /** The file gets its name only when it is durable and verified. */
     @Override
     public Integer call() throws IOException, SQLException {
-        if (Files.exists(file)) {
-            throw new FileAlreadyExistsException(file.toString());
-        }
+        PartialFile partialFile = PartialFile.create(file);
         String statement = createStatement();
-        Path directory = file.toAbsolutePath().resolveSibling("").toRealPath();
-        // A temporary file has mode 600.
-        Path partialFile = Files.createTempFile(directory, file.getFileName() + ".", ".partial");
-        partialFile.toFile().deleteOnExit();
         try (Client client = connection.connect();
                 OutputStream output = ProgressBar.wrap(
-                        new BufferedOutputStream(Files.newOutputStream(partialFile), BUFFER_BYTES),
+                        new BufferedOutputStream(Files.newOutputStream(partialFile.path()), BUFFER_BYTES),
                         ProgressBars.createBuilder("Backing up", -1).setUnit(" KiB", 1024))) {
             client.getCopyManager().copyOut(statement, output);
         }
-        MessageFile.syncPath(partialFile);
-        BackupFile backup = BackupFile.verifyFile(partialFile);
-        Files.move(partialFile, file);
-        MessageFile.syncPath(directory);
+        BackupFile backup = BackupFile.verifyFile(partialFile.path());
+        partialFile.moveToTarget();
         System.out.println("Wrote %s to %s.".formatted(backup.describeContent(), file));
         return backup.reportFailures() ? 1 : 0;
     }

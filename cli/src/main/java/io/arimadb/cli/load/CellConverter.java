@@ -18,9 +18,7 @@ import io.arimadb.storage.TableSchema;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Converts the cells of one file, apart from its times, to the types of the table. Thread-safe. */
 final class CellConverter {
@@ -72,7 +70,9 @@ final class CellConverter {
             return values.get();
         }
         ColumnVector column = new ColumnVector(field.type());
-        if (field.type() == ColumnType.TEXT && field.source() != ColumnMapping.ABSENT && !file.units().containsKey(field.source())) {
+        if (field.type() == ColumnType.TEXT
+                && field.source() != ColumnMapping.ABSENT
+                && !file.units().containsKey(field.source())) {
             String[] texts = new String[cells.getRowCount()];
             for (int row = 0; row < texts.length; row++) {
                 texts[row] = cells.getText(field.source(), row);

@@ -1,5 +1,8 @@
 package io.arimadb.cli.load;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
 import io.arimadb.expression.type.DateTimes;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -22,32 +25,82 @@ final class DeferredRows {
         }
     }
 
-    private final Map<List<String>, List<Entry>> entriesBySeries = new LinkedHashMap<>();
+    private final Map<List<String>, Series> seriesByIds = new LinkedHashMap<>();
+    private Series lastSeries = new Series(List.of());
 
-    /** Keeps {@link #NEIGHBOR_COUNT} entries at each end of a run of rows that are not deferred. */
-    void addEntry(List<String> series, Entry entry) {
-        List<Entry> entries = entriesBySeries.computeIfAbsent(series, _ -> new ArrayList<>());
-        entries.add(entry);
-        int runLength = 0;
-        while (runLength < entries.size() && entries.get(entries.size() - 1 - runLength).row == null) {
-            runLength++;
-        }
-        if (runLength > 2 * NEIGHBOR_COUNT) {
-            entries.remove(entries.size() - 1 - NEIGHBOR_COUNT);
+    /** The rows of one part, in order. */
+    static final class Log {
+        private final List<List<String>> seriesIds = new ArrayList<>();
+        private final List<@Nullable DeferredRow> rows = new ArrayList<>();
+        private long[] keys = {};
+
+        void addRow(List<String> ids, long key, @Nullable DeferredRow row) {
+            keys = Longs.ensureCapacity(keys, rows.size() + 1, rows.size());
+            keys[rows.size()] = key;
+            rows.add(row);
+            seriesIds.add(ids);
         }
     }
 
-    /** Continues with the next part of the file. */
-    void append(DeferredRows next) {
-        next.entriesBySeries.forEach((series, entries) -> entries.forEach(entry -> addEntry(series, entry)));
+    /** Continues with the next part of the file. Of a series' run of rows that are not deferred, it keeps {@link #NEIGHBOR_COUNT} at each end. */
+    void append(Log log) {
+        for (int index = 0; index < log.rows.size(); index++) {
+            findSeries(log.seriesIds.get(index)).addRow(log.keys[index], log.rows.get(index));
+        }
     }
 
-    /** Returns the entries of each series. */
+    /** Returns the entries of each series. Call it after the last part. */
     Collection<List<Entry>> getSeries() {
-        return entriesBySeries.values();
+        return seriesByIds.values().stream().map(Series::finishRun).toList();
     }
 
     void clear() {
-        entriesBySeries.clear();
+        seriesByIds.clear();
+        lastSeries = new Series(List.of());
+    }
+
+    /** One thread runs this for every row, so it first tries the series that followed the last one before. */
+    private Series findSeries(List<String> ids) {
+        if (lastSeries.successor == null || !lastSeries.successor.ids.equals(ids)) {
+            lastSeries.successor = seriesByIds.computeIfAbsent(ids, Series::new);
+        }
+        lastSeries = requireNonNull(lastSeries.successor);
+        return lastSeries;
+    }
+
+    private static final class Series {
+        private final List<String> ids;
+        private final List<Entry> entries = new ArrayList<>();
+
+        /** The latest keys of the current run, by their position in it modulo the array's length. */
+        private final long[] latestKeys = new long[NEIGHBOR_COUNT];
+
+        private long runLength;
+        private @Nullable Series successor;
+
+        Series(List<String> ids) {
+            this.ids = ids;
+        }
+
+        void addRow(long key, @Nullable DeferredRow row) {
+            if (row != null) {
+                finishRun().add(new Entry(key, row));
+                return;
+            }
+            if (runLength < NEIGHBOR_COUNT) {
+                entries.add(new Entry(key, null));
+            }
+            latestKeys[(int) (runLength++ % NEIGHBOR_COUNT)] = key;
+        }
+
+        List<Entry> finishRun() {
+            for (long position = Math.max(NEIGHBOR_COUNT, runLength - NEIGHBOR_COUNT);
+                    position < runLength;
+                    position++) {
+                entries.add(new Entry(latestKeys[(int) (position % NEIGHBOR_COUNT)], null));
+            }
+            runLength = 0;
+            return entries;
+        }
     }
 }

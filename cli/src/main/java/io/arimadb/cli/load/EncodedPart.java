@@ -7,7 +7,7 @@ import io.arimadb.storage.TableSchema;
 final class EncodedPart {
     final RowBuffer rows;
     final KeySample keySample = new KeySample();
-    final DeferredRows deferredRows = new DeferredRows();
+    final DeferredRows.Log deferredRows = new DeferredRows.Log();
     final Footer footer = new Footer();
     final KeyOrder keyOrder = new KeyOrder();
     final ColumnTotals totals;

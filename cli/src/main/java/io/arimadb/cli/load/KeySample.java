@@ -1,11 +1,10 @@
 package io.arimadb.cli.load;
 
-import java.util.OptionalLong;
-
 import io.arimadb.cli.load.file.Row;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**

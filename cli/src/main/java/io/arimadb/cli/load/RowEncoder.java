@@ -140,7 +140,9 @@ final class RowEncoder {
     }
 
     private List<String> getSeries(Row row) {
-        return seriesSources.isEmpty() ? List.of() : List.copyOf(Lists.transform(seriesSources, row::getCell));
+        return seriesSources.size() == 1
+                ? List.of(row.getCell(seriesSources.getFirst()))
+                : List.copyOf(Lists.transform(seriesSources, row::getCell));
     }
 
     /** See {@link SubtotalRangeCheck#checkFile}. */
@@ -254,7 +256,7 @@ final class RowEncoder {
             public void acceptKey(Row row, long key) {
                 rowEncoder.accept(row, key);
                 if (recordsNeighbors) {
-                    part.deferredRows.addEntry(getSeries(row), new DeferredRows.Entry(key, null));
+                    part.deferredRows.addRow(getSeries(row), key, null);
                 }
             }
 
@@ -264,7 +266,7 @@ final class RowEncoder {
                 DeferredRows.Entry entry = DeferredRows.Entry.of(
                         new DeferredRow(row, localTime, isRepeat, hasReading(row)),
                         requireNonNull(keyParser).getTimeParser().getZone());
-                part.deferredRows.addEntry(getSeries(row), entry);
+                part.deferredRows.addRow(getSeries(row), entry.key(), entry.row());
                 part.keyOrder.addToWindow(row, entry.key());
             }
         };

@@ -1,18 +1,19 @@
 package io.arimadb.cli.load;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
-
 import static java.util.Objects.requireNonNullElse;
+
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One string for each of a bounded number of texts. Rows wait for their frame, and the garbage collector would otherwise copy a string for each
  * of them. A file that is sorted by time repeats its series in one order, so most texts are found after their predecessor, without hashing. Thread-safe.
  */
 final class SharedTexts {
-    private static final int MAX_TEXT_COUNT = (int) Math.min(1 << 21, Runtime.getRuntime().maxMemory() >> 11);
+    private static final int MAX_TEXT_COUNT =
+            (int) Math.min(1 << 21, Runtime.getRuntime().maxMemory() >> 11);
     private static final int MAX_TEXT_LENGTH = 64;
 
     /** An element is set before its index is in the map. A reader may see null for a later one. */

@@ -16,8 +16,8 @@ import org.duckdb.DuckDBConnection;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBPreparedStatement;
 
-/** The in-memory DuckDB that detects CSV delimiters and decodes Parquet. It takes a second to load, on first use. */
-final class EmbeddedDuckDb {
+/** The in-memory DuckDB that detects CSV delimiters, and reads and writes Parquet. It takes a second to load, on first use. */
+public final class EmbeddedDuckDb {
     /** Processes the current row of a result. */
     interface RowHandler {
         void handleRow(ResultSet result) throws SQLException;
@@ -27,9 +27,13 @@ final class EmbeddedDuckDb {
 
     private EmbeddedDuckDb() {}
 
+    public static Connection openConnection() throws SQLException {
+        return DATABASE.get().duplicate();
+    }
+
     /** Runs a query that reads {@code file}. Queries can run concurrently. */
     static void runQuery(Path file, String sql, RowHandler handler) {
-        try (Connection connection = DATABASE.get().duplicate();
+        try (Connection connection = openConnection();
                 Statement statement = connection.createStatement()) {
             ResultSet result = statement.executeQuery(sql);
             while (result.next()) {
@@ -42,7 +46,7 @@ final class EmbeddedDuckDb {
 
     /** As {@link #runQuery}, for the result's vectors. */
     static void readChunks(Path file, String sql, Consumer<DuckDBDataChunkReader> consumer) {
-        try (Connection connection = DATABASE.get().duplicate();
+        try (Connection connection = openConnection();
                 DuckDBPreparedStatement statement = (DuckDBPreparedStatement) connection.prepareStatement(sql);
                 DuckDBChunkedResult result = statement.query()) {
             while (result.nextChunk()) {
