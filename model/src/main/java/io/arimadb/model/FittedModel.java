@@ -115,6 +115,11 @@ public record FittedModel(
                 estimate);
     }
 
+    public FittedModel withCoefficients(double[] values) {
+        return new FittedModel(
+                order, values, standardErrors, rowCount, sums, atBoundary, iterationCount, passCount, lastValues, lastResiduals, regression);
+    }
+
     /**
      * Returns this model for the {@code readingCount} rows that are not drawn. A drawn row has a residual of the same variance,
      * but carries no information, and its noise adds to the variance of the coefficients.

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.Memo;
 import io.arimadb.model.Arguments;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitPhase;
@@ -22,6 +23,7 @@ import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.optimizer.LikelihoodIteration;
 import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.regression.ErrorSeries;
+import io.arimadb.model.regression.JointStart;
 import io.arimadb.model.regression.LeastSquares;
 import io.arimadb.model.regression.ProfileLikelihood;
 import io.arimadb.model.regression.ProfileLikelihood.Source;
@@ -48,13 +50,13 @@ import java.util.stream.DoubleStream;
  */
 final class RegressionEstimator {
     /** What the orders with one differencing share. */
-    private record Pilot(LeastSquares leastSquares, SummaryProfile summary, MaximumSearch search, Estimator estimator) {
-        Pilot(LeastSquares leastSquares, FitOptions options) {
-            this(
-                    leastSquares,
-                    new SummaryProfile(leastSquares),
-                    new MaximumSearch(options, false),
-                    new Estimator(options));
+    private record Pilot(JointStart start, SummaryProfile summary, MaximumSearch search, Estimator estimator) {
+        Pilot(JointStart start, FitOptions options) {
+            this(start, new SummaryProfile(start.pilot()), new MaximumSearch(options, false), new Estimator(options));
+        }
+
+        double[] getCoefficients() {
+            return start.pilot().coefficients();
         }
     }
 
@@ -77,12 +79,22 @@ final class RegressionEstimator {
         series.checkReadings(Long.MAX_VALUE);
         RegressionSeries reference = series.withRows(ReferenceSeries.of(rows));
         ModelSpec differencing = LeastSquares.removeArmaTerms(options.getSpec(order));
-        Pilot pilot = pilots.computeIfAbsent(differencing, _ -> new Memo<>())
-                .get(() -> new Pilot(LeastSquares.estimate(reference, differencing), options));
-        if (termCount > 0 && series.spec().method() == RegressionSpec.Method.JOINT) {
-            return fitJointly(series, reference, order, pilot, listener, isSequential);
+        boolean isJoint = termCount > 0 && series.spec().method() == RegressionSpec.Method.JOINT;
+        Pilot pilot = pilots.computeIfAbsent(differencing, _ -> new Memo<>()).get(() -> {
+            LeastSquares leastSquares = LeastSquares.estimate(reference, differencing);
+            return new Pilot(
+                    isJoint && options.version().isAtLeast(EstimatorVersion.SECOND)
+                            ? JointStart.find(reference, leastSquares)
+                            : new JointStart(0, leastSquares),
+                    options);
+        });
+        if (isJoint) {
+            double level = pilot.start.level();
+            FittedModel model = pilot.start.restoreLevel(
+                    fitJointly(series.withLevel(level), reference.withLevel(level), order, pilot, listener, isSequential));
+            return addLastErrors(model, series.getErrors(model));
         }
-        ErrorSeries errors = series.getErrors(pilot.leastSquares.coefficients(), order);
+        ErrorSeries errors = series.getErrors(pilot.getCoefficients(), order);
         FittedModel model = isSequential
                 ? pilot.estimator.fitOrderSequentially(readAllValues(errors), errors, order)
                 : pilot.estimator.fitOrder(errors, order, listener);
@@ -90,7 +102,7 @@ final class RegressionEstimator {
         double[] standardErrors =
                 DoubleStream.generate(() -> Double.NaN).limit(termCount).toArray();
         return model.withRegression(
-                new RegressionEstimate(pilot.leastSquares.coefficients(), standardErrors),
+                new RegressionEstimate(pilot.getCoefficients(), standardErrors),
                 model.lastValues(),
                 model.lastResiduals());
     }
@@ -102,7 +114,7 @@ final class RegressionEstimator {
             Pilot pilot,
             FitListener listener,
             boolean isSequential) {
-        ErrorSeries pilotErrors = reference.getErrors(pilot.leastSquares.coefficients(), order);
+        ErrorSeries pilotErrors = reference.getErrors(pilot.getCoefficients(), order);
         SummaryLevels levels = LikelihoodEstimator.summarizeSeries(pilotErrors, order, options);
         boolean hasReferenceChunks = !isSequential && !(reference.rows() instanceof ReferenceSeries);
         Maximum maximum = pilot.search.findMaximum(
@@ -126,16 +138,16 @@ final class RegressionEstimator {
                         StandardErrors.factorCovariance(
                                 result.end().expansion(), model.sums().observationCount()),
                         model.sums());
-        return addRegression(model, estimate, series.getErrors(estimate.coefficients(), order));
+        return model.withRegression(estimate, model.lastValues(), model.lastResiduals());
     }
 
     /** Replaces the last values and residuals of {@code model} by those of {@code errors}. */
-    private FittedModel addRegression(FittedModel model, RegressionEstimate estimate, ErrorSeries errors) {
+    private FittedModel addLastErrors(FittedModel model, ErrorSeries errors) {
         long rowCount = errors.getRowCount();
         int valueCount = model.order().getConditioningRowCount();
         int residualCount = model.order().getMaLag();
         return model.withRegression(
-                estimate,
+                model.regression(),
                 errors.readValues(rowCount - valueCount, valueCount),
                 residualCount > 0 && options.isSumOfSquares(errors.getFilledRowCount())
                         ? computeLastResiduals(model, errors)
@@ -168,7 +180,7 @@ final class RegressionEstimator {
                         series,
                         reference,
                         Likelihoods.getSpec(order, options),
-                        pilot.leastSquares,
+                        pilot.start.pilot(),
                         hasSummary ? pilot.summary : null),
                 source,
                 passes,

@@ -60,7 +60,7 @@ public record CrossProductsTask(Design design, Order order, double[] coefficient
             for (int term = 0; term < regressors.length; term++) {
                 columns[term][row] = regressors[term];
             }
-            errors[row] = design.transform().apply(rows.values()[row]) - reader.combineRegressors(coefficients);
+            errors[row] = design.computeResponse(rows.values()[row]) - reader.combineRegressors(coefficients);
         }
         Differencing differencing = Differencing.of(order);
         Arrays.setAll(columns, column -> differencing.apply(columns[column]));

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param storedColumnCount the regressors among the columns of the series; 0 if there is a {@code table}
  * @param grid its intervals are the unit of the Fourier periods
  * @param zone the clock of the Fourier terms
+ * @param level is subtracted from the transformed values
  */
 public record Design(
         Transform transform,
@@ -21,7 +22,8 @@ public record Design(
         @Nullable RegressorTable table,
         FourierTerms fourier,
         TimeGrid grid,
-        ZoneId zone) {
+        ZoneId zone,
+        double level) {
     public static final int TIME_COLUMN = 1;
     public static final int FIRST_STORED_COLUMN = 2;
 
@@ -33,7 +35,7 @@ public record Design(
                     "the periods of fourier count intervals, but the times have no regular interval; set time_interval");
         }
         return new Design(
-                spec.transform(), table == null ? spec.columnNames().size() : 0, table, spec.fourier(), grid, zone);
+                spec.transform(), table == null ? spec.columnNames().size() : 0, table, spec.fourier(), grid, zone, 0);
     }
 
     /** Returns {@code key} as a value of the time column. */
@@ -61,8 +63,16 @@ public record Design(
         return FIRST_STORED_COLUMN + storedColumnCount;
     }
 
+    double computeResponse(double value) {
+        return transform.apply(value) - level;
+    }
+
+    Design withLevel(double value) {
+        return new Design(transform, storedColumnCount, table, fourier, grid, zone, value);
+    }
+
     Design withTable(RegressorTable value) {
-        return new Design(transform, storedColumnCount, value, fourier, grid, zone);
+        return new Design(transform, storedColumnCount, value, fourier, grid, zone, level);
     }
 
     /** Returns this design with other rows in its table, if it has one. */
@@ -71,7 +81,7 @@ public record Design(
     }
 
     Design withoutColumns() {
-        return new Design(transform, 0, null, fourier, grid, zone);
+        return new Design(transform, 0, null, fourier, grid, zone, level);
     }
 
     /** Returns a bound on the heap that a {@link DesignReader} takes, with the table. */

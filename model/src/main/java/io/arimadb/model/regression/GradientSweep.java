@@ -123,8 +123,8 @@ final class GradientSweep {
     private void addWindow(int width, int earlyCount, int stepCount) {
         Blocking.checkInterrupted();
         int elementCount = width * (earlyCount + stepCount);
-        for (int i = 0; i < elementCount && design.transform() != Transform.NONE; i++) {
-            columns[0][i] = design.transform().apply(columns[0][i]);
+        for (int i = 0; i < elementCount && (design.transform() != Transform.NONE || design.level() != 0); i++) {
+            columns[0][i] = design.computeResponse(columns[0][i]);
         }
         for (int lane = 0; lane < width; lane++) {
             if (table != null) {

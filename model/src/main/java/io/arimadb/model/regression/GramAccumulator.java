@@ -71,7 +71,7 @@ final class GramAccumulator {
             System.arraycopy(reader.readRegressors(rows, row), 0, columns, 0, termCount);
             columns[termCount] = 0;
             columns[columns.length - 1] =
-                    task.design().transform().apply(rows.values()[row]) - reader.combineRegressors(task.coefficients());
+                    task.design().computeResponse(rows.values()[row]) - reader.combineRegressors(task.coefficients());
             for (int column = 0; column < (isCounted ? columns.length : 0); column++) {
                 rawSquares[column] += columns[column] * columns[column];
             }

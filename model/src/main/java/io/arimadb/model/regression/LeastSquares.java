@@ -11,6 +11,7 @@ import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.hipparchus.util.MathArrays;
 
 /**
@@ -39,24 +40,43 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
     /** Throws {@code INVALID_SERIES} with the names of the regressors that the rows do not determine. */
     public static LeastSquares estimate(RegressionSeries series, ModelSpec model) {
         checkFourierTerms(series.spec().fourier(), model.order());
-        LeastSquares zero = new LeastSquares(
-                model, new double[series.design().countTerms()], new double[model.getCoefficientCount()]);
+        LeastSquares zero = createZero(series, model);
+        if (zero.coefficients.length == 0) {
+            return zero;
+        }
         // The second round corrects the rounding errors of a response that is much larger than its errors.
-        return zero.coefficients.length == 0 ? zero : zero.refine(series).refine(series);
+        return zero.refine(series).refine(series);
     }
 
-    private LeastSquares refine(RegressionSeries series) {
-        GramMatrix matrix = series.rows()
+    /** As {@link #estimate} in one round, for a start. Returns nothing if the rows do not determine the coefficients. */
+    static Optional<LeastSquares> findEstimate(RegressionSeries series, ModelSpec model) {
+        LeastSquares zero = createZero(series, model);
+        return Optional.of(zero.computeMatrix(series)).filter(GramMatrix::hasFullRank).map(zero::addSolution);
+    }
+
+    private static LeastSquares createZero(RegressionSeries series, ModelSpec model) {
+        return new LeastSquares(model, new double[series.design().countTerms()], new double[model.getCoefficientCount()]);
+    }
+
+    private GramMatrix computeMatrix(RegressionSeries series) {
+        return series.rows()
                 .memoize(
-                        new CacheKey(
-                                series.computeDigest(coefficients), model, Doubles.asList(mean), coefficients.length),
+                        new CacheKey(series.computeDigest(coefficients), model, Doubles.asList(mean), coefficients.length),
                         GramMatrix.class,
                         () -> new GramPasses(series, new LikelihoodSpec(model.order(), false))
                                 .computeMatrix(mean, coefficients, model.hasMean()));
+    }
+
+    private LeastSquares refine(RegressionSeries series) {
+        GramMatrix matrix = computeMatrix(series);
         if (!matrix.hasFullRank()) {
             throw new ArimadbException(
                     ErrorCode.INVALID_SERIES, describeDependency(matrix.findDependency(), series.spec(), model));
         }
+        return addSolution(matrix);
+    }
+
+    private LeastSquares addSolution(GramMatrix matrix) {
         double[] step = matrix.solveCoefficients();
         return new LeastSquares(
                 model,

@@ -55,7 +55,7 @@ public record RegressionErrors(
         for (int row = 0; row < errors.length; row++) {
             if (rows.isReading(row)) {
                 reader.readRegressors(rows, row);
-                errors[row] = design.transform().apply(rows.values()[row]) - reader.combineRegressors(coefficients);
+                errors[row] = design.computeResponse(rows.values()[row]) - reader.combineRegressors(coefficients);
             }
         }
         return SeriesRows.of(errors, rows.mask());
@@ -89,7 +89,7 @@ public record RegressionErrors(
         Hasher hasher = Hashing.sha256()
                 .newHasher()
                 .putUnencodedChars(
-                        Arrays.asList(design.transform(), design.fourier(), design.grid(), design.zone(), gapRule)
+                        Arrays.asList(design.transform(), design.fourier(), design.grid(), design.zone(), design.level(), gapRule)
                                 .toString());
         Arrays.stream(coefficients).forEach(hasher::putDouble);
         Optional.ofNullable(design.table())

@@ -43,6 +43,11 @@ public record RegressionSeries(ChunkedSeries rows, RegressionSpec spec, Design d
         return new RegressionSeries(value, spec, design, columns);
     }
 
+    /** Returns this series with {@code level} subtracted from its response. */
+    public RegressionSeries withLevel(double level) {
+        return new RegressionSeries(rows, spec, design.withLevel(level), columns);
+    }
+
     /** Returns the errors at the regressors' {@code coefficients}, with their gaps filled for {@code order}. */
     public ErrorSeries getErrors(double[] coefficients, Order order) {
         return new ErrorSeries(this, createErrors(coefficients, order), false);
@@ -76,7 +81,7 @@ public record RegressionSeries(ChunkedSeries rows, RegressionSpec spec, Design d
             return List.of();
         }
         // Zero times a value that is not finite is NaN.
-        RegressionErrors errors = RegressionErrors.create(design, new double[design.countTerms()], null);
+        RegressionErrors errors = RegressionErrors.create(design.withLevel(0), new double[design.countTerms()], null);
         return rows.memoize(
                         new CheckKey(errors.computeDigest(), rows.getChunkCount()),
                         TaskResult.class,
