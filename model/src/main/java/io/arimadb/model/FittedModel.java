@@ -117,7 +117,17 @@ public record FittedModel(
 
     public FittedModel withCoefficients(double[] values) {
         return new FittedModel(
-                order, values, standardErrors, rowCount, sums, atBoundary, iterationCount, passCount, lastValues, lastResiduals, regression);
+                order,
+                values,
+                standardErrors,
+                rowCount,
+                sums,
+                atBoundary,
+                iterationCount,
+                passCount,
+                lastValues,
+                lastResiduals,
+                regression);
     }
 
     /**

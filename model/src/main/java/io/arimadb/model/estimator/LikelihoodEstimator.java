@@ -43,6 +43,7 @@ final class LikelihoodEstimator {
                 passes -> Likelihoods.createChunked(series, order, options, passes),
                 order,
                 levels.getTransform(),
+                options,
                 listener);
         if (reference instanceof ReferenceSeries) {
             Maximum maximum = search.findMaximum(reference, order, FitListener.NONE);
@@ -65,6 +66,7 @@ final class LikelihoodEstimator {
                 _ -> Likelihoods.createSequential(series, order, options),
                 order,
                 levels.getTransform(),
+                options,
                 FitListener.NONE);
         Maximum maximum = search.findMaximum(reference, order, FitListener.NONE);
         return createModel(reference, order, options, levels, maximum.confirmWith(iteration));

@@ -44,8 +44,9 @@ final class Likelihoods {
             Function<PassListener, Likelihood> factory,
             Order order,
             ParameterTransform transform,
+            FitOptions options,
             FitListener listener) {
-        return new LikelihoodIteration(factory, transform, getMaxPrecision(order), listener);
+        return new LikelihoodIteration(factory, transform, getMaxPrecision(order), options.version(), listener);
     }
 
     /** The gap solver has no compensated form, and the filter that replaces it takes milliseconds a row for a weekly order. */

@@ -90,8 +90,8 @@ final class RegressionEstimator {
         });
         if (isJoint) {
             double level = pilot.start.level();
-            FittedModel model = pilot.start.restoreLevel(
-                    fitJointly(series.withLevel(level), reference.withLevel(level), order, pilot, listener, isSequential));
+            FittedModel model = pilot.start.restoreLevel(fitJointly(
+                    series.withLevel(level), reference.withLevel(level), order, pilot, listener, isSequential));
             return addLastErrors(model, series.getErrors(model));
         }
         ErrorSeries errors = series.getErrors(pilot.getCoefficients(), order);
@@ -128,6 +128,7 @@ final class RegressionEstimator {
                         series, reference, order, pilot, passes, isSequential ? Source.SEQUENTIAL : Source.CHUNKS)),
                 order,
                 levels.getTransform(),
+                options,
                 listener);
         listener.onPhase(FitPhase.ITERATING);
         Maximum result = maximum.confirmWith(iteration);

@@ -2,7 +2,10 @@ package io.arimadb.model.optimizer;
 
 import static io.arimadb.model.DoubleDoubles.computeDot;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.kernel.Precision;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -99,13 +102,24 @@ final class DifferenceHessian {
         return candidates.subList(1, candidates.size());
     }
 
-    /** With the steps as the columns of {@code S} and the gradients' changes as those of {@code Y}, symmetrizes {@code S'Y}. */
-    DD[][] computeHessian(DD[] centerGradient, List<DD[]> candidateGradients) {
+    DD[][] computeHessian(DD[] centerGradient, List<DD[]> candidateGradients, EstimatorVersion version) {
         List<DD[]> gradients = new ArrayList<>(candidateGradients);
         gradients.addFirst(centerGradient);
-        int dimension = differences.size();
-        DD[][] steps = computeDifferences(candidates);
-        DD[][] changes = computeDifferences(gradients);
+        if (!transform.hasMean() || !version.isAtLeast(EstimatorVersion.SECOND)) {
+            return solveHessian(computeDifferences(candidates), computeDifferences(gradients));
+        }
+        InterceptCoordinates coordinates = new InterceptCoordinates(transform, candidates.getFirst());
+        DD[][] hessian = solveHessian(
+                computeDifferences(Lists.transform(candidates, coordinates::convertCoefficients)),
+                computeDifferences(Streams.zip(candidates.stream(), gradients.stream(), coordinates::convertGradient)
+                        .toList()));
+        coordinates.restoreHessian(hessian, centerGradient);
+        return hessian;
+    }
+
+    /** With the steps as the columns of {@code S} and the gradients' changes as those of {@code Y}, symmetrizes {@code S'Y}. */
+    private static DD[][] solveHessian(DD[][] steps, DD[][] changes) {
+        int dimension = steps.length;
         DD[][] curvatures = new DD[dimension][dimension];
         for (int i = 0; i < dimension; i++) {
             for (int j = 0; j < dimension; j++) {

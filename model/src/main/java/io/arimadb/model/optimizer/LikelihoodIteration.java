@@ -1,6 +1,7 @@
 package io.arimadb.model.optimizer;
 
 import com.google.common.collect.Comparators;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
@@ -57,6 +58,7 @@ public final class LikelihoodIteration {
     private final Likelihood rows;
     private final ParameterTransform transform;
     private final Precision maxPrecision;
+    private final EstimatorVersion version;
     private int reportedPassCount;
     private int evaluationCount;
 
@@ -65,8 +67,10 @@ public final class LikelihoodIteration {
             Function<PassListener, Likelihood> likelihoodFactory,
             ParameterTransform transform,
             Precision maxPrecision,
+            EstimatorVersion version,
             FitListener listener) {
         this.maxPrecision = maxPrecision;
+        this.version = version;
         this.transform = transform;
         rows = likelihoodFactory.apply((sumOfSquares, boundaryMismatch) -> {
             reportedPassCount++;
@@ -146,7 +150,7 @@ public final class LikelihoodIteration {
         // The other evaluator may have found that doubles do not suffice at this point.
         Precision precision = Comparators.max(minPrecision, end.sums.precision());
         LikelihoodObjective objective = new LikelihoodObjective(
-                this::evaluateAll, transform, precision, end.expansion, HessianSource.NONE, end.point);
+                this::evaluateAll, transform, precision, version, end.expansion, HessianSource.NONE, end.point);
         return runOptimizer(objective, end.point, precision, maxStepCount, end);
     }
 
@@ -156,8 +160,8 @@ public final class LikelihoodIteration {
             HessianSource filledSeries,
             Precision precision,
             @Nullable Result earlier) {
-        LikelihoodObjective objective =
-                new LikelihoodObjective(this::evaluateAll, transform, precision, approximation, filledSeries, null);
+        LikelihoodObjective objective = new LikelihoodObjective(
+                this::evaluateAll, transform, precision, version, approximation, filledSeries, null);
         return runOptimizer(objective, start, precision, MAX_STEP_COUNT, earlier);
     }
 

@@ -4,6 +4,7 @@ import static io.arimadb.model.DoubleDoubles.subtractVectors;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSums;
@@ -27,6 +28,9 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     /** An estimate of the Hessian that has predicted each change of the gradient this closely needs no differences. */
     private static final double MAX_PREDICTION_ERROR = 0.03;
 
+    /** With the step's own tolerance, two runs then end within 1e-6 of each other. */
+    private static final double MAX_ERROR_PER_TOLERANCE = 4;
+
     /** A longer step that consists of rounding errors needs a higher precision. */
     private static final double MAX_NOISE_STEP_LENGTH = 1e-8;
 
@@ -42,6 +46,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     private final Likelihood likelihood;
     private final ParameterTransform transform;
     private final Precision precision;
+    private final EstimatorVersion version;
     private final @Nullable Quadratic startExpansion;
     private final HessianSource filledSeries;
     private @Nullable Sample latest;
@@ -70,12 +75,14 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
             Likelihood likelihood,
             ParameterTransform transform,
             Precision precision,
+            EstimatorVersion version,
             @Nullable Quadratic startExpansion,
             HessianSource filledSeries,
             double @Nullable [] hessianPoint) {
         this.likelihood = likelihood;
         this.transform = transform;
         this.precision = precision;
+        this.version = version;
         this.startExpansion = startExpansion;
         this.filledSeries = filledSeries;
         this.hessianPoint = hessianPoint;
@@ -134,8 +141,15 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     }
 
     @Override
-    public boolean acceptsNoiseLevel(double stepLength) {
-        return hessianPoint != null && stepLength <= MAX_NOISE_STEP_LENGTH;
+    public boolean acceptsNoiseLevel(Step step) {
+        return hessianPoint != null
+                && step.getLength() <= MAX_NOISE_STEP_LENGTH
+                && (precision == Precision.COMPENSATED || boundsCoefficients(step, 1));
+    }
+
+    @Override
+    public boolean determinesMinimum(Step step) {
+        return boundsCoefficients(step, MAX_PREDICTION_ERROR);
     }
 
     @Override
@@ -166,6 +180,20 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         return requireNonNull(accepted).sums;
     }
 
+    /**
+     * Returns whether each coefficient is near enough to the minimum, if {@code relativeStepError} of the Newton {@code step} may have any direction.
+     * That error and the boundary mismatch are in standard errors, which can far exceed a coefficient that is near 0 or a mean that is hardly determined.
+     */
+    private boolean boundsCoefficients(Step step, double relativeStepError) {
+        double predictedDecrease =
+                Math.abs(step.model().getObjective().moveBy(step.vector()).value());
+        double distance = getSums().boundaryMismatch()
+                + relativeStepError
+                        * Math.sqrt(2 * predictedDecrease * (double) getSums().residualCount());
+        return !version.isAtLeast(EstimatorVersion.SECOND)
+                || createRoundingCheck().isDistanceNegligible(step, distance / MAX_ERROR_PER_TOLERANCE);
+    }
+
     private RoundingCheck createRoundingCheck() {
         return new RoundingCheck(transform, getSums().residualCount(), getSums()::boundaryMismatch);
     }
@@ -180,7 +208,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
             List<DD[]> gradients = likelihood.evaluateAll(differences.getCandidates(), precision).stream()
                     .map(LikelihoodObjective::computeGradient)
                     .toList();
-            hessian = differences.computeHessian(gradient, gradients);
+            hessian = differences.computeHessian(gradient, gradients, version);
         }
         accepted = new Sample(
                 center.coefficients,

@@ -80,13 +80,24 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
         double signalError = estimateFilterError(model) + slowWeight * slowError;
         double[] sensitivities = computeSensitivity(step).coefficients;
         double[] coefficients = transform.toCoefficients(point);
-        return IntStream.range(0, coefficients.length).allMatch(i -> {
-            double variance = Math.abs(model.predictCoefficientChange(solveForCoefficient(step, i), i)
-                            .hi())
-                    / rowCount;
-            return signalError * Math.sqrt(variance) + INDEPENDENT_ERROR * sensitivities[i]
-                    <= NewtonOptimizer.getStepTolerance(coefficients[i], transform.getScale(i));
-        });
+        return IntStream.range(0, coefficients.length)
+                .allMatch(i -> signalError * computeStandardError(step, i) + INDEPENDENT_ERROR * sensitivities[i]
+                        <= NewtonOptimizer.getStepTolerance(coefficients[i], transform.getScale(i)));
+    }
+
+    /** Returns whether {@code distance} standard errors, in any direction that {@code step} may take, move each coefficient by at most its tolerance. */
+    boolean isDistanceNegligible(Step step, double distance) {
+        double[] coefficients = transform.toCoefficients(step.model().getPoint());
+        return IntStream.range(0, coefficients.length)
+                .allMatch(i -> distance * computeStandardError(step, i)
+                        <= NewtonOptimizer.getStepTolerance(coefficients[i], transform.getScale(i)));
+    }
+
+    private double computeStandardError(Step step, int index) {
+        return Math.sqrt(Math.abs(step.model()
+                        .predictCoefficientChange(solveForCoefficient(step, index), index)
+                        .hi())
+                / rowCount);
     }
 
     /**

@@ -61,7 +61,7 @@ public record Step(LocalModel model, int[] freeIndexes, double[] vector, TrustRe
         return solution.isNewton();
     }
 
-    double getLength() {
+    public double getLength() {
         return MathArrays.safeNorm(vector);
     }
 

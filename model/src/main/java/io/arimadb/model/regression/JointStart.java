@@ -28,8 +28,10 @@ public record JointStart(double level, LeastSquares pilot) {
     public static JointStart find(RegressionSeries series, LeastSquares leastSquares) {
         ModelSpec model = leastSquares.model();
         LeastSquares best = leastSquares;
-        while (best.model().order().factors().getFirst().d() < MAX_DIFFERENCE_COUNT && isNearlyIntegrated(series, best)) {
-            Optional<LeastSquares> differenced = LeastSquares.findEstimate(series, addDifference(best.model().order()));
+        while (best.model().order().factors().getFirst().d() < MAX_DIFFERENCE_COUNT
+                && isNearlyIntegrated(series, best)) {
+            Optional<LeastSquares> differenced =
+                    LeastSquares.findEstimate(series, addDifference(best.model().order()));
             if (differenced.isEmpty()) {
                 break;
             }
@@ -37,7 +39,8 @@ public record JointStart(double level, LeastSquares pilot) {
         }
         ErrorSeries errors = series.getErrors(best.coefficients(), model.order());
         SeriesSummary summary = summarizeErrors(errors, model.order());
-        double[] mean = best == leastSquares || !model.hasMean() ? leastSquares.mean() : new double[] {summary.getMean()};
+        double[] mean =
+                best == leastSquares || !model.hasMean() ? leastSquares.mean() : new double[] {summary.getMean()};
         boolean isDifferenced = model.order().getDifferencingLag() > 0;
         double center = isDifferenced ? errors.readValues(0, 1)[0] : model.hasMean() ? mean[0] : 0;
         double unit = Math.scalb(1.0, Math.getExponent(LEVEL_DEVIATION_COUNT * Math.sqrt(summary.getVariance())));
@@ -45,7 +48,10 @@ public record JointStart(double level, LeastSquares pilot) {
         double level = summary.getVariance() > 0 ? center - center % unit : 0;
         return new JointStart(
                 level,
-                new LeastSquares(model, best.coefficients(), isDifferenced || level == 0 ? mean : new double[] {mean[0] - level}));
+                new LeastSquares(
+                        model,
+                        best.coefficients(),
+                        isDifferenced || level == 0 ? mean : new double[] {mean[0] - level}));
     }
 
     /** Converts {@code model}, which was fitted to the response less the level, to a model of the response. */

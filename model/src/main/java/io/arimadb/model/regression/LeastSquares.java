@@ -51,17 +51,21 @@ public record LeastSquares(ModelSpec model, double[] coefficients, double[] mean
     /** As {@link #estimate} in one round, for a start. Returns nothing if the rows do not determine the coefficients. */
     static Optional<LeastSquares> findEstimate(RegressionSeries series, ModelSpec model) {
         LeastSquares zero = createZero(series, model);
-        return Optional.of(zero.computeMatrix(series)).filter(GramMatrix::hasFullRank).map(zero::addSolution);
+        return Optional.of(zero.computeMatrix(series))
+                .filter(GramMatrix::hasFullRank)
+                .map(zero::addSolution);
     }
 
     private static LeastSquares createZero(RegressionSeries series, ModelSpec model) {
-        return new LeastSquares(model, new double[series.design().countTerms()], new double[model.getCoefficientCount()]);
+        return new LeastSquares(
+                model, new double[series.design().countTerms()], new double[model.getCoefficientCount()]);
     }
 
     private GramMatrix computeMatrix(RegressionSeries series) {
         return series.rows()
                 .memoize(
-                        new CacheKey(series.computeDigest(coefficients), model, Doubles.asList(mean), coefficients.length),
+                        new CacheKey(
+                                series.computeDigest(coefficients), model, Doubles.asList(mean), coefficients.length),
                         GramMatrix.class,
                         () -> new GramPasses(series, new LikelihoodSpec(model.order(), false))
                                 .computeMatrix(mean, coefficients, model.hasMean()));

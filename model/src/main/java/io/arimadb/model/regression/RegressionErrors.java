@@ -88,9 +88,14 @@ public record RegressionErrors(
     HashCode computeDigest() {
         Hasher hasher = Hashing.sha256()
                 .newHasher()
-                .putUnencodedChars(
-                        Arrays.asList(design.transform(), design.fourier(), design.grid(), design.zone(), design.level(), gapRule)
-                                .toString());
+                .putUnencodedChars(Arrays.asList(
+                                design.transform(),
+                                design.fourier(),
+                                design.grid(),
+                                design.zone(),
+                                design.level(),
+                                gapRule)
+                        .toString());
         Arrays.stream(coefficients).forEach(hasher::putDouble);
         Optional.ofNullable(design.table())
                 .ifPresent(table -> hasher.putBytes(table.computeDigest().asBytes()));

@@ -24,7 +24,8 @@ public record TimedErrors(TimedSeries source, Function<ChunkedSeries, ErrorSerie
                         null,
                         FourierTerms.NONE,
                         design.grid(),
-                        design.zone(), 0),
+                        design.zone(),
+                        0),
                 new double[0],
                 null);
         return new TimedErrors(source, rows -> new ErrorSeries(regression.withRows(rows), readings, false));

@@ -85,6 +85,7 @@ class LongLikelihoodTest {
                         passes -> Likelihoods.createChunked(series, ORDER, FitOptions.DEFAULT, passes),
                         ORDER,
                         transform,
+                        FitOptions.DEFAULT,
                         FitListener.NONE)
                 .maximize(new double[2], null, false);
         assertRelativelyClose("coefficients", model.coefficients(), expected.coefficients(), TOLERANCE);

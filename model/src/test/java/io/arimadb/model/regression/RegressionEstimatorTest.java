@@ -19,6 +19,7 @@ import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
+import io.arimadb.model.TestSeries;
 import io.arimadb.model.Transform;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.SequentialFilter;
@@ -67,6 +68,38 @@ class RegressionEstimatorTest {
                 data.withOptions(Transform.NONE, "weather", RegressionSpec.Method.JOINT)
                         .fitChunked(order, options, 5),
                 expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"(2,1,2) | 0", "(1,2,1) | 2", "(1,0,1) | 2"})
+    void levelOfTheErrorsChangesOnlyTheMean(String order, int gapCount) {
+        double[] errors = removeRuns(TestSeries.simulateArma(150, 1, List.of(0.5), List.of(0.3)), gapCount, 2, 1);
+        FittedModel expected = RegressionCase.simulate(errors, "24:1").fitChunked(order, FitOptions.DEFAULT, 4);
+        if (expected.hasMean()) {
+            expected.coefficients()[expected.coefficients().length - 1] += 1e7;
+        }
+
+        FittedModel model = RegressionCase.simulate(TestSeries.rescaleValues(errors, 1, 1e7), "24:1")
+                .fitChunked(order, FitOptions.DEFAULT, 4);
+
+        assertThat(RegressionCase.listCoefficients(model))
+                .containsExactly(RegressionCase.listCoefficients(expected), within(1e-6));
+        assertThat(model.lastValues()[0] - 1e7).isCloseTo(expected.lastValues()[0], within(1e-4));
+    }
+
+    /** The mean diverges as the AR root approaches 1, which leaves a long, curved valley. */
+    @Test
+    void trendWithoutDifferencesConvergesInFewSteps() {
+        double[] errors = TestSeries.simulateArma(3000, 1, List.of(0.5), List.of(0.3));
+        Arrays.setAll(errors, row -> errors[row] + row);
+        RegressionCase data = RegressionCase.simulate(errors, "24:1");
+
+        FittedModel model = data.fitChunked("(1,0,0)", FitOptions.DEFAULT, 4);
+
+        assertThat(model.iterationCount()).isLessThan(40);
+        assertSameModel(model, data.fitSequentially("(1,0,0)", FitOptions.DEFAULT));
     }
 
     /** Two chunks have lanes that are long enough for the vector path, and 40 have none. */
@@ -279,7 +312,8 @@ class RegressionEstimatorTest {
                 null,
                 fourier,
                 new TimeGrid(TimeGrid.Kind.FIXED, halfHour, 0, TimeGrid.MICROS_PER_DAY, 0, ""),
-                zone, 0);
+                zone,
+                0);
         long[] keys = LocalDate.of(2014, 1, 1)
                 .datesUntil(LocalDate.of(2015, 1, 1))
                 .mapToLong(date -> date.atTime(6, 0).atZone(zone).toEpochSecond() * 1_000_000)

@@ -145,7 +145,8 @@ public final class RegressionMessages {
                 .setStoredColumnCount(design.storedColumnCount())
                 .setFourier(design.fourier().toString())
                 .setGrid(GridMessages.toMessage(design.grid()))
-                .setZoneId(design.zone().getId()).setLevel(design.level());
+                .setZoneId(design.zone().getId())
+                .setLevel(design.level());
         Optional.ofNullable(design.table()).ifPresent(table -> message.setTable(toMessage(table)));
         return message.build();
     }
@@ -157,7 +158,8 @@ public final class RegressionMessages {
                 message.hasTable() ? toTable(message.getTable()) : null,
                 toFourierTerms(message.getFourier()),
                 GridMessages.toGrid(message.getGrid()),
-                ZoneId.of(message.getZoneId()), message.getLevel());
+                ZoneId.of(message.getZoneId()),
+                message.getLevel());
     }
 
     private static FourierTerms toFourierTerms(String text) {
