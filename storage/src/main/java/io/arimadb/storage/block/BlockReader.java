@@ -6,12 +6,14 @@ import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.codec.ByteReader;
 import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.PageCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ public final class BlockReader {
     private final CachedPage[] keyPages =
             Stream.generate(CachedPage::new).limit(CACHED_KEY_PAGE_COUNT).toArray(CachedPage[]::new);
     private final CachedPage valuePage = new CachedPage();
+    private final KeyValueBuffer pairs = new KeyValueBuffer();
 
     /** Returns the number of visible rows. Calls for many ranges of one block are cheapest in ascending order. */
     public int countRows(Block block, KeyRange range, KeyRangeSet deletedKeys) {
@@ -142,6 +145,24 @@ public final class BlockReader {
                 pageCodec.slicePage(loadPage(block, columnIndex, pageIndex), type, pageRowCount, offset, count, output);
             }
             sliceListener.accept(output.size() - startOffset);
+        });
+    }
+
+    /** Passes the visible keys and their values in a numeric column to {@code consumer}, at most a page at a time in one reused buffer. */
+    public void readPairs(
+            Block block, int columnIndex, KeyRange range, KeyRangeSet deletedKeys, Consumer<KeyValueBuffer> consumer) {
+        ColumnType type = block.getColumnTypes().get(columnIndex);
+        forEachPage(block, findVisibleRows(block, range, deletedKeys), (pageIndex, offset, count) -> {
+            int pageRowCount = block.getPageRowCount(pageIndex);
+            pairs.resize(pageRowCount);
+            pageCodec.decodeKeys(getKeyPage(block, pageIndex).getPayload(), pageRowCount, pairs.getKeys());
+            pageCodec.decodeNumbers(loadPage(block, columnIndex, pageIndex), type, pageRowCount, pairs.getValues());
+            if (offset > 0) {
+                System.arraycopy(pairs.getKeys(), offset, pairs.getKeys(), 0, count);
+                System.arraycopy(pairs.getValues(), offset, pairs.getValues(), 0, count);
+            }
+            pairs.resize(count);
+            consumer.accept(pairs);
         });
     }
 

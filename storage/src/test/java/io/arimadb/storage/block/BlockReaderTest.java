@@ -56,6 +56,16 @@ class BlockReaderTest {
         for (ByteReader input = new ByteReader(slices.toByteArray()); input.hasRemaining(); ) {
             pairs.appendAll(new SliceDecoder().decodeSlice(input));
         }
+        KeyValueBuffer directPairs = new KeyValueBuffer();
+        reader.readPairs(block, numericColumnIndex, range, deletedKeys, directPairs::appendAll);
+        assertThat(Arrays.copyOf(directPairs.getKeys(), directPairs.size()))
+                .isEqualTo(Arrays.copyOf(pairs.getKeys(), pairs.size()));
+        assertThat(Arrays.stream(directPairs.getValues(), 0, pairs.size())
+                        .mapToLong(Double::doubleToRawLongBits)
+                        .toArray())
+                .isEqualTo(Arrays.stream(pairs.getValues(), 0, pairs.size())
+                        .mapToLong(Double::doubleToRawLongBits)
+                        .toArray());
         assertThat(Arrays.copyOf(pairs.getKeys(), pairs.size()))
                 .isEqualTo(expected.stream().mapToLong(SampleRows::getKey).toArray());
         assertThat(Arrays.stream(pairs.getValues(), 0, pairs.size())

@@ -10,6 +10,7 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.proto.BlockRun;
+import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.CountKeysRequest;
 import io.arimadb.rpc.proto.CountKeysResponse;
 import io.arimadb.rpc.proto.FetchRowsRequest;
@@ -18,8 +19,10 @@ import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.Tombstones;
 import io.arimadb.storage.block.Block;
+import io.arimadb.storage.block.BlockReader;
 import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.worker.block.RewriteMemory;
 import java.io.ByteArrayInputStream;
@@ -33,6 +36,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -88,6 +92,28 @@ final class BlockSliceReader {
     FetchRowsResponse fetchRows(FetchRowsRequest request, BufferLease lease) {
         try (SendQueue.Slot slot = openSlot(request, this)) {
             return fetchRows(request, lease, slot);
+        }
+    }
+
+    /** Decodes one range of a numeric column from this worker's blocks, on the calling thread and without slices. See {@link BlockReader#readPairs}. */
+    void readPairs(
+            List<BlockSource> sources,
+            int columnIndex,
+            KeyRange range,
+            Tombstones tombstones,
+            BlockReader reader,
+            Consumer<KeyValueBuffer> consumer) {
+        KeyRangeSet keys = KeyRangeSet.of(range);
+        for (BlockSource local : sources) {
+            for (SourceBlock source : listBlocks(local.getBlocksList())) {
+                Block block = blockOpener.apply(source.id);
+                if (range.overlaps(block.getKeyRange())
+                        && !reader.selectRangesWithRows(block, keys).isEmpty()) {
+                    block.prefetchPages(range, columnIndex);
+                    reader.readPairs(
+                            block, columnIndex, range, tombstones.getDeletedKeys(range, source.order), consumer);
+                }
+            }
         }
     }
 

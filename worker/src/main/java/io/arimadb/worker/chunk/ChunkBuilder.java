@@ -11,6 +11,7 @@ import io.arimadb.common.WorkingMemory;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.BlockSource;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.BuildChunksResponse;
 import io.arimadb.rpc.proto.FetchRowsRequest;
@@ -29,6 +30,8 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -150,13 +153,13 @@ final class ChunkBuilder {
         IntSummaryStatistics rowCounts =
                 batch.stream().mapToInt(PlannedChunk::getStoredRowCount).summaryStatistics();
         long byteCount = estimateBatchBytes(rowCounts, exchange.executor().getThreadCount());
-        Supplier<Map<PlannedChunk, Long>> build = () -> ImmutableMap.copyOf(exchange.processRanges(
-                template, inputs.sources(), request.getWorkerId(), slices -> {
+        BiFunction<List<BlockSource>, RangeExchange.Slices, Map.Entry<PlannedChunk, Long>> chunkBuilder =
+                (localSources, slices) -> {
                     PlannedChunk chunk = batch.get(slices.rangeIndex());
                     List<OverlayCache.Overlay> overlays = inputs.overlays().get(chunk);
                     runWithUnreservedBytes(byteCount - exchange.budget().getMaxStepBytes(), () -> {
                         try (Scratch scratch = Scratch.acquireForSorting()) {
-                            buildChunk(chunk, slices, overlays, tombstones, scratch);
+                            buildChunk(chunk, localSources, slices, overlays, tombstones, scratch);
                         }
                     });
                     return Map.entry(
@@ -165,7 +168,12 @@ final class ChunkBuilder {
                                     + overlays.stream()
                                             .mapToLong(OverlayCache.Overlay::fetchedByteCount)
                                             .sum());
-                }));
+                };
+        Supplier<Map<PlannedChunk, Long>> build = () -> RangeExchange.callWithLocalSources(
+                inputs.sources(),
+                request.getWorkerId(),
+                (local, remote) -> ImmutableMap.copyOf(
+                        exchange.processRemoteRanges(template, remote, slices -> chunkBuilder.apply(local, slices))));
         try (MemoryBudget.Reservation _ = exchange.reserveMemory(template, byteCount)) {
             return byteCount > exchange.budget().getMaxShareBytes()
                     ? Blocking.callWithPermit(oversizedBatchPermit, build)
@@ -187,6 +195,7 @@ final class ChunkBuilder {
 
     private void buildChunk(
             PlannedChunk chunk,
+            List<BlockSource> localSources,
             RangeExchange.Slices slices,
             List<OverlayCache.Overlay> overlays,
             Tombstones tombstones,
@@ -196,12 +205,18 @@ final class ChunkBuilder {
         KeyValueBuffer laterPairs = new KeyValueBuffer();
         overlays.forEach(overlay -> overlay.decodeRows(interval, tombstones, scratch.decoder(), laterPairs));
         sorter.reset(interval, chunk.getStoredRowCount());
-        slices.decodeParts(scratch.output(), chunk.getStoredRowCount() - laterPairs.size(), input -> {
-            KeyValueBuffer pairs = scratch.decoder().decodeSlice(input);
+        long[] rowCount = {0};
+        Consumer<KeyValueBuffer> consumer = pairs -> {
+            rowCount[0] += pairs.size();
             sorter.addPairs(pairs);
-            return pairs.size();
-        });
-        sorter.addPairs(laterPairs);
+        };
+        slices.readParts(
+                scratch.output(), input -> consumer.accept(scratch.decoder().decodeSlice(input)));
+        exchange.sliceReader()
+                .readPairs(
+                        localSources, chunk.getId().getColumnIndex(), interval, tombstones, scratch.reader(), consumer);
+        consumer.accept(laterPairs);
+        RangeExchange.checkRowCount(rowCount[0], chunk.getStoredRowCount());
         boolean isFull = sorter.fillSlots();
         // Unless the grid is full, each row may start a run of keys. A merge also expands the chunk into pairs.
         long mergedBytesPerRow = sorter.hasAllPairsInSlots() ? 0 : BYTES_PER_MERGED_ROW;

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -61,12 +62,13 @@ record RangeExchange(
         void decodeParts(ByteWriter buffer, int expectedRowCount, ToIntFunction<ByteReader> decoder) {
             long[] rowCount = {0};
             readParts(buffer, input -> rowCount[0] += decoder.applyAsInt(input));
-            checkState(
-                    rowCount[0] == expectedRowCount,
-                    "fetched %s rows for a range, expected %s",
-                    rowCount[0],
-                    expectedRowCount);
+            checkRowCount(rowCount[0], expectedRowCount);
         }
+    }
+
+    static void checkRowCount(long rowCount, int expectedRowCount) {
+        checkState(
+                rowCount == expectedRowCount, "fetched %s rows for a range, expected %s", rowCount, expectedRowCount);
     }
 
     /** Returns whether a fetch of {@code rowCount} rows uses the bulk transport. */
@@ -82,16 +84,36 @@ record RangeExchange(
     }
 
     /**
+     * Applies {@code reader} to the sources that list {@code workerId} first, and to the others. If a local block is corrupt or missing,
+     * it calls it again with all as remote ones, since a fetch falls back on the other replicas.
+     */
+    static <T> T callWithLocalSources(
+            List<BlockSource> sources, int workerId, BiFunction<List<BlockSource>, List<BlockSource>, T> reader) {
+        Map<Boolean, List<BlockSource>> sourcesByLocality =
+                sources.stream().collect(Collectors.partitioningBy(source -> source.getWorkerIds(0) == workerId));
+        List<BlockSource> localSources = sourcesByLocality.getOrDefault(true, List.of());
+        try {
+            return reader.apply(localSources, sourcesByLocality.getOrDefault(false, List.of()));
+        } catch (ArimadbException e) {
+            if (!e.isRetryable() || e.getCode() == ErrorCode.OUT_OF_MEMORY || localSources.isEmpty()) {
+                throw e;
+            }
+            return reader.apply(List.of(), sources);
+        }
+    }
+
+    /** Fetches the ranges of {@code template} from peers alone, and applies {@code consumer} to each on the executor. */
+    <T> List<T> processRemoteRanges(
+            FetchRowsRequest template, List<BlockSource> sources, Function<Slices, T> consumer) {
+        return fetchAndConsume(template, List.of(), sources, _ -> {}, ranges -> mapRanges(template, ranges, consumer));
+    }
+
+    /**
      * Fetches the ranges of {@code template}, and applies {@code consumer} to each on the executor.
      *
      * @param workerId this worker, which reads directly the sources that list it first
+     * @param sizeListener receives the size of all rows that arrive, and throws to refuse them
      */
-    <T> List<T> processRanges(
-            FetchRowsRequest template, List<BlockSource> sources, int workerId, Function<Slices, T> consumer) {
-        return processRanges(template, sources, workerId, _ -> {}, consumer);
-    }
-
-    /** Also passes the size of all rows that arrive to {@code sizeListener}, which throws to refuse them. */
     <T> List<T> processRanges(
             FetchRowsRequest template,
             List<BlockSource> sources,
@@ -99,13 +121,13 @@ record RangeExchange(
             LongConsumer sizeListener,
             Function<Slices, T> consumer) {
         return callWithSlices(
-                template,
-                sources,
-                workerId,
-                sizeListener,
-                ranges -> executor.callAll(
-                        template.getQueueKey(),
-                        Lists.<Slices, Callable<T>>transform(ranges, slices -> () -> consumer.apply(slices))));
+                template, sources, workerId, sizeListener, ranges -> mapRanges(template, ranges, consumer));
+    }
+
+    private <T> List<T> mapRanges(FetchRowsRequest template, List<Slices> ranges, Function<Slices, T> consumer) {
+        return executor.callAll(
+                template.getQueueKey(),
+                Lists.<Slices, Callable<T>>transform(ranges, slices -> () -> consumer.apply(slices)));
     }
 
     /** Applies {@code consumer} to the slices of all ranges on the calling thread. They are valid until it returns. It may be called twice. */
@@ -115,19 +137,8 @@ record RangeExchange(
             int workerId,
             LongConsumer sizeListener,
             Function<List<Slices>, T> consumer) {
-        Map<Boolean, List<BlockSource>> sourcesByLocality =
-                sources.stream().collect(Collectors.partitioningBy(source -> source.getWorkerIds(0) == workerId));
-        List<BlockSource> localSources = sourcesByLocality.getOrDefault(true, List.of());
-        try {
-            return fetchAndConsume(
-                    template, localSources, sourcesByLocality.getOrDefault(false, List.of()), sizeListener, consumer);
-        } catch (ArimadbException e) {
-            if (!e.isRetryable() || e.getCode() == ErrorCode.OUT_OF_MEMORY || localSources.isEmpty()) {
-                throw e;
-            }
-            // A local block may be corrupt or missing, and a fetch falls back on its other replicas.
-            return fetchAndConsume(template, List.of(), sources, sizeListener, consumer);
-        }
+        return callWithLocalSources(
+                sources, workerId, (local, remote) -> fetchAndConsume(template, local, remote, sizeListener, consumer));
     }
 
     private <T> T fetchAndConsume(

@@ -82,6 +82,7 @@ class RedistributionTest {
     private final List<ChunkStore> chunkStores = new ArrayList<>();
     private final AtomicInteger openCount = new AtomicInteger();
     private int builderId;
+    private boolean readsRemoteReplica;
 
     @BeforeEach
     void startWorkers(@TempDir Path rootDirectory) {
@@ -276,6 +277,7 @@ class RedistributionTest {
     @Test
     void buildOfOverAThirdOfTheHeapFetchesNoRowsBesideAnother() {
         builderId = 4;
+        readsRemoteReplica = true;
         buildChunk(1, 4, Tombstones.EMPTY, 0);
         int openCountPerBuild = openCount.getAndSet(0);
         FutureTask<List<Long>> builds = new FutureTask<>(
@@ -357,7 +359,7 @@ class RedistributionTest {
                 .build();
         BuildChunksRequest request = BuildChunksRequest.newBuilder()
                 .setWorkerId(builderId)
-                .addSources(createSource(builderId, BLOCK_ID, 4))
+                .addSources(createSource(readsRemoteReplica ? 0 : builderId, BLOCK_ID, 4))
                 .addAllSources(List.of(lateBlocks))
                 .setTombstones(BlockMessages.toMessage(tombstones))
                 .addChunks(PlannedChunk.newBuilder().setId(id).setStoredRowCount(values.length + lateRowCount))
