@@ -21,6 +21,8 @@ import java.util.function.IntPredicate;
 
 /** Runs jobs on the workers that hold their chunks, whatever fails. Thread-safe. */
 public final class ChunkDispatcher {
+    private static final int MIN_SHORT_RUNS_PER_WORKER = 4;
+
     private final ChunkCluster cluster;
     private final ChunkPlacement placement;
     private final WorkerLoads loads = new WorkerLoads();
@@ -142,6 +144,17 @@ public final class ChunkDispatcher {
     /** Returns the number of workers that now run a pass or a build of another search than that of {@code context}. */
     public int countContendedWorkers(SeriesContext context) {
         return loads.countWorkersWithOtherSearch(context);
+    }
+
+    /**
+     * Returns the indexes of the chunks that are on another worker than their predecessors, or none unless there are several for each
+     * worker.
+     */
+    public List<Integer> listShortRunStarts(List<Chunk> chunks) {
+        int minCount = MIN_SHORT_RUNS_PER_WORKER
+                * cluster.membership().getLiveWorkers().size();
+        List<Integer> indexes = placement.listRunStarts(chunks);
+        return indexes.size() >= minCount ? indexes : List.of();
     }
 
     /** Returns whether a worker is now live, not draining, and was not recently a straggler. */

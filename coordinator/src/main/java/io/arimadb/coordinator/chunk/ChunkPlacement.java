@@ -161,6 +161,19 @@ final class ChunkPlacement {
         }
     }
 
+    /** Returns the indexes of the chunks whose primary worker differs from that of their predecessor. */
+    List<Integer> listRunStarts(List<Chunk> chunks) {
+        List<Integer> indexes = new ArrayList<>();
+        synchronized (registry) {
+            for (int index = 1; index < chunks.size(); index++) {
+                if (!Objects.equals(chunks.get(index).primaryWorkerId, chunks.get(index - 1).primaryWorkerId)) {
+                    indexes.add(index);
+                }
+            }
+        }
+        return indexes;
+    }
+
     boolean isHeldBy(Chunk chunk, WorkerStatus worker) {
         synchronized (registry) {
             return chunk.isHeldBy(worker);

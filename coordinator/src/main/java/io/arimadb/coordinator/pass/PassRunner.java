@@ -90,7 +90,10 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 tree,
                 (indexes, isHeld) -> createRequest(tasks, handoffs, indexes, historyWindow::claimPeerRead, isHeld));
         return Futures.transform(
-                dispatcher.startJob(context, job),
+                Futures.transformAsync(
+                        prefetchHistories(historyLength, tree),
+                        _ -> dispatcher.startJob(context, job),
+                        directExecutor()),
                 retryCount -> {
                     MergeNode root = job.getRoot();
                     Duration duration = Duration.ofNanos(clock.getNanos() - startNanos);
@@ -99,6 +102,27 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                             root.results(), new PassReport(root.chunkCount(), root.rowCount(), retryCount, duration));
                 },
                 directExecutor());
+    }
+
+    /**
+     * Reads the short histories of a pass in one call to each worker, if most chunks need one, as after a load in time order. Each would
+     * otherwise take a call of its own. The chunks cache the results.
+     */
+    private ListenableFuture<?> prefetchHistories(int historyLength, MergeTree tree) {
+        if (historyLength == 0 || historyLength > Math.min(LONG_READ_LENGTH, MIN_PEER_HISTORY_LENGTH - 1)) {
+            return Futures.immediateVoidFuture();
+        }
+        List<Read> reads = new ArrayList<>();
+        for (int index : dispatcher.listShortRunStarts(sequence.getChunks())) {
+            if (!tree.containsChunks(index, 1)) {
+                long endRowIndex = sequence.getFirstRowIndex(index);
+                int readCount = chooseReadCount(endRowIndex, historyLength);
+                if (readCount <= sequence.getChunkRowCount(index - 1)) {
+                    reads.addAll(listReads(endRowIndex - readCount, readCount));
+                }
+            }
+        }
+        return dispatcher.startReads(context, Lists.transform(reads, Read::chunk), Lists.transform(reads, Read::item));
     }
 
     /** Returns a request for a summary task, whose long histories the worker reads from its peers where {@code readsFromPeers} holds. */
@@ -263,14 +287,18 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
         return Optional.of(peerReads);
     }
 
-    /** Reads a rounded-up length, so that passes with different history lengths share the cached values. */
-    private ListenableFuture<ChunkItem> addHistory(ChunkItem item, int historyLength) {
-        long endRowIndex = item.getPass().getFirstRowIndex();
-        int readCount = (int) Math.min(
+    /** Rounds the length up, so that passes with different history lengths share the cached values. */
+    private static int chooseReadCount(long endRowIndex, int historyLength) {
+        return (int) Math.min(
                 endRowIndex,
                 historyLength <= SHORT_READ_LENGTH
                         ? SHORT_READ_LENGTH
                         : IntMath.ceilingPowerOfTwo(Math.max(historyLength, LONG_READ_LENGTH)));
+    }
+
+    private ListenableFuture<ChunkItem> addHistory(ChunkItem item, int historyLength) {
+        long endRowIndex = item.getPass().getFirstRowIndex();
+        int readCount = chooseReadCount(endRowIndex, historyLength);
         return Futures.transform(
                 startRead(endRowIndex - readCount, readCount),
                 parts -> item.toBuilder()
