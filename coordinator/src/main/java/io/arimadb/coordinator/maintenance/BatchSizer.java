@@ -23,6 +23,8 @@ final class BatchSizer {
     /** Later, a batch for each core takes this part of the share that no running batch covers. */
     private static final int LATER_SHARE_DIVISOR = 2;
 
+    private static final int MIN_SPECULATING_WORKER_COUNT = 8;
+
     private final long totalBytes;
     private final int workerCount;
 
@@ -34,6 +36,7 @@ final class BatchSizer {
 
     private final Map<Integer, Progress> progressByWorker = new HashMap<>();
     private long sortedBytes;
+    private int busyWorkerCount;
 
     private static final class Progress {
         int runningCount;
@@ -86,16 +89,26 @@ final class BatchSizer {
                 : byteCount < getMinBatchBytes(sourceCount) ? 0 : byteCount;
     }
 
+    /** Returns whether three quarters of the workers have no batch. Among a few workers, the slowest ends little after the others. */
+    boolean areMostWorkersIdle() {
+        return workerCount >= MIN_SPECULATING_WORKER_COUNT && 4 * busyWorkerCount <= workerCount;
+    }
+
+    /** Returns a measure of a worker's speed. */
+    double getWeight(int workerId) {
+        return getWeight(getProgress(workerId));
+    }
+
     void startBatch(int workerId, long byteCount) {
         Progress progress = getProgress(workerId);
-        progress.runningCount++;
+        busyWorkerCount += progress.runningCount++ == 0 ? 1 : 0;
         progress.runningBytes += byteCount;
     }
 
     /** {@code newBytes} are those of the batch's {@code byteCount} that it sorted before any other batch did. */
     void endBatch(int workerId, long byteCount, long newBytes) {
         Progress progress = getProgress(workerId);
-        progress.runningCount--;
+        busyWorkerCount -= --progress.runningCount == 0 ? 1 : 0;
         progress.runningBytes -= byteCount;
         progress.sortedBytes += newBytes;
         sortedBytes += newBytes;

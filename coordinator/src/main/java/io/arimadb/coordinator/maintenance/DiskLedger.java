@@ -48,4 +48,9 @@ final class DiskLedger {
         replicasByRange.put(range, replicas);
         return true;
     }
+
+    /** Returns whether every worker could still take {@code rowCount} rows. */
+    boolean hasRoomEverywhere(long rowCount) {
+        return freeBytesByWorker.values().stream().allMatch(freeBytes -> freeBytes >= bytesPerRow * rowCount);
+    }
 }

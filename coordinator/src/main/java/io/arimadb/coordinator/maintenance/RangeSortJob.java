@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.maintenance;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -23,6 +24,7 @@ import io.arimadb.storage.KeyRangeSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -41,12 +43,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has workers sort ranges into blocks on their own disks. A task is a range, and an attempt is a batch of them. A worker
  * that has finished its own ranges takes unsorted ones from the worker that would finish last, so slow machines sort less.
+ * Once most workers are idle, they also repeat the batches that are still running.
  */
 final class RangeSortJob implements Job {
     private static final int MAX_BATCH_RANGE_COUNT = 64;
     private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long FIRST_HEDGE_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
     private static final int HEDGE_DELAY_FACTOR = 4;
+
+    /** About the time of a batch on an idle cluster. */
+    private static final long MIN_SPECULATION_DELAY_NANOS =
+            Duration.ofMillis(500).toNanos();
 
     /** A worker keeps its ranges through failures for this long. A source may be the cause, and the placement is lasting. */
     private static final long FAILURE_TOLERANCE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -73,6 +80,9 @@ final class RangeSortJob implements Job {
     private final LongAdder fetchedByteCount = new LongAdder();
     private @Nullable BlockSources sources;
     private volatile @Nullable ArimadbException refusal;
+    /** The ranges that are being repeated, or have been. */
+    private final BitSet speculatedIndexes = new BitSet();
+
     private int blockCount;
     private int finishedCount;
     private long finishedNanos;
@@ -163,7 +173,8 @@ final class RangeSortJob implements Job {
         }
         // A small table stays on the workers that it was placed on.
         boolean hasPlacedWorker = !Collections.disjoint(workers.keySet(), placedWorkerIds);
-        for (WorkerStatus worker : workers.values()) {
+        for (WorkerStatus worker : ImmutableList.sortedCopyOf(
+                Comparator.comparingDouble(helper -> -sizer.getWeight(helper.id())), workers.values())) {
             if ((placedWorkerIds.contains(worker.id()) || !hasPlacedWorker)
                     && sizer.hasRoom(worker.id(), worker.coreCount())) {
                 BlockSources current = sources;
@@ -251,6 +262,8 @@ final class RangeSortJob implements Job {
         /** Each attempt has its own block ids, since rows with equal keys can arrive in another order. */
         private final int firstSequence = blockCount;
 
+        private boolean isHedgeSpeculative;
+
         SortAttempt(int workerId, List<Integer> indexes, BlockSources batchSources) {
             this.workerId = workerId;
             this.indexes = indexes;
@@ -283,13 +296,16 @@ final class RangeSortJob implements Job {
             finishedCount++;
             finishedNanos += elapsedNanos;
             sourceWeights.addLatencies(response.getSourceLatenciesMap());
-            fetchedByteCount.add(response.getFetchedByteCount());
+
             long newRowCount = 0;
             for (int i = 0; i < indexes.size(); i++) {
                 if (blocksByIndex.putIfAbsent(indexes.get(i), response.getBlocks(i)) == null) {
                     newRowCount += ranges.get(indexes.get(i)).rowCount();
                 }
             }
+            // Like a hedged build, a repeated range does not count.
+            fetchedByteCount.add(
+                    Math.round((double) response.getFetchedByteCount() * newRowCount / sumRowCounts(indexes)));
             sizer.endBatch(workerId, byteCount, estimateSliceBytes(newRowCount));
         }
 
@@ -306,17 +322,37 @@ final class RangeSortJob implements Job {
         @Override
         public void markAsStraggler() {
             exclusionNanosByWorker.put(workerId, getNanos());
-            sources = null;
+            if (isHedgeSpeculative) {
+                indexes.forEach(speculatedIndexes::set);
+            } else {
+                sources = null;
+            }
+        }
+
+        @Override
+        public boolean isHedgeSpeculative() {
+            return isHedgeSpeculative;
         }
 
         @Override
         public long getHedgeDelayNanos(long elapsedNanos) {
-            if (!cluster.membership().isLive(workerId)) {
-                return 0;
-            }
-            return finishedCount == 0
-                    ? FIRST_HEDGE_DELAY_NANOS
-                    : MIN_HEDGE_DELAY_NANOS + HEDGE_DELAY_FACTOR * finishedNanos / finishedCount;
+            long delayNanos = !cluster.membership().isLive(workerId)
+                    ? 0
+                    : finishedCount == 0
+                            ? FIRST_HEDGE_DELAY_NANOS
+                            : MIN_HEDGE_DELAY_NANOS + HEDGE_DELAY_FACTOR * finishedNanos / finishedCount;
+            isHedgeSpeculative = elapsedNanos < delayNanos && canSpeculate();
+            return isHedgeSpeculative ? MIN_SPECULATION_DELAY_NANOS : delayNanos;
+        }
+
+        /** The worker's earlier blocks have no other replica yet, so the search must not avoid it as it would a straggler. */
+        private boolean canSpeculate() {
+            return sizer.areMostWorkersIdle()
+                    && indexes.stream()
+                            .allMatch(index -> ranges.get(index).isUnsorted()
+                                    && !ranges.get(index).isMoved()
+                                    && !speculatedIndexes.get(index))
+                    && ledger.hasRoomEverywhere(2 * sumRowCounts(indexes));
         }
 
         private SortRangesRequest createRequest() {

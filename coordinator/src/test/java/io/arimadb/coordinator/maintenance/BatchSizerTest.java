@@ -3,6 +3,7 @@ package io.arimadb.coordinator.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BatchSizerTest {
@@ -54,6 +55,18 @@ class BatchSizerTest {
         assertThat(sizer.getHelpBytes(FAST_ID, SLOW_ID, 74 * MIB, SOURCE_COUNT)).isCloseTo(60 * MIB, within(1024L));
         sizer.startBatch(FAST_ID, 200 * MIB);
         assertThat(sizer.getHelpBytes(FAST_ID, SLOW_ID, 64 * MIB, SOURCE_COUNT)).isZero();
+    }
+
+    @Test
+    void mostWorkersAreIdleOnceAQuarterHaveBatches() {
+        BatchSizer largeSizer = new BatchSizer(2048 * MIB, 8);
+        List.of(1, 1, 2, 3).forEach(workerId -> largeSizer.startBatch(workerId, MIB));
+
+        largeSizer.endBatch(1, MIB, MIB);
+        assertThat(largeSizer.areMostWorkersIdle()).isFalse();
+        largeSizer.endBatch(1, MIB, MIB);
+        assertThat(largeSizer.areMostWorkersIdle()).isTrue();
+        assertThat(sizer.areMostWorkersIdle()).isFalse();
     }
 
     private void sortBytes(int workerId, long byteCount) {

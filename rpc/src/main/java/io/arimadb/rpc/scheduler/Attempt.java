@@ -45,6 +45,11 @@ public interface Attempt<R> {
     /** Is told that the attempt's tasks are being assigned again while it still runs. */
     default void markAsStraggler() {}
 
+    /** Returns whether the attempt became a straggler only because other workers were idle. Other jobs then still use its worker. */
+    default boolean isHedgeSpeculative() {
+        return false;
+    }
+
     /**
      * Returns the time since its start at which the attempt becomes a straggler. The scheduler asks again at that time,
      * after other attempts end, and at least five times a second.

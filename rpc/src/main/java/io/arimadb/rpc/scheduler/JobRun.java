@@ -130,7 +130,7 @@ final class JobRun implements JobState {
             handler.run();
             if (isJobDone()) {
                 backoff.recordProgress();
-                runningCalls.stream().filter(call -> call.isStraggler).forEach(Call::penalizeWorker);
+                runningCalls.stream().filter(call -> call.affectsHealth).forEach(Call::penalizeWorker);
                 stopCalls();
                 completion.set(job);
             }
@@ -232,8 +232,11 @@ final class JobRun implements JobState {
             LOGGER.debug("Worker {} is a straggler after {} ms", workerId, call.getElapsedNanos() / 1_000_000);
             call.attempt.markAsStraggler();
             call.isStraggler = true;
+            call.affectsHealth = !call.attempt.isHedgeSpeculative();
             timelyWorkerIds.remove(workerId);
-            health.addStraggler(workerId);
+            if (call.affectsHealth) {
+                health.addStraggler(workerId);
+            }
             avoidedWorkerIds.add(workerId);
             releaseTasks(call);
         }
@@ -284,9 +287,9 @@ final class JobRun implements JobState {
     private void removeCall(Call<?> call) {
         runningCalls.remove(call);
         call.probe.cancel(true);
-        if (call.isStraggler) {
+        if (call.affectsHealth) {
             health.removeStraggler(call.attempt.getWorkerId());
-        } else {
+        } else if (!call.isStraggler) {
             timelyWorkerIds.remove(call.attempt.getWorkerId());
         }
     }
@@ -307,6 +310,10 @@ final class JobRun implements JobState {
         final long startNanos = clock.getNanos();
         final ListenableFuture<R> result;
         boolean isStraggler;
+
+        /** Set for a straggler whose hedge is not speculative. */
+        boolean affectsHealth;
+
         Future<?> probe = Futures.immediateVoidFuture();
 
         @Nullable

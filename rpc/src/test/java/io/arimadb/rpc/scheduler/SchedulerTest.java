@@ -3,6 +3,9 @@ package io.arimadb.rpc.scheduler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.ListenableFuture;
+import com.google.common.util.concurrent.SettableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
@@ -41,6 +44,16 @@ class SchedulerTest {
     }
 
     @Test
+    void speculativeHedgeDoesNotPenalizeTheOvertakenWorker() {
+        SpeculatingJob job = new SpeculatingJob();
+
+        scheduler.runJob(job, RetryPolicy.withoutBackoff(ArimadbException::isRetryable));
+
+        assertThat(job.attemptCount).isEqualTo(2);
+        assertThat(scheduler.getHealth().isPenalized(1)).isFalse();
+    }
+
+    @Test
     void triesTheNextCandidateOnlyAfterARetryableFailure() {
         assertThat(callWithFirstFailure(ErrorCode.UNAVAILABLE)).isEqualTo(2);
         assertThatThrownBy(() -> callWithFirstFailure(ErrorCode.SYNTAX_ERROR)).hasMessage("first failed");
@@ -53,5 +66,57 @@ class SchedulerTest {
             }
             return candidate;
         });
+    }
+
+    /** Its first attempt, on worker 1, never ends. */
+    private static final class SpeculatingJob implements Job {
+        int attemptCount;
+        boolean isDone;
+
+        @Override
+        public int getTaskCount() {
+            return 1;
+        }
+
+        @Override
+        public boolean isDone(int taskIndex) {
+            return isDone;
+        }
+
+        @Override
+        public List<Attempt<Integer>> assignTasks(List<Integer> taskIndexes, JobState state) {
+            int workerId = ++attemptCount;
+            return List.of(new Attempt<>() {
+                @Override
+                public int getWorkerId() {
+                    return workerId;
+                }
+
+                @Override
+                public List<Integer> getTaskIndexes() {
+                    return taskIndexes;
+                }
+
+                @Override
+                public ListenableFuture<Integer> startCall() {
+                    return workerId == 1 ? SettableFuture.create() : Futures.immediateFuture(workerId);
+                }
+
+                @Override
+                public void acceptResult(Integer result, long elapsedNanos) {
+                    isDone = true;
+                }
+
+                @Override
+                public boolean isHedgeSpeculative() {
+                    return true;
+                }
+
+                @Override
+                public long getHedgeDelayNanos(long elapsedNanos) {
+                    return workerId == 1 ? 0 : NO_HEDGE;
+                }
+            });
+        }
     }
 }
