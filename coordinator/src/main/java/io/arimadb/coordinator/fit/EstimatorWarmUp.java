@@ -64,6 +64,7 @@ public final class EstimatorWarmUp {
     }
 
     private static void runSearches(Catalog catalog) {
+        DriverClasses.linkClasses();
         runSearches(catalog, ROW_COUNT, SEARCH_COUNT, "(0..5,0..2,0..3)");
         if (Runtime.getRuntime().maxMemory() >= MIN_SEASONAL_HEAP_BYTES) {
             runSearches(catalog, SEASONAL_ROW_COUNT, SEASONAL_SEARCH_COUNT, "(2,0,1)(1,0,1)[48](0,1,1)[336]");

@@ -3,6 +3,7 @@ package io.arimadb.worker.chunk;
 import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 
 import io.arimadb.rpc.proto.ChunkServiceGrpc;
+import io.arimadb.rpc.proto.SeriesServiceGrpc;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -20,7 +21,8 @@ public final class SearchActivity implements ServerInterceptor {
             ChunkServiceGrpc.getFetchRowsMethod().getFullMethodName(),
             ChunkServiceGrpc.getSortRangesMethod().getFullMethodName(),
             ChunkServiceGrpc.getProcessChunksMethod().getFullMethodName(),
-            ChunkServiceGrpc.getReduceSumsMethod().getFullMethodName());
+            ChunkServiceGrpc.getReduceSumsMethod().getFullMethodName(),
+            SeriesServiceGrpc.getRunBatchMethod().getFullMethodName());
 
     private final AtomicInteger runningCount = new AtomicInteger();
     private volatile long lastEndNanos = System.nanoTime();
