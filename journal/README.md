@@ -65,6 +65,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Searches whose chunks exceed the workers' memory](search-admission.md)
 - [From 100 to 1,000 machines](scaling.md)
 - [Searches as worker tasks, and fits of many series](many-series-fits.md)
+- [Merged series on a cluster: owners and their copies](series-copies.md)
 
 ## Storage and replication
 

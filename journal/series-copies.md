@@ -1,0 +1,49 @@
+# Merged series on a cluster
+
+This supersedes "Rebuild all" of [the first design](many-series-fits.md#merged-series) where it says that a series is read twice.
+
+## Problem
+
+The goals for `series_mode => 'concatenate'` on 1e5 series of 3e4 rows and 100 one-core workers were 8 s for the first search, 1 s warm, and 3 s after a day's
+append to every series. It had never run there. An append shifts the position of every later series, so all chunks are built again.
+
+A series has 26 partitions, on as many workers. Describing read 17 series in a task, and a build one chunk, so by count a worker would make about 4,500 calls
+and receive its 60 MB twice. One such exchange in 160 calls takes 4 s in [a sort](cold-search.md). So no design that fetches the series again can meet 3 s.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Fetch once for the description and the build, in large batches, and keep nothing | Rejected by the figure above |
+| Build the new chunks from the old ones | Rejected. A chunk has positions, not times, and lacks the rows off the grid, so the grid could not be inferred again. Outdated chunks are also dropped within a second |
+| Cache slices by block, as corrections are | Rejected. A response does not say which block a slice is from, and clustering replaces the blocks |
+| Keep decoded series off the heap | Rejected. 8 bytes a row, whose first touch costs more than encoding them |
+| **Keep each series compressed on one worker, by partition** | Chosen. About 2 bytes a row for decimals |
+
+That worker is the series' *owner*. It describes the series and builds its chunks. A request names, for each series, the oldest version whose copy will do, and the first
+changed partition. I first meant to name a copy by the search that made it. But a search cancels the preload that follows an append, and would then have asked for copies that the
+preload had just replaced. With a range of versions, it uses them.
+
+Only the partitions before the first changed one are kept, which needs one number for each series. An append keeps nearly all, and a correction of a few series is cheap anyway.
+
+The new fields are hints, which an earlier release ignores, so they need no cluster version.
+
+## What the cluster showed
+
+| Finding | Change |
+|---|---|
+| The first search was stopped after 60 s. Describing took 35 s on the mean worker, 18 of them in Java | A load by meter has blocks of 35 series, each of which spans all partitions. Every call searched 87 blocks for 940 ranges. A block now remembers the gaps that a search found, and a call skips from gap to gap. Six local workers had hidden it, with a sixteenth of the calls |
+| 47 of the 100 descriptions were hedged, since their workers waited for sources for a second. Each hedge fetched 1,000 series again, and so did the builds | An owner may be idle for 4 s |
+| Second copies took about a fifth of each worker during searches, since each needs 26 sources | None are built while a search uses the chunk |
+
+## The change log
+
+A commit for each meter overflows the log's 4,096 entries between two searches, after which everything counts as changed. Folding old entries together would
+fold the load, which covers all keys, into the commits after it, and would change which commits conflict. So the driver follows the log four times a second, as it does for chunks,
+and keeps the union in 1,024 ranges. The catalog is unchanged.
+
+The driver's random number is part of a copy's name, so a table that changes its driver is fetched again. Such tables therefore no longer start on the leader while they are unsorted.
+
+## Result
+
+On three local workers, reading and building after an append fell from 1.1 to 0.4 s of a worker's processor time for its 3e7 rows, with the same sums of log-likelihoods.
