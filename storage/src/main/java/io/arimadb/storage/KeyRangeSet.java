@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
 
 /**
  * An immutable set of keys.
@@ -34,6 +35,10 @@ public record KeyRangeSet(List<KeyRange> ranges) {
 
     public static KeyRangeSet of(KeyRange... ranges) {
         return new KeyRangeSet(List.of(ranges));
+    }
+
+    public static KeyRangeSet ofKeys(LongStream keys) {
+        return new KeyRangeSet(keys.mapToObj(key -> new KeyRange(key, key)).toList());
     }
 
     /**

@@ -9,7 +9,7 @@ import io.arimadb.rpc.proto.StagedRestore;
 public final class StagedCommits {
     private StagedCommits() {}
 
-    /** Executes a commit that may be large because it has the dictionary of a new table. It cannot be sent again. */
+    /** Executes a commit that may be large because it has the dictionary of a new table, or deletes rows of very many series. It cannot be sent again. */
     public static void executeCommit(Catalog catalog, CatalogCommand.CommitTransaction commit) {
         stageCommit(catalog, StagedRestore.newBuilder().setCommit(commit).build());
         catalog.execute(CatalogCommand.newBuilder()

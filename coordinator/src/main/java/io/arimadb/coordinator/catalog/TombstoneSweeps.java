@@ -3,6 +3,7 @@ package io.arimadb.coordinator.catalog;
 import com.google.common.collect.ImmutableList;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.Tombstone;
 import io.arimadb.storage.Tombstones;
@@ -24,11 +25,16 @@ final class TombstoneSweeps {
      */
     static List<BlockId> findEnclosedBlocks(Collection<BlockEntry> blocks, List<Tombstone> tombstones) {
         List<BlockId> enclosedIds = new ArrayList<>();
+        KeyRangeSet firstKeys = KeyRangeSet.ofKeys(
+                blocks.stream().mapToLong(block -> block.keyRange().firstKey()));
         RangeIndex laterRanges = new RangeIndex();
         int index = tombstones.size() - 1;
         for (BlockEntry block : sortBlocks(blocks).reversed()) {
             while (index >= 0 && tombstones.get(index).commitOrder().isAfter(block.commitOrder())) {
-                laterRanges.addRange(tombstones.get(index--).range());
+                KeyRange range = tombstones.get(index--).range();
+                if (firstKeys.overlaps(range)) {
+                    laterRanges.addRange(range);
+                }
             }
             if (laterRanges.encloses(block.keyRange())) {
                 enclosedIds.add(block.id());

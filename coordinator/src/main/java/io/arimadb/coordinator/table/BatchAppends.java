@@ -7,7 +7,6 @@ import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
-import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import java.util.Arrays;
@@ -35,10 +34,7 @@ final class BatchAppends {
         if (UniqueKeys.findRepeatedKey(keys).isPresent()) {
             throw TableStatements.createConflictError(table.name());
         }
-        KeyRangeSet ranges = new KeyRangeSet(Arrays.stream(keys)
-                        .mapToObj(key -> new KeyRange(key, key))
-                        .toList())
-                .coarsen(MAX_KEY_RANGE_COUNT);
+        KeyRangeSet ranges = KeyRangeSet.ofKeys(Arrays.stream(keys)).coarsen(MAX_KEY_RANGE_COUNT);
         WrittenBlock exactBlock = block.toBuilder()
                 .clearOccupiedRanges()
                 .addAllOccupiedRanges(Lists.transform(ranges.ranges(), BlockMessages::toMessage))

@@ -1,7 +1,6 @@
 package io.arimadb.coordinator.table;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.BlockEntry;
@@ -112,18 +111,19 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
     private void probeBlock(TableReader reader, BlockEntry block) {
         int startIndex = Math.max(0, countKeysBelow(block.keyRange().firstKey()) - 1);
         int endIndex = Math.min(keys.length, countKeysBelow(block.keyRange().lastKey()) + 1);
-        ProbeBlockRequest request = ProbeBlockRequest.newBuilder()
-                .setBlock(block.toVisibleBlock())
-                .setTombstones(reader.selectTombstones(List.of(block)))
-                .setKeys(encodeKeys(startIndex, endIndex))
-                .build();
+        ProbeBlockRequest request = createRequest(reader, block, startIndex, endIndex);
         addCounts(startIndex, reader.readBlock(block, stub -> stub.probeBlock(request)));
     }
 
     /** This and {@link #addCounts} hold the lock, so that only one probe's keys or counts are on the heap as arrays. */
-    private synchronized ByteString encodeKeys(int startIndex, int endIndex) {
-        return UnsafeByteOperations.unsafeWrap(
-                RowBatchCodec.encode(RowBatch.ofLongs(Arrays.copyOfRange(keys, startIndex, endIndex))));
+    private synchronized ProbeBlockRequest createRequest(
+            TableReader reader, BlockEntry block, int startIndex, int endIndex) {
+        long[] probedKeys = Arrays.copyOfRange(keys, startIndex, endIndex);
+        return ProbeBlockRequest.newBuilder()
+                .setBlock(block.toVisibleBlock())
+                .setTombstones(reader.selectTombstones(block, probedKeys))
+                .setKeys(UnsafeByteOperations.unsafeWrap(RowBatchCodec.encode(RowBatch.ofLongs(probedKeys))))
+                .build();
     }
 
     private synchronized void addCounts(int startIndex, ProbeBlockResponse response) {

@@ -42,6 +42,12 @@ final class RangeRewriter implements AutoCloseable {
      */
     private static final int MAX_TOMBSTONE_COUNT = 1 << 18;
 
+    /** The limit while other transactions write the table. It delays the catalog by seconds, but a rewrite would never commit. */
+    private static final int MAX_CONTENDED_TOMBSTONE_COUNT = 1 << 21;
+
+    /** A deleted range in a statement, in its previews, and in the catalog. */
+    private static final int HEAP_BYTES_PER_TOMBSTONE = 320;
+
     /** Clustering would rewrite a range that has a tombstone for this many rows anyway. */
     private static final int MAX_GAP_ROW_COUNT = 4096;
     /** With this many more tombstones than exact ones, a statement rewrites longer gaps too, so that its commit fits in a record. */
@@ -59,7 +65,6 @@ final class RangeRewriter implements AutoCloseable {
     private final TableSnapshot table;
     private final KeyEncoder encoder;
     private final long maxKeptRowCount;
-    private final long maxExactRunCount;
     private final int concurrency;
     private final List<KeyRange> deletedRanges = new ArrayList<>();
     private final List<WrittenBlock> keptBlocks = new ArrayList<>();
@@ -75,11 +80,6 @@ final class RangeRewriter implements AutoCloseable {
         this.view = view;
         this.table = table;
         this.encoder = encoder;
-        maxExactRunCount = Math.max(
-                MIN_EXACT_RUN_COUNT,
-                table.schema().hasSeriesColumn()
-                        ? MAX_TOMBSTONE_COUNT - table.tombstones().size()
-                        : 0);
         keptRows = new RowSpool(context, table);
         maxKeptRowCount =
                 Math.min(BlockEncoder.MAX_ROW_COUNT, BlockEncoder.TARGET_BYTE_SIZE / table.estimateRowBytes());
@@ -94,6 +94,7 @@ final class RangeRewriter implements AutoCloseable {
 
     /** Deletes the result of {@link KeyCounts#findRuns}. The keys of different calls do not interleave. */
     void deleteRuns(List<KeyCounts.Run> runs) {
+        long maxExactRunCount = getMaxExactRunCount();
         boolean isExact = deletedRanges.size() + runs.size() <= maxExactRunCount;
         for (int startIndex = 0; startIndex < runs.size(); ) {
             long maxGapRowCount = isExact
@@ -142,6 +143,28 @@ final class RangeRewriter implements AutoCloseable {
     public void close() {
         rewrites.close();
         keptRows.close();
+    }
+
+    private long getMaxExactRunCount() {
+        if (!table.schema().hasSeriesColumn()) {
+            return MIN_EXACT_RUN_COUNT;
+        }
+        long maxCount = isContended()
+                ? Math.clamp(
+                        context.tables().getBudget().getMaxShareBytes() / HEAP_BYTES_PER_TOMBSTONE,
+                        MAX_TOMBSTONE_COUNT,
+                        MAX_CONTENDED_TOMBSTONE_COUNT)
+                : MAX_TOMBSTONE_COUNT;
+        return Math.max(MIN_EXACT_RUN_COUNT, maxCount - table.tombstones().size());
+    }
+
+    /** Returns whether another transaction has written the table since this statement's snapshot. */
+    private boolean isContended() {
+        return context.catalog()
+                .getLocalState()
+                .findTable(table.name(), table.id())
+                .filter(latest -> table.id() != TableSnapshot.UNCOMMITTED_ID && latest.version() > table.version())
+                .isPresent();
     }
 
     private void deleteGroup(List<KeyRange> runs, boolean keepsRows) {

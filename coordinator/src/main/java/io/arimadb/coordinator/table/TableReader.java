@@ -8,6 +8,7 @@ import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TombstoneSelector;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockServiceGrpc;
 import io.arimadb.rpc.proto.ScanBlockRequest;
 import io.arimadb.rpc.proto.ScanBlockResponse;
@@ -19,6 +20,7 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstone;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -113,6 +115,15 @@ final class TableReader {
     /** Returns what hides, within {@link #getRange}, the rows of {@code blocks} that are deleted or not to be read. */
     TombstonesMessage selectTombstones(List<BlockEntry> blocks) {
         return tombstones.selectTombstones(blocks);
+    }
+
+    /** Returns at least what hides the rows of {@code block} that have the given {@code sortedKeys}. Far fewer keys than tombstones get only their own. */
+    TombstonesMessage selectTombstones(BlockEntry block, long[] sortedKeys) {
+        return masked.tombstones().estimateCount(block.keyRange(), block.commitOrder())
+                        > MIN_CACHED_TOMBSTONE_COUNT + 4L * sortedKeys.length
+                ? BlockMessages.toMessage(
+                        masked.tombstones().select(KeyRangeSet.ofKeys(Arrays.stream(sortedKeys)), block.commitOrder()))
+                : selectTombstones(List.of(block));
     }
 
     /** Runs {@code request} on {@code block}. A long message of tombstones that blocks share goes to each worker once. */

@@ -27,11 +27,16 @@ record TransactionCommitter(
 
     /** Commits unless a removal or a unique key conflicts with a concurrent write. A refused commit leaves the transaction open. */
     void commitCheckedStatements(List<TableStatement> statements) {
+        boolean hasLargeDeletion = statements.stream().anyMatch(TransactionMemory::isLargeDeletion);
+        if (hasLargeDeletion) {
+            // A staged commit cannot be sent again.
+            var _ = advanceChecks(catalog.getLocalState(), statements);
+        }
         for (int attempt = 1; ; attempt++) {
             CatalogCommand command =
                     createCommand(uniqueKeys.addSnapshotVersions(removals.addSnapshotVersions(statements)));
             boolean isStaged = command.getSerializedSize() > CatalogRestore.FRAGMENT_BYTES
-                    && statements.stream().anyMatch(TableStatement::hasAddSeries);
+                    && (hasLargeDeletion || statements.stream().anyMatch(TableStatement::hasAddSeries));
             try {
                 executeCommit(command, isStaged);
                 return;

@@ -17,6 +17,9 @@ final class TransactionMemory implements AutoCloseable {
 
     /** A packed range takes as much heap as another, so it counts as twice this many bytes even if it has fewer. */
     private static final long MIN_BYTES_PER_KEY_STEP = 6;
+
+    private static final int MAX_UNSTAGED_RANGE_COUNT = 300_000;
+
     /** Small transactions never queue. */
     private static final long MAX_UNRESERVED_BYTES = 4 << 10;
 
@@ -35,8 +38,11 @@ final class TransactionMemory implements AutoCloseable {
 
     /** Reserves for {@code statements} with {@code added}, or throws if no commit could hold them. */
     void reserveStatements(List<TableStatement> statements, List<TableStatement> added) {
-        long recordBytes = sumRecordBytes(Iterables.concat(statements, added));
-        if (recordBytes > Catalog.MAX_RECORD_BYTES) {
+        Iterable<TableStatement> allStatements = Iterables.concat(statements, added);
+        long recordBytes = sumRecordBytes(allStatements);
+        if (recordBytes > Catalog.MAX_RECORD_BYTES
+                && sumRecordBytes(Iterables.filter(allStatements, statement -> !isLargeDeletion(statement)))
+                        > Catalog.MAX_RECORD_BYTES) {
             throw new ArimadbException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "the catalog record of this transaction would have %d bytes and the limit is %d; use smaller transactions"
@@ -45,6 +51,11 @@ final class TransactionMemory implements AutoCloseable {
         if (recordBytes > MAX_UNRESERVED_BYTES) {
             statementBytes.resize(HEAP_BYTES_PER_RECORD_BYTE * recordBytes, MEMORY_TIMEOUT);
         }
+    }
+
+    /** Returns whether {@code statement} deletes so many ranges that its commit may be logged in fragments. */
+    static boolean isLargeDeletion(TableStatement statement) {
+        return statement.getDeletedKeyStepsCount() > 2 * MAX_UNSTAGED_RANGE_COUNT;
     }
 
     /** Reserves for the dictionaries of the tables that the transaction creates, and their copies in its statements and previews. */

@@ -2,9 +2,11 @@ package io.arimadb.coordinator.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
@@ -25,6 +27,39 @@ class RowEditorTest {
 
     @TempDir
     Path directory;
+
+    @Test
+    void deletionFromVeryManySeriesCommitsBesideAWriter() throws IOException {
+        int seriesCount = 400_000;
+        long[] meters = LongStream.range(0, 2 * seriesCount).map(row -> row / 2).toArray();
+        long[] times = LongStream.range(0, meters.length).map(row -> row % 2).toArray();
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            TestTables.runTransaction(cluster, transaction -> {
+                transaction.createTable("t", SCHEMA);
+                transaction.append("t", RowBatch.ofLongs(meters, times));
+            });
+
+            TestTables.runTransaction(cluster, transaction -> {
+                transaction.holdSnapshot();
+                insertRow(cluster, 7, 2);
+                assertThat(transaction.deleteTimes("t", List.of(new TimeRange(0, 0))))
+                        .isEqualTo(seriesCount);
+                insertRow(cluster, 8, 2);
+            });
+
+            assertThat(TestTables.aggregateRows(cluster, "t", KeyRange.ALL).rowCount())
+                    .isEqualTo(seriesCount + 2);
+            // Their probes get only the tombstones of their own keys.
+            insertRow(cluster, 9, 0);
+            TestTables.assertFailure(ErrorCode.UNIQUE_VIOLATION, () -> insertRow(cluster, 9, 1));
+        }
+    }
+
+    private static void insertRow(InProcessCluster cluster, long meter, long time) {
+        TestTables.runTransaction(
+                cluster,
+                transaction -> transaction.append("t", RowBatch.ofLongs(new long[] {meter}, new long[] {time})));
+    }
 
     /** Without them, the commit would be refused while any later reading of its partition arrives. */
     @Test
