@@ -62,6 +62,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Preloading](preloading.md)
 - [One scheduler, and its simulation](scheduler.md)
 - [Searches on drivers](drivers.md)
+- [Many analysts at once](analysts-under-load.md)
 - [Searches whose chunks exceed the workers' memory](search-admission.md)
 - [From 100 to 1,000 machines](scaling.md)
 - [Searches as worker tasks, and fits of many series](many-series-fits.md)

@@ -7,3 +7,49 @@ On one machine, all processes share the cores and the JIT compilers take them fr
 | Question | Workers |
 |---|---|
 | Since searches have drivers, what do 400 searches a minute wait for? What do a lost machine, a lost leader and a batch job add? | 24, with as many rows each as on the reference cluster |
+
+## What the first run showed
+
+`bench analysts --scale 0.24` on 24 one-core workers and three four-core coordinators, with TLS. Each row is one run, in this order, and no request or check failed.
+
+| p50 / p95, s | All | Largest series | Under 1e6 rows |
+|---|---|---|---|
+| The first 40 searches, in 30 s | 1.4 / 3.9 | 1.9 / 3.8 | 4.2 / 6.8 |
+| 300 in 45 s | 3.0 / 28 | 26 / 30 | 1.6 / 12.6 |
+| 24 in 24 s | 0.58 / 1.7 | 1.2 / 1.6 | 0.32 / 0.47 |
+| The same beside `arima_fit_each` | 1.2 / 4.0 | 1.5 / 2.6 | 1.0 / 1.5 |
+| The same beside `INSERT ... SELECT` of 1.5e8 rows | 1.3 / 3.5 | 2.2 / 2.6 | 1.4 / 2.3 |
+| 50 in 50 s, while a worker and then the leader stop | 0.75 / 1.7 | 1.1 / 2.0 | 0.62 / 1.0 |
+
+I had expected the coordinators to limit 400 searches a minute. The busiest used half of its cores. The workers finished 2.5 searches of the largest series a second, and 2.6 arrived.
+The slowest were 95% busy and the fastest 60%, with three quarters of their samples in the pass.
+
+The surprise was that the *shortest* series were slower than those of 3e7 rows, by up to 24 s. A short search was one task on a replica of its rows, so nearly each one met a worker that had never run the
+optimizer. Its thread then waited for some 20 s of compilation, on a core that it shared with passes. A hundred workers would each pay that for a few searches of 50 ms.
+
+## Where a short search runs
+
+| Option | Outcome |
+|---|---|
+| Warm the optimizer up on every worker | Not built. It adds 10 to 20 s to each one-core start, and the search still takes one core, beside passes |
+| The chunked path of longer series | Not built. Its eight round trips gave series of 1e6 to 3e7 rows 0.5 / 1.6 s under that load |
+| On the leader whenever few run | On one machine, the first burst's p95 fell from 4.5 to 5.2 s to 3.3 to 3.8 s. But the workers stayed cold, and when 64 clients overflowed to them, the first searches took 8 to 11 s at the median, against 0.4 s. One client gained nothing |
+| **On the leader while few run, if it has more cores than the workers** | Chosen. A worker sorts the rows and returns them encoded. With as many searches running as the leader has cores, all go to workers, so its work is bounded |
+| **On the workers that have run the most** (`SlowStart`) | Chosen for the rest |
+
+The collapse in the third row has the cause of the slow first burst. Each process that meets the optimizer compiles it, and meanwhile runs a thread for each core in profiled code. On one machine those threads
+leave the compilers a small share of the cores. In a profile of the first burst, compilers had 45% of the coordinators' samples and 30% of the workers'.
+Lowering the priority of computing threads would cure that, but any other program on the machine would then starve them. JDK 25's cache of method profiles needs linked classes, which [the Vector API prevents](jit-compilation.md#the-ahead-of-time-cache).
+
+## The end state
+
+`Forecaster.computeEndState` was 45% of a worker's samples at 265 short searches a second. [An earlier attempt](drivers.md#the-end-state) with the Vector API had gained nothing, since the loop was bound by its two loads and two stores for each step.
+
+| Change, with the same bits | Twelve orders on a busy machine, ms |
+|---|---|
+| Before | 28 to 30 |
+| Four steps for each load and store; the sampled errors are computed apart. The period's phase totals in vectors | 18 to 20 |
+| The forecasts' biases in vectors; no division in the Kalman filter's ring; one mean square for each bin | 15.5 |
+| Collecting only the quantiles' buckets | No gain. Dropped |
+
+The rest is flat: a fifth each for the steps and the quantiles, and a seventh for the residuals.

@@ -59,7 +59,7 @@ gave 426, 952, 1,841, 3,733 and 3,763 commits a second, and then 9.5 ms for one 
 - **Calling Ratis's division directly** would save a change of thread, but Ratis closes its server if the appending thread is interrupted, as a canceled session's is. Not tried.
 - **Skipping the read barrier** of an INSERT or a submission would save a round trip. But an isolated coordinator would then answer `40003`, where it now proves that nothing changed.
 - **Batches in tables with a primary key** were left out. A duplicate must fail only its own transaction, and each later INSERT would probe every uncompacted batch, whose
-  block spans many series. These commits only use spares.
+  block spans many series. [They came later](series-keys.md#small-commits).
 - **Folding the change log's old entries,** instead of dropping them, would keep chunks valid under any stream of commits. It changes which commits conflict, and so needs a new record format.
 - **The statement was not the cost of a search.** `SELECT * FROM arima_fit(...)` bypasses DuckDB and has a cached plan. Its session thread had a fifth of its coordinator's samples, and gRPC's
   network threads a third. A text that is not cached adds about 5 ms of processor time. Estimating the catalog's size took a tenth of the session thread, and is now ten times rarer.

@@ -86,3 +86,25 @@ times are upper bounds. The table had 1e5 series and 3e7 rows, and another clien
 | The concurrent appends, median and maximum | 0.14 and 0.69 s |
 
 Before the dictionary tried the next ordinal first, a load in time order spent 37% of the coordinator's samples in its hash tables.
+
+## Small commits
+
+With a block and a record for each transaction, 32 writers reached 180 commits a second. Batches had been left out for two reasons, and a third appeared.
+
+| Obstacle | Solution |
+|---|---|
+| A duplicate must fail only its own transaction | Each statement still checks its own keys. The batch names its oldest checked version and its exact keys. If it repeats a key or the catalog refuses it, its members commit one by one |
+| A batch's block spans many series, so each INSERT would probe every uncompacted one | Coordinators cache the keys of small blocks. A block without the key needs no call, and its rows still count as gaps between runs |
+| A full change log merged the oldest version that had several entries. After 4,096 commits that is always the newest, so every batch would conflict with the one before | The newest 2,048 entries stay exact |
+
+Retrying a refused batch against the cached keys, instead of the last change, was rejected on paper: a follower needs a round trip more than the leader, and would never win.
+
+## A million series beside a writer
+
+| Option | Outcome |
+|---|---|
+| Copy the rows that arrived meanwhile into the rewritten block, and send the commit again | Not built. It is still a race, which a busy writer always wins |
+| **Exact tombstones while the table is being written, in a commit of several records** | Chosen, up to 2^21. Without a writer, the rewrite remains cheaper for the catalog |
+
+An UPDATE of two readings of each of 1e6 series now commits at its first attempt, in 9 to 25 s on a machine with a load average of 150 to 200. Applying it took 1.5 s of processor time on each coordinator, and a writer of
+2,000 rows waited up to 5 s in the faster run. Until clustering had removed the tombstones, each of its probes sent all of them; it now sends those of its own keys.
