@@ -100,3 +100,11 @@ In the queue, ignoring the batch searches' chunks would bring back the [thrashin
 
 One client searched a short series while 40 others searched other series, on three workers of two threads and a busy machine. In two rounds its mean wait was 89 and 48 ms alone,
 363 and 273 ms beside interactive searches, and 99 and 119 ms beside batch searches. The other clients' throughput, 117 to 159 a second, did not differ beyond the noise.
+
+## A second table on an idle cluster
+
+After searches on 1e9 rows, the first warm search on a new table of 2e7 rows took 0.3 s, where a release with one driver took 0.22 s. The table had gone to another coordinator,
+which had never run a pass or called a worker. Its starts ended after 75 to 90 ms, against 40 to 65 ms on the first driver.
+
+A synthetic warm-up cannot run the calls of a pass, since no worker holds its chunks. So while no search runs, a table joins the driver of one that is at least 8 times larger.
+It leaves by the usual rule once searches overlap, which is cheap for a small table.

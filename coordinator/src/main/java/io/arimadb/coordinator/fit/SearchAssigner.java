@@ -304,8 +304,12 @@ final class SearchAssigner {
         if (earlierId != null && !inquiredIds.contains(earlierId) && entry.searchId() <= lastInheritedSearchId) {
             return earlierId;
         }
+        TableSnapshot table = requireNonNull(state.getPinnedSnapshots().get(entry.searchId()));
+        if (assignedSearches.isEmpty() && table.sumStoredRows() > state.getChunkRows()) {
+            return router.routeTableWhileIdle(table, waitingSearchIdsByDriverId.keySet());
+        }
         return routeTable(
-                requireNonNull(state.getPinnedSnapshots().get(entry.searchId())),
+                table,
                 /* mayMove= */ assignedSearches.values().stream()
                         .noneMatch(other -> other.entry.tableId() == entry.tableId()));
     }

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -22,10 +23,18 @@ final class TableRouter {
     /** A table counts towards its driver's load for this long after its last use. */
     static final Duration ACTIVE_PERIOD = Duration.ofMinutes(10);
 
+    /** A search of this many rows leaves the code of its driver compiled. */
+    private static final long MIN_HOST_ROW_COUNT = 100_000_000;
+
+    /** A table that is this many times smaller than another adds little to its driver's memory, and is cheap to move. */
+    private static final int MIN_HOST_SIZE_RATIO = 8;
+
     private final int leaderId;
     private final LongSupplier nanoClock;
     private final Map<Long, Integer> driverIdsByTableId;
     private final Map<Long, Long> lastUseNanosByTableId = new HashMap<>();
+
+    private final Map<Long, Long> rowCountsByTableId = new HashMap<>();
 
     /** Weak keys are compared by identity. */
     private final Map<TableSnapshot, Boolean> isSortedBySnapshot =
@@ -71,7 +80,22 @@ final class TableRouter {
                     : leastLoadedId;
         }
         setRoute(table.id(), driverId);
+        rowCountsByTableId.put(table.id(), table.sumStoredRows());
         return driverId;
+    }
+
+    /**
+     * As {@link #routeTable}, while no search runs. A table that is much smaller than another active one then stays where it is, or joins that
+     * one's driver. A coordinator's first searches are slow, so such tables spread only once searches overlap.
+     */
+    int routeTableWhileIdle(TableSnapshot table, Set<Integer> driverIds) {
+        long minRowCount = Math.max(MIN_HOST_ROW_COUNT, MIN_HOST_SIZE_RATIO * table.sumStoredRows());
+        Optional<Integer> hostId = rowCountsByTableId.entrySet().stream()
+                .filter(entry -> entry.getValue() >= minRowCount && isActive(entry.getKey()))
+                .max(Map.Entry.comparingByValue())
+                .map(entry -> driverIdsByTableId.get(entry.getKey()));
+        hostId.ifPresent(driverId -> driverIdsByTableId.putIfAbsent(table.id(), driverId));
+        return routeTable(table, driverIds, /* mayMove= */ hostId.isEmpty());
     }
 
     void setRoute(long tableId, int driverId) {
@@ -84,18 +108,23 @@ final class TableRouter {
         driverIdsByTableId.keySet().retainAll(tableIds);
         driverIdsByTableId.values().retainAll(driverIds);
         lastUseNanosByTableId.keySet().retainAll(driverIdsByTableId.keySet());
+        rowCountsByTableId.keySet().retainAll(driverIdsByTableId.keySet());
     }
 
     /** Returns one element for each active table, which is its driver. */
     private Multiset<Integer> countActiveTables() {
-        long nowNanos = nanoClock.getAsLong();
         Multiset<Integer> loads = HashMultiset.create();
         driverIdsByTableId.forEach((tableId, driverId) -> {
-            if (nowNanos - lastUseNanosByTableId.getOrDefault(tableId, nowNanos) < ACTIVE_PERIOD.toNanos()) {
+            if (isActive(tableId)) {
                 loads.add(driverId);
             }
         });
         return loads;
+    }
+
+    private boolean isActive(long tableId) {
+        long nowNanos = nanoClock.getAsLong();
+        return nowNanos - lastUseNanosByTableId.getOrDefault(tableId, nowNanos) < ACTIVE_PERIOD.toNanos();
     }
 
     /** Returns whether blocks with disjoint key ranges hold two thirds of the rows, by weighted interval scheduling. */

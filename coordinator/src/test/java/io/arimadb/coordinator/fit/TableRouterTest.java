@@ -38,6 +38,26 @@ class TableRouterTest {
                 .isZero();
     }
 
+    @Test
+    void smallTableSharesTheDriverOfALargeOneUntilSearchesOverlap() {
+        int hostId = router.routeTableWhileIdle(createTable("large", 1_000_000_000), DRIVER_IDS);
+        TableSnapshot small = createTable("small", 20_000_000);
+
+        assertThat(router.routeTableWhileIdle(small, DRIVER_IDS)).isEqualTo(hostId);
+        assertThat(router.routeTableWhileIdle(small, DRIVER_IDS)).isEqualTo(hostId);
+        assertThat(router.routeTableWhileIdle(createTable("medium", 200_000_000), DRIVER_IDS))
+                .isNotEqualTo(hostId);
+        assertThat(router.routeTable(small, DRIVER_IDS, /* mayMove= */ true)).isNotEqualTo(hostId);
+    }
+
+    private TableSnapshot createTable(String name, long rowCount) {
+        fixture.createTable(ADMINISTRATOR, name);
+        for (long firstKey = 0; firstKey < rowCount; firstKey += 10_000_000) {
+            fixture.appendRows(name, firstKey, firstKey + 9_999_999);
+        }
+        return catalog.read().getTable(name);
+    }
+
     private List<TableSnapshot> createTablesOnLeader(int count) {
         return IntStream.rangeClosed(1, count)
                 .mapToObj(index -> {
