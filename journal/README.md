@@ -35,6 +35,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [One pass for slow MA roots](one-pass.md)
 - [Handing states from chunk to chunk](state-handoff.md). **Superseded in part** by [seasonal seeding](seasonal-seeding.md)
 - [The row filter](row-filter.md)
+- [The sparse solver](sparse-solver.md)
 - [The gap solver](gap-solver.md)
 - [Seasonal searches on long series](seasonal-seeding.md)
 - [Compilation and warm-up](jit-compilation.md)
@@ -45,7 +46,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Declared time grids](declared-time-grids.md)
 - [Filling missing readings](gap-fill.md). **Superseded** as the default by [the likelihood](likelihood-on-chunks.md)
 - [The likelihood on a cluster's chunks](likelihood-on-chunks.md). Its costs are **superseded** by the next entry
-- [Searches on long series with missing readings](gap-search-speed.md)
+- [Searches on long series with missing readings](gap-search-speed.md). Its solver is **superseded** by [the sparse solver](sparse-solver.md)
 
 ## Chunks and scheduling
 

@@ -80,6 +80,12 @@ A fault run then found a mean that was 1.1e-6 off: a (2,0,1) on a random walk in
 agreed. Only the scan over 320 chunks was noisy, by about 3e-7 standard errors, and its confirmation followed that noise for up to three steps. Doubles may now only confirm a maximum;
 a step needs compensated arithmetic. Of 150 such series, 5 had differed by 2.5e-7 to 7.8e-7, and now differ by at most 4e-8.
 
+That left a threshold where a rule belongs: a step of rounding errors was accepted up to a length of 1e-8 in the coordinates, whatever it did to the mean, and the error of an estimated Hessian was not counted at all. Both errors, like
+the boundary mismatch, are measured in standard errors. A run now ends only if they move no coefficient by more than four times its tolerance, in any direction. The searches of feeders take no further pass for that.
+
+**Differences by the intercept.** Next to an AR root of 1 the mean is far from the sample's, and the objective is quartic in the two. In the intercept it is quadratic, so the gradients are converted to it before they
+are differenced, and the Hessian is converted back exactly. A survey of 1,800 fits with gaps had a standard error 1.1% off before; one of 1,560, with other lengths, had none over 1%. [Regressions](regression.md#convergence) on a trend took up to a tenth of the passes.
+
 Forward differences were also too coarse for the reference: with two roots next to 1, its answer changed by 33% with the step.
 
 ## Other choices

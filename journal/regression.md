@@ -55,8 +55,32 @@ beyond a memory of 2^17 rows to one thread. A reverse scan over the chunks, and 
 I fitted seven orders to six kinds of errors, with 150, 3,000 and 20,000 rows, with and without gaps, sequentially and in four chunks. No pair differed by over 1e-6, but 10 of the 252 did not converge, in both forms,
 although their errors alone can be fitted. Six had `d = 0` on a trend or on a twice-integrated series, and four had a level of 1e7 times the noise. Three more took thousands of passes.
 
-The likely cause is that the errors are rounded to doubles, differently at each `b`, which compensated arithmetic cannot remove. Telling the optimizer the measured mismatch as its noise level
-left ten failures, so I removed that again. Untried: subtracting a fixed level before the regressors, and filtering the regressors after their differences.
+I suspected that the errors are rounded to doubles, differently at each `b`. Telling the optimizer the measured mismatch as its noise level left ten failures, so I removed that again. Traces then showed two other causes.
+
+| Cause | Change | Effect |
+|---|---|---|
+| On a level of 1e7, the filter of the columns lost 1e-8 of the sum of squares, so the comparison of the two sums rejected good points | The fit subtracts a multiple of about 1,024 standard deviations from the response | No failure on a level |
+| Least squares on integrated errors is inconsistent, which put the start far up a valley | It is repeated with a further difference while the errors' autocorrelation exceeds 0.9 | `(1,0,0)` on a trend of 3,000 rows: 1,908 passes before, 1,178 after |
+| With the mean thousands of deviations away, the sum of squares is quartic in the mean and the AR coefficients, and finite differences misjudged the valley's curvature | [Differences by the intercept](likelihood-estimator.md#finite-differences) | 162 passes |
+
+A new survey of the same design has 1 failure in 252: `(3,0,2)` on a trend of 20,000 residual deviations. Seven other fits with `d = 0` on a trend or a twice-integrated series take over 2,000 passes.
+
+## An approximate summary
+
+The one pass needed a complete series and a summary that outlasts the filter. On feeders neither holds for long: 32 terms leave 1,024 lags where an MA root of 0.985 needs 2,400, and real series have gaps. Both fell back to
+the scalar filter of all columns at every point: 11,000 ns a row for twelve orders with 32 terms, and 3,400 for `(2,1,1)` alone with four terms and missing days.
+
+The summary is now only a preconditioner there. A pass gives the exact derivatives by all coefficients, and the summary's products turn those by `b` into a step. The offset of `b` from the summary's solution carries over to
+the next point, so it converges together with the ARIMA coefficients. With gaps, the derivative by each row comes from [the sparse solver's](sparse-solver.md) backward filter.
+
+| Option | Verdict |
+|---|---|
+| A summary of 4,096 lags for 32 terms | Not built: 18 MB for each chunk's result, and no help with gaps |
+| Converging `b` at every point | Not built: about nine passes instead of three |
+| **One step of `b` at a point, repeated only while it is longer than the step of the ARIMA coefficients** | Chosen. Twelve orders took one pass each with 32 terms, and 34 in all with missing days, at 460 to 570 ns a row on a machine with four threads a core |
+
+Against the filter of all columns, the coefficients differed by at most 2e-9, and the standard errors, which keep the summary's products, by 0.06%. Half of a pass with gaps is reading each regressor twice for each order:
+sharing that would hold 16 MB for each order. Seasonal orders with gaps, and MA roots above 0.99, still filter all columns.
 
 ## vic_elec
 

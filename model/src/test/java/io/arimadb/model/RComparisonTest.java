@@ -34,6 +34,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.LongStream;
 import org.hipparchus.util.MathArrays;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Tag;
@@ -300,6 +301,10 @@ class RComparisonTest {
                 print_row(coef(fit))
                 print_row(sqrt(diag(fit$var.coef)))
                 print_row(c(fit$sigma2, fit$loglik))
+                times <- nrow(columns) + 0:29
+                forecast <- predict(fit, 30, newxreg = cbind(15 + times %%%% 5, times %%%% 7 == 3, sin(2 * pi * times / 24), cos(2 * pi * times / 24)))
+                print_row(forecast$pred)
+                print_row(forecast$se)
                 """.formatted(
                                 plain,
                                 seasonal,
@@ -321,6 +326,18 @@ class RComparisonTest {
                 new double[] {model.getResidualVariance(), model.getLogLikelihood()},
                 expected.get(2),
                 1e-7);
+        long[] keys = LongStream.range(1500, 1530).toArray();
+        List<ForecastStep> steps = data.forecastReadings(
+                model,
+                keys,
+                List.of(
+                        Arrays.stream(keys).mapToDouble(key -> 15 + key % 5).toArray(),
+                        Arrays.stream(keys)
+                                .mapToDouble(key -> key % 7 == 3 ? 1 : 0)
+                                .toArray()));
+        assertThat(extractColumn(steps, ForecastStep::forecast)).containsExactly(expected.get(3), within(1e-4));
+        assertRelativelyClose(
+                "forecast errors", extractColumn(steps, ForecastStep::standardError), expected.get(4), 1e-4);
     }
 
     /** Removes every 20th reading, a long run, and a short run just before the last reading. */

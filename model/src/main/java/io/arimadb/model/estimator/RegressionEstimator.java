@@ -36,7 +36,9 @@ import io.arimadb.model.series.ReferenceSeries;
 import io.arimadb.model.start.SummaryLevels;
 import io.arimadb.model.summary.Residuals;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -50,9 +52,20 @@ import java.util.stream.DoubleStream;
  */
 final class RegressionEstimator {
     /** What the orders with one differencing share. */
-    private record Pilot(JointStart start, SummaryProfile summary, MaximumSearch search, Estimator estimator) {
-        Pilot(JointStart start, FitOptions options) {
-            this(start, new SummaryProfile(start.pilot()), new MaximumSearch(options, false), new Estimator(options));
+    private record Pilot(
+            JointStart start,
+            SummaryProfile summary,
+            CorrectedSearch correctedSearch,
+            MaximumSearch search,
+            Estimator estimator) {
+        static Pilot create(JointStart start, FitOptions options) {
+            SummaryProfile summary = new SummaryProfile(start.pilot());
+            return new Pilot(
+                    start,
+                    summary,
+                    new CorrectedSearch(summary, options),
+                    new MaximumSearch(options, false),
+                    new Estimator(options));
         }
 
         double[] getCoefficients() {
@@ -82,7 +95,7 @@ final class RegressionEstimator {
         boolean isJoint = termCount > 0 && series.spec().method() == RegressionSpec.Method.JOINT;
         Pilot pilot = pilots.computeIfAbsent(differencing, _ -> new Memo<>()).get(() -> {
             LeastSquares leastSquares = LeastSquares.estimate(reference, differencing);
-            return new Pilot(
+            return Pilot.create(
                     isJoint && options.version().isAtLeast(EstimatorVersion.SECOND)
                             ? JointStart.find(reference, leastSquares)
                             : new JointStart(0, leastSquares),
@@ -117,11 +130,26 @@ final class RegressionEstimator {
         ErrorSeries pilotErrors = reference.getErrors(pilot.getCoefficients(), order);
         SummaryLevels levels = LikelihoodEstimator.summarizeSeries(pilotErrors, order, options);
         boolean hasReferenceChunks = !isSequential && !(reference.rows() instanceof ReferenceSeries);
-        Maximum maximum = pilot.search.findMaximum(
-                pilotErrors,
-                order,
-                hasReferenceChunks ? listener : FitListener.NONE,
-                (nested, passes) -> createProfile(reference, reference, nested, pilot, passes, Source.SUMMARY));
+        FitListener searchListener = hasReferenceChunks ? listener : FitListener.NONE;
+        Optional<CorrectedSearch.End> corrected = pilot.correctedSearch.findMaximum(
+                createProblem(reference, reference, order, pilot), pilotErrors, levels.getTransform(), searchListener);
+        if (corrected.isPresent() && hasReferenceChunks) {
+            CorrectedSearch.End end = corrected.get();
+            FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, levels, end.maximum());
+            Optional<RegressionEstimate> estimate = end.profile()
+                    .estimateRegression(model.coefficients(), factorCovariance(end.maximum(), model), model.sums());
+            if (estimate.isPresent()) {
+                return model.withRegression(estimate.get(), model.lastValues(), model.lastResiduals());
+            }
+        }
+        Maximum maximum = corrected
+                .map(CorrectedSearch.End::maximum)
+                .orElseGet(() -> pilot.search.findMaximum(
+                        pilotErrors,
+                        order,
+                        searchListener,
+                        (nested, passes) ->
+                                createProfile(reference, reference, nested, pilot, passes, Source.SUMMARY)));
         AtomicReference<ProfileLikelihood> profile = new AtomicReference<>();
         LikelihoodIteration iteration = Likelihoods.createIteration(
                 passes -> profile.updateAndGet(_ -> createProfile(
@@ -134,11 +162,7 @@ final class RegressionEstimator {
         Maximum result = maximum.confirmWith(iteration);
         FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, levels, result);
         RegressionEstimate estimate = requireNonNull(profile.get())
-                .estimateRegression(
-                        model.coefficients(),
-                        StandardErrors.factorCovariance(
-                                result.end().expansion(), model.sums().observationCount()),
-                        model.sums());
+                .estimateRegression(model.coefficients(), factorCovariance(result, model), model.sums());
         return model.withRegression(estimate, model.lastValues(), model.lastResiduals());
     }
 
@@ -168,6 +192,22 @@ final class RegressionEstimator {
                         model.order().getMaLag());
     }
 
+    private static Optional<List<double[]>> factorCovariance(Maximum maximum, FittedModel model) {
+        return StandardErrors.factorCovariance(
+                maximum.end().expansion(), model.sums().observationCount());
+    }
+
+    private ProfileLikelihood.Problem createProblem(
+            RegressionSeries series, RegressionSeries reference, Order order, Pilot pilot) {
+        boolean hasSummary = options.isSumOfSquares(series.rows().getFilledRowCount());
+        return new ProfileLikelihood.Problem(
+                series,
+                reference,
+                Likelihoods.getSpec(order, options),
+                pilot.start.pilot(),
+                hasSummary ? pilot.summary : null);
+    }
+
     private ProfileLikelihood createProfile(
             RegressionSeries series,
             RegressionSeries reference,
@@ -175,14 +215,8 @@ final class RegressionEstimator {
             Pilot pilot,
             PassListener passes,
             Source source) {
-        boolean hasSummary = options.isSumOfSquares(series.rows().getFilledRowCount());
         return new ProfileLikelihood(
-                new ProfileLikelihood.Problem(
-                        series,
-                        reference,
-                        Likelihoods.getSpec(order, options),
-                        pilot.start.pilot(),
-                        hasSummary ? pilot.summary : null),
+                createProblem(series, reference, order, pilot),
                 source,
                 passes,
                 errors -> createEvaluator(errors, order, passes, source == Source.SEQUENTIAL));

@@ -51,6 +51,11 @@ public record LikelihoodSums(
         return new LikelihoodSums(DD.ZERO, DD.ZERO, 0, zeros, zeros, 0);
     }
 
+    /** Returns sums that have not been computed, and that no optimizer accepts. */
+    public static LikelihoodSums createRejected(int coefficientCount) {
+        return createZero(coefficientCount).withBoundaryMismatch(Double.POSITIVE_INFINITY);
+    }
+
     public LikelihoodSums add(LikelihoodSums other) {
         return addMultiple(other, 1);
     }

@@ -1,6 +1,7 @@
 package io.arimadb.model.optimizer;
 
 import com.google.common.collect.Comparators;
+import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.iteration.PassListener;
@@ -144,6 +145,20 @@ public final class LikelihoodIteration {
                 end.precision,
                 end.stepCount,
                 end.startValue);
+    }
+
+    /** Returns the expansion at {@code coefficients} with a Hessian from finite differences, or null if an evaluation is rejected. */
+    public @Nullable Quadratic findExpansion(double[] coefficients) {
+        LikelihoodObjective objective = new LikelihoodObjective(
+                this::evaluateAll, transform, Precision.DOUBLE, version, null, HessianSource.NONE, null);
+        Quadratic expansion = runOptimizer(
+                        objective,
+                        transform.toPoint(DoubleDoubles.fromDoubles(coefficients)),
+                        Precision.DOUBLE,
+                        0,
+                        null)
+                .expansion;
+        return expansion.isFinite() ? expansion : null;
     }
 
     private Result continueFrom(Result end, Precision minPrecision, int maxStepCount) {

@@ -4,6 +4,7 @@ import static io.arimadb.model.likelihood.solver.VectorLoops.addMultiple;
 
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.LagPolynomials;
+import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.solver.VectorLoops;
@@ -79,6 +80,11 @@ final class AdjointFilter {
 
     /** Returns the number of differenced rows on which a residual depends, or nothing if that exceeds {@code maxLength}. */
     OptionalInt findResponseLength(int maxLength) {
+        return findResponseLength(maxLength, DECAY_TOLERANCE);
+    }
+
+    /** As above for the rows whose weight exceeds {@code tolerance}. */
+    OptionalInt findResponseLength(int maxLength, double tolerance) {
         double[] response = new double[maLag + maxLength + 1];
         response[maLag] = 1;
         int length = 1;
@@ -88,7 +94,7 @@ final class AdjointFilter {
                 return OptionalInt.empty();
             }
             divideScalars(response, maLag + row, 1, 1);
-            length = Math.abs(response[maLag + row]) <= DECAY_TOLERANCE ? length : row + 1;
+            length = Math.abs(response[maLag + row]) <= tolerance ? length : row + 1;
         }
         return arLag + length + maLag > maxLength ? OptionalInt.empty() : OptionalInt.of(arLag + length + maLag);
     }

@@ -14,8 +14,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Sums the {@link CrossSpectra#computeProducts} of a regression series without gaps, after the differences of {@code order}. Its columns are the
+ * Sums the {@link CrossSpectra#computeProducts} of a regression series, after the differences of {@code order}. Its columns are the
  * regressors, the constant 1 if there is a mean, and the errors at {@code coefficients} less that mean. A chunk's input is that of a {@link GramTask}.
+ * With missing readings the sums are approximate: each column has a straight line across the gaps that lie within one block.
  *
  * @param mean has one element, or none
  */
@@ -61,6 +62,9 @@ public record CrossProductsTask(Design design, Order order, double[] coefficient
                 columns[term][row] = regressors[term];
             }
             errors[row] = design.computeResponse(rows.values()[row]) - reader.combineRegressors(coefficients);
+        }
+        if (rows.countFilledRows() > 0) {
+            Arrays.stream(columns).forEach(column -> RegressionErrors.drawLines(rows, column));
         }
         Differencing differencing = Differencing.of(order);
         Arrays.setAll(columns, column -> differencing.apply(columns[column]));

@@ -30,9 +30,6 @@ record CrossSummary(CrossProductsTask task, double[][] excerpt, double[] product
     /** A shorter series is evaluated about as fast on its rows. */
     private static final int MIN_ROWS_PER_LAG = 16;
 
-    /** If the weighted products exceed the sum of squares by more, their rounding errors hide the optimizer's last steps. */
-    private static final double MAX_CANCELLATION = 1e4;
-
     private record CacheKey(HashCode digest, Order order, List<Double> mean, int lagCount, int columnCount)
             implements StatisticKey {
         @Override
@@ -133,7 +130,7 @@ record CrossSummary(CrossProductsTask task, double[][] excerpt, double[] product
         }
 
         /** Returns the products of the regressors and the pilot's errors, or nothing if the summary does not determine their solution. */
-        Optional<GramMatrix> findMatrix() {
+        Optional<GramMatrix> findMatrix(double maxCancellation) {
             int termCount = task.coefficients().length;
             double[] weights = createWeights(new double[termCount]);
             double[][] triangle = Arrays.copyOf(products, termCount + 1);
@@ -145,7 +142,12 @@ record CrossSummary(CrossProductsTask task, double[][] excerpt, double[] product
                     .sum();
             return Optional.of(new GramMatrix(triangle, new double[termCount + 1]))
                     .filter(matrix ->
-                            matrix.hasFullRank() && errorMagnitude <= MAX_CANCELLATION * matrix.getSumOfSquares());
+                            matrix.hasFullRank() && errorMagnitude <= maxCancellation * matrix.getSumOfSquares());
+        }
+
+        /** Returns the absolute rounding error of the sum of squares. */
+        double estimateRoundingError() {
+            return Math.ulp(1.0) * errorMagnitude;
         }
 
         /** Returns the gradient by the ARIMA coefficients where the regressors' coefficients exceed the pilot's by {@code changes}. */

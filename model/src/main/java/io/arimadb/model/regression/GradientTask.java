@@ -43,10 +43,7 @@ public record GradientTask(
     }
 
     int countSums() {
-        return getMeanIndex()
-                + 1
-                + errors.coefficients().length
-                - (errors.design().table() == null ? 0 : 1);
+        return getMeanIndex() + 1 + DesignWindow.Terms.countSums(errors);
     }
 
     @Override

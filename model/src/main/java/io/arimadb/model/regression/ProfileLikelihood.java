@@ -13,6 +13,7 @@ import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.optimizer.LikelihoodIteration;
+import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.summary.SeriesChecks;
 import java.util.Arrays;
@@ -120,24 +121,41 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
                 .findFirst()
                 .or(() -> solveOnRows(armaCoefficients))
                 .orElseThrow(() -> SeriesChecks.createConvergenceFailure(order));
+        return new RegressionEstimate(
+                solution.coefficients,
+                computeStandardErrors(
+                        armaCoefficients,
+                        solution.matrix,
+                        solution.coefficients,
+                        deviations,
+                        sums,
+                        point -> findSummaryPoint(point)
+                                .map(near -> createSolution(
+                                        point, near.matrix(), near.matrix().solveCoefficients()))
+                                .or(() -> solveOnRows(point))
+                                .map(Solution::coefficients)));
+    }
+
+    /** {@code solver} gives the regressors' coefficients at other ARIMA coefficients, with the same origin as {@code solution}. */
+    static double[] computeStandardErrors(
+            double[] armaCoefficients,
+            GramMatrix matrix,
+            double[] solution,
+            Optional<List<double[]>> deviations,
+            FitSums sums,
+            Function<double[], Optional<double[]>> solver) {
         double[] variances = MathArrays.scale(
                 deviations.isPresent() ? sums.sumOfSquares() / sums.observationCount() : Double.NaN,
-                solution.matrix.computeInverseDiagonal());
+                matrix.computeInverseDiagonal());
         for (double[] deviation : deviations.orElse(List.of())) {
-            double[] point = MathArrays.ebeAdd(armaCoefficients, MathArrays.scale(DIFFERENCE_STEP, deviation));
-            Optional<Solution> moved = findSummaryPoint(point)
-                    .map(near ->
-                            createSolution(point, near.matrix(), near.matrix().solveCoefficients()))
-                    .or(() -> solveOnRows(point));
+            Optional<double[]> moved =
+                    solver.apply(MathArrays.ebeAdd(armaCoefficients, MathArrays.scale(DIFFERENCE_STEP, deviation)));
             for (int i = 0; i < variances.length; i++) {
-                double slope = moved.isPresent()
-                        ? (moved.get().coefficients[i] - solution.coefficients[i]) / DIFFERENCE_STEP
-                        : Double.NaN;
+                double slope = moved.isPresent() ? (moved.get()[i] - solution[i]) / DIFFERENCE_STEP : Double.NaN;
                 variances[i] += slope * slope;
             }
         }
-        return new RegressionEstimate(
-                solution.coefficients, Arrays.stream(variances).map(Math::sqrt).toArray());
+        return Arrays.stream(variances).map(Math::sqrt).toArray();
     }
 
     private Optional<SummaryProfile.Point> findSummaryPoint(double[] armaCoefficients) {

@@ -33,6 +33,11 @@ public record RegressionErrors(
                         gapRule);
     }
 
+    /** Returns these errors for a task whose chunks get their own rows of the table. */
+    RegressionErrors withoutTableCells() {
+        return new RegressionErrors(design.withTableCells(new double[0]), coefficients, gapRule);
+    }
+
     /** Returns how many rows before or after a filled row its value can depend on. */
     int getContextLength() {
         return gapRule == null ? 0 : 2 * (gapRule.getMaxRowCount() + 1) + gapRule.period();
@@ -67,9 +72,15 @@ public record RegressionErrors(
             return;
         }
         double[] values = errors.values();
+        int lastReading = drawLines(errors, values);
+        gapRule.addSeasonalShape(values, Arrays.copyOf(errors.mask(), lastReading + 1), new double[0]);
+    }
+
+    /** Writes a straight line to {@code values} across each gap between two readings of {@code rows}, and returns the last reading's index. */
+    static int drawLines(SeriesRows rows, double[] values) {
         int previousReading = -1;
         for (int row = 0; row < values.length; row++) {
-            if (errors.isReading(row)) {
+            if (rows.isReading(row)) {
                 if (previousReading >= 0) {
                     GapRule.drawLine(
                             values,
@@ -81,7 +92,7 @@ public record RegressionErrors(
                 previousReading = row;
             }
         }
-        gapRule.addSeasonalShape(values, Arrays.copyOf(errors.mask(), previousReading + 1), new double[0]);
+        return previousReading;
     }
 
     /** Returns a hash that is equal only for equal errors of one series. */

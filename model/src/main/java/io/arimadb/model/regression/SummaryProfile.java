@@ -1,23 +1,33 @@
 package io.arimadb.model.regression;
 
-import com.google.common.primitives.Doubles;
 import io.arimadb.common.Memo;
+import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.Order;
-import io.arimadb.model.series.TaskResult;
-import java.util.Arrays;
-import java.util.List;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.optimizer.LikelihoodIteration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.commons.numbers.core.DD;
 import org.hipparchus.util.MathArrays;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Solves a regression without gaps on its {@link CrossSummary}, and corrects a solution by one pass over the rows. An instance serves the
+ * Solves a regression on its {@link CrossSummary}, and corrects a solution by one pass over the rows. An instance serves the
  * orders with one differencing. Thread-safe.
  */
 public final class SummaryProfile {
+    /** If the weighted products exceed the sum of squares by more, their rounding errors hide the optimizer's last steps. */
+    private static final double MAX_CANCELLATION = 1e4;
+
+    /** The rows take those steps, but the summary must still give a Hessian by finite differences. */
+    private static final double MAX_APPROXIMATE_CANCELLATION = 1e6;
+
+    /** The rows correct what a summary lacks of the filter. */
+    private static final double MAX_TRUNCATED_WEIGHT = 1e-3;
+
     private final LeastSquares pilot;
     private final Map<Integer, Memo<CrossSummary>> summariesByLagCount = new ConcurrentHashMap<>();
 
@@ -44,6 +54,11 @@ public final class SummaryProfile {
 
     /** Returns nothing where no summary of {@code reference} is accurate. */
     Optional<Point> findPoint(RegressionSeries reference, Order order, double[] armaCoefficients) {
+        return findUntruncatedPoint(reference, order, armaCoefficients, MAX_CANCELLATION);
+    }
+
+    private Optional<Point> findUntruncatedPoint(
+            RegressionSeries reference, Order order, double[] armaCoefficients, double maxCancellation) {
         AdjointFilter filter = new AdjointFilter(order, armaCoefficients);
         for (int lagCount : CrossSummary.LEVELS) {
             if (!CrossSummary.isAvailable(reference, pilot, lagCount)) {
@@ -51,15 +66,35 @@ public final class SummaryProfile {
             }
             OptionalInt length = filter.findResponseLength(lagCount);
             if (length.isPresent()) {
-                CrossSummary summary = summariesByLagCount
-                        .computeIfAbsent(lagCount, _ -> new Memo<>())
-                        .get(() -> CrossSummary.of(reference, pilot, lagCount));
-                CrossSummary.Form form = summary.new Form(order, armaCoefficients, length.getAsInt());
-                return form.findMatrix()
-                        .map(matrix -> new Point(order, armaCoefficients, form, matrix, length.getAsInt(), lagCount));
+                return createPoint(reference, order, armaCoefficients, length.getAsInt(), lagCount, maxCancellation);
             }
         }
         return Optional.empty();
+    }
+
+    /** As {@link #findPoint}, but also for the filled rows of a series with gaps, and for a filter that has nearly ended within the longest summary. */
+    Optional<Point> findApproximatePoint(RegressionSeries reference, Order order, double[] armaCoefficients) {
+        return findUntruncatedPoint(reference, order, armaCoefficients, MAX_APPROXIMATE_CANCELLATION)
+                .or(() -> CrossSummary.LEVELS.reverse().stream()
+                        .filter(lagCount -> CrossSummary.isAvailable(reference, pilot, lagCount))
+                        .findFirst()
+                        .filter(lagCount -> new AdjointFilter(order, armaCoefficients)
+                                .findResponseLength(lagCount, MAX_TRUNCATED_WEIGHT)
+                                .isPresent())
+                        .flatMap(lagCount -> createPoint(
+                                reference, order, armaCoefficients, lagCount, lagCount, MAX_APPROXIMATE_CANCELLATION)));
+    }
+
+    /** Returns the profile that {@link #findApproximatePoint} gives without a pass. It rejects the other points. */
+    public LikelihoodIteration.ReportingLikelihood createApproximateLikelihood(
+            RegressionSeries reference, Order order) {
+        return (candidates, precision) -> candidates.stream()
+                .map(candidate -> Optional.of(DoubleDoubles.getHighParts(candidate))
+                        .filter(_ -> precision == Precision.DOUBLE)
+                        .flatMap(coefficients -> findApproximatePoint(reference, order, coefficients))
+                        .map(point -> computeSums(reference, point))
+                        .orElseGet(() -> LikelihoodSums.createRejected(candidate.length)))
+                .toList();
     }
 
     /**
@@ -68,48 +103,44 @@ public final class SummaryProfile {
      */
     Minimum confirmMinimum(RegressionSeries series, Point point) {
         Minimum start = point.findMinimum();
-        RegressionErrors errors =
-                RegressionErrors.create(series.design(), MathArrays.ebeAdd(pilot.coefficients(), start.changes), null);
-        int historyLength = point.lagCount + point.order.getDifferencingLag();
-        List<double[]> slices = series.sliceTable(errors.design().table(), historyLength);
-        GradientTask task = new GradientTask(
-                new RegressionErrors(errors.design().withTableCells(new double[0]), errors.coefficients(), null),
-                point.order,
-                point.armaCoefficients,
-                point.responseLength + point.order.getDifferencingLag(),
-                historyLength,
-                slices.stream()
-                        .mapToInt(cells -> new RegressorTable(1, cells).getRowCount())
-                        .max()
-                        .orElse(0));
-        TaskResult result = series.rows().runTask(task, slices);
-        double[] sums = result.sums();
-        double[] rightSide = MathArrays.scale(
-                -1,
-                Doubles.concat(
-                        sumTableDerivatives(series.design().table(), slices, result.chunkOutputs()),
-                        Arrays.copyOfRange(sums, task.getMeanIndex() + 1, sums.length)));
-        double[] step = point.matrix.solveSystem(rightSide);
+        GradientPasses.Sums sums = new GradientPasses(series, new LikelihoodSpec(point.order, false))
+                .computeSquares(
+                        point.armaCoefficients,
+                        MathArrays.ebeAdd(pilot.coefficients(), start.changes),
+                        point.responseLength,
+                        point.lagCount);
+        double[] step = point.matrix.solveSystem(sums.rightSide());
         double[] changes = MathArrays.ebeAdd(start.changes, step);
-        double[] gradient =
-                new AdjointFilter(point.order, point.armaCoefficients).toGradient(sums, 1, sums[task.getMeanIndex()]);
         return new Minimum(
                 changes,
-                sums[0] - MathArrays.linearCombination(step, rightSide),
+                sums.likelihood().sse().hi() - MathArrays.linearCombination(step, sums.rightSide()),
                 MathArrays.ebeAdd(
-                        gradient, MathArrays.ebeSubtract(point.form.computeGradient(changes), start.gradient)));
+                        DoubleDoubles.getHighParts(sums.likelihood().sseGradient()),
+                        MathArrays.ebeSubtract(point.form.computeGradient(changes), start.gradient)));
     }
 
-    /** Converts the derivatives by the rows of each chunk's slice to those by the coefficients of the table's columns. */
-    private static double[] sumTableDerivatives(
-            @Nullable RegressorTable table, List<double[]> slices, List<double[]> outputs) {
-        if (table == null) {
-            return new double[0];
-        }
-        double[] sums = new double[table.columnCount()];
-        for (int chunk = 0; chunk < slices.size(); chunk++) {
-            table.addWeightedRows(table.findRow(slices.get(chunk)[0], -1), outputs.get(chunk), sums);
-        }
-        return sums;
+    private static LikelihoodSums computeSums(RegressionSeries reference, Point point) {
+        Minimum minimum = point.findMinimum();
+        return ProfileLikelihood.createSums(
+                        reference.rows(),
+                        point.order,
+                        DD.of(minimum.sumOfSquares),
+                        DoubleDoubles.fromDoubles(minimum.gradient))
+                .withBoundaryMismatch(point.form.estimateRoundingError() / minimum.sumOfSquares);
+    }
+
+    private Optional<Point> createPoint(
+            RegressionSeries reference,
+            Order order,
+            double[] armaCoefficients,
+            int responseLength,
+            int lagCount,
+            double maxCancellation) {
+        CrossSummary summary = summariesByLagCount
+                .computeIfAbsent(lagCount, _ -> new Memo<>())
+                .get(() -> CrossSummary.of(reference, pilot, lagCount));
+        CrossSummary.Form form = summary.new Form(order, armaCoefficients, responseLength);
+        return form.findMatrix(maxCancellation)
+                .map(matrix -> new Point(order, armaCoefficients, form, matrix, responseLength, lagCount));
     }
 }

@@ -41,6 +41,14 @@ public final class ChunkColumn {
         writeElements(tile, rowCount - tailIndex, integers, tailIndex);
     }
 
+    /** Views {@code elements}, which are interleaved already. */
+    ChunkColumn(double[] elements) {
+        segment = MemorySegment.ofArray(elements);
+        rowCount = elements.length;
+        packing = null;
+        exceptions = new ColumnExceptions(segment.asSlice(segment.byteSize()));
+    }
+
     /** Returns a multiple of 8, which keeps the next column aligned. */
     static long getByteSize(int rowCount, @Nullable DecimalPacking packing) {
         return getElementBytes(rowCount, packing)

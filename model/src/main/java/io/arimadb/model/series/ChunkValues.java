@@ -97,6 +97,15 @@ public final class ChunkValues {
         return requireNonNull(keyReader).get();
     }
 
+    /** Returns a chunk with this mask, whose only column views the interleaved {@code elements}. */
+    public ChunkValues withValues(double[] elements) {
+        return new ChunkValues(
+                List.of(new ChunkColumn(elements)),
+                mask,
+                rowCount,
+                (key, computation) -> key.dependsOnValues() ? computation.get() : statistics.apply(key, computation));
+    }
+
     public int getRowCount() {
         return rowCount;
     }

@@ -5,6 +5,11 @@ public interface StatisticKey {
     /** Returns a bound on the heap that this key and its value take, which is reserved before the value is computed. */
     long estimateBytes();
 
+    /** Returns false for a statistic of a chunk's mask alone. */
+    default boolean dependsOnValues() {
+        return true;
+    }
+
     /** Returns whether the value's bits can differ between two chunkings of the same rows. */
     default boolean dependsOnChunks() {
         return true;

@@ -10,6 +10,8 @@ import io.arimadb.model.Order;
 import io.arimadb.model.TestSeries;
 import io.arimadb.model.Transform;
 import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.forecast.ForecastStep;
+import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.plan.PreparedSeries;
@@ -17,6 +19,7 @@ import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.readings.TestReadings;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.SeriesRows;
@@ -94,6 +97,25 @@ public record RegressionCase(double[] readings, List<double[]> regressors, Regre
     public FittedModel fitSequentially(String order, FitOptions options) {
         return new Estimator(options)
                 .fitRegressionSequentially(createSeries(Order.parse(order), 1), Order.parse(order));
+    }
+
+    /** Forecasts the consecutive times {@code keys} after the readings, at which the regressors have {@code futureValues}. */
+    public List<ForecastStep> forecastReadings(FittedModel model, long[] keys, List<double[]> futureValues) {
+        RegressionSeries series = createSeries(model.order(), 1);
+        double[] errors = series.getErrors(model).readValues(0, readings.length);
+        Arrays.setAll(errors, row -> Double.isNaN(readings[row]) ? Double.NaN : errors[row]);
+        Design future = Design.of(
+                spec,
+                RegressorTable.create("future", keys, futureValues, SeriesColumns.INTEGER_KEYS),
+                series.design().grid(),
+                series.design().zone());
+        double[] effects =
+                RegressionForecast.predictEffects(future, model.regression().coefficients(), keys);
+        return Forecaster.forecastFromEnd(model, TestReadings.toTimedSeries(errors, 1), keys.length, 0.95)
+                .steps()
+                .stream()
+                .map(step -> RegressionForecast.toReading(step, effects[step.step() - 1], spec.transform()))
+                .toList();
     }
 
     /** Returns the coefficients of {@code model} in R's order. */

@@ -7,6 +7,7 @@ import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.regression.CrossProductsTask;
 import io.arimadb.model.regression.Design;
 import io.arimadb.model.regression.FourierTerms;
+import io.arimadb.model.regression.GapGradientTask;
 import io.arimadb.model.regression.GradientTask;
 import io.arimadb.model.regression.GramTask;
 import io.arimadb.model.regression.RegressionErrors;
@@ -15,6 +16,7 @@ import io.arimadb.model.regression.RegressorTable;
 import io.arimadb.model.series.GapRule;
 import io.arimadb.rpc.proto.CrossProductsTaskMessage;
 import io.arimadb.rpc.proto.DesignMessage;
+import io.arimadb.rpc.proto.GapGradientTaskMessage;
 import io.arimadb.rpc.proto.GradientTaskMessage;
 import io.arimadb.rpc.proto.GramTaskMessage;
 import io.arimadb.rpc.proto.RegressionErrorsMessage;
@@ -136,6 +138,21 @@ public final class RegressionMessages {
                 Doubles.toArray(message.getArmaCoefficientsList()),
                 message.getWarmUpLength(),
                 message.getHistoryLength(),
+                message.getMaxTableRowCount());
+    }
+
+    static GapGradientTaskMessage toMessage(GapGradientTask task) {
+        return GapGradientTaskMessage.newBuilder()
+                .setErrors(toMessage(task.errors()))
+                .setFilter(LikelihoodMessages.toMessage(task.filter()))
+                .setMaxTableRowCount(task.maxTableRowCount())
+                .build();
+    }
+
+    static GapGradientTask toTask(GapGradientTaskMessage message) {
+        return new GapGradientTask(
+                toErrors(message.getErrors()),
+                LikelihoodMessages.toTask(message.getFilter()),
                 message.getMaxTableRowCount());
     }
 

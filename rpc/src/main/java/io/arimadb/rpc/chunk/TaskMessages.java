@@ -19,6 +19,7 @@ import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.model.regression.CrossProductsTask;
 import io.arimadb.model.regression.ErrorCheckTask;
 import io.arimadb.model.regression.ErrorTask;
+import io.arimadb.model.regression.GapGradientTask;
 import io.arimadb.model.regression.GradientTask;
 import io.arimadb.model.regression.GramTask;
 import io.arimadb.model.series.ChunkGroups;
@@ -94,6 +95,7 @@ public final class TaskMessages {
                 message.mergeFrom(toMessage(task.task())).setErrors(RegressionMessages.toMessage(task.errors()));
             case ErrorCheckTask task -> message.setErrorCheck(RegressionMessages.toMessage(task.errors()));
             case CrossProductsTask task -> message.setCrossProducts(RegressionMessages.toMessage(task));
+            case GapGradientTask task -> message.setGapGradient(RegressionMessages.toMessage(task));
             case GradientTask task -> message.setGradient(RegressionMessages.toMessage(task));
             case EstimateTask task -> message.setEstimate(EstimateMessages.toMessage(task));
             case RowLookupTask _ -> message.setRowLookup(true);
@@ -152,6 +154,7 @@ public final class TaskMessages {
             }
             case ERROR_CHECK -> new ErrorCheckTask(RegressionMessages.toErrors(message.getErrorCheck()));
             case CROSS_PRODUCTS -> RegressionMessages.toTask(message.getCrossProducts());
+            case GAP_GRADIENT -> RegressionMessages.toTask(message.getGapGradient());
             case GRADIENT -> RegressionMessages.toTask(message.getGradient());
             case ESTIMATE -> EstimateMessages.toTask(message.getEstimate());
             case ROW_LOOKUP -> new RowLookupTask();

@@ -5,11 +5,13 @@ import io.arimadb.model.likelihood.filter.FilterTask.Mode;
 import io.arimadb.model.likelihood.filter.SparseEvaluation.Request;
 import io.arimadb.model.likelihood.filter.SparseEvaluation.Result;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.ChunkVector;
 import io.arimadb.model.series.TaskInput;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.numbers.core.DD;
+import org.jspecify.annotations.Nullable;
 
 /** One candidate of a {@link FilterTask} on one chunk. The sparse solver gives its result where it can, and otherwise the row filter. */
 final class CandidatePass {
@@ -22,6 +24,11 @@ final class CandidatePass {
     private final Optional<Request> request;
 
     CandidatePass(FilterTask task, int index, ChunkValues chunk, TaskInput input) {
+        this(task, index, chunk, input, null);
+    }
+
+    /** @param derivatives see {@link Request} */
+    CandidatePass(FilterTask task, int index, ChunkValues chunk, TaskInput input, @Nullable ChunkVector derivatives) {
         this.task = task;
         this.chunk = chunk;
         this.input = input;
@@ -34,7 +41,13 @@ final class CandidatePass {
         // A refined transfer sums too, so that it leaves the same chunks to the row filter as the sums do.
         request = task.usesSparseSolver()
                 ? Optional.of(new Request(
-                        model, rows, input, listWindows(), task.mode() != Mode.TRANSFER, task.seriesRowCount()))
+                        model,
+                        rows,
+                        input,
+                        listWindows(),
+                        task.mode() != Mode.TRANSFER,
+                        task.seriesRowCount(),
+                        derivatives))
                 : Optional.empty();
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.Order;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
@@ -13,6 +14,7 @@ import io.arimadb.model.likelihood.filter.FilterTask.Mode;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -66,17 +68,46 @@ public final class ChunkedFilter implements Likelihood {
                                 : conditions.get(index).raisePrecision(minPrecision))
                         == Precision.DOUBLE
                 && !Conditioning.exceedsRoundingLimit(batch.results.get(index));
+        evaluateFromSeeds(
+                batch,
+                conditions,
+                allowsDoubles,
+                task -> series.runTask(task, List.of()).sums());
+        batch.evaluateRemaining(allowsDoubles, remaining -> runScan(remaining, Precision.DOUBLE));
+        batch.evaluateRemaining(_ -> true, remaining -> runScan(remaining, Precision.COMPENSATED));
+        return batch.results;
+    }
+
+    /** Returns whether the chunks with few missing rows are solved as least-squares problems. */
+    public static boolean hasSparseSolver(Order order, FitOptions options) {
+        return !order.isSeasonal() && SparseBatch.isAvailable(FilterShape.of(order), options.version());
+    }
+
+    /** Returns the sums if seeds give them in doubles. {@code passRunner} returns the total sums of a task. */
+    public Optional<LikelihoodSums> evaluateSeeded(DD[] coefficients, Function<FilterTask, double[]> passRunner) {
+        Batch batch = new Batch(List.<DD[]>of(coefficients));
+        Conditioning condition = new Conditioning(spec.order(), coefficients, series.getRowCount());
+        evaluateFromSeeds(
+                batch,
+                List.of(condition),
+                _ -> condition.raisePrecision(Precision.DOUBLE) == Precision.DOUBLE,
+                passRunner);
+        return Optional.of(batch.results.getFirst()).filter(Batch::isAccepted);
+    }
+
+    private void evaluateFromSeeds(
+            Batch batch,
+            List<Conditioning> conditions,
+            IntPredicate allowsDoubles,
+            Function<FilterTask, double[]> passRunner) {
         for (int historyLength : HISTORY_LENGTHS) {
             if (allowsHistory(historyLength)) {
                 int maxDecayLength = historyLength - shape.getHistoryLength() - OVERLAP_MARGIN;
                 batch.evaluateRemaining(
                         allowsDoubles.and(index -> conditions.get(index).decaysWithin(maxDecayLength)),
-                        remaining -> runSeededPass(remaining, historyLength));
+                        remaining -> runSeededPass(remaining, historyLength, passRunner));
             }
         }
-        batch.evaluateRemaining(allowsDoubles, remaining -> runScan(remaining, Precision.DOUBLE));
-        batch.evaluateRemaining(_ -> true, remaining -> runScan(remaining, Precision.COMPENSATED));
-        return batch.results;
     }
 
     /** The latest sums of each candidate. Those with an infinite mismatch or too large a rounding error remain to be evaluated. */
@@ -86,10 +117,8 @@ public final class ChunkedFilter implements Likelihood {
 
         Batch(List<DD[]> candidates) {
             this.candidates = candidates;
-            results = new ArrayList<>(Lists.transform(
-                    candidates,
-                    coefficients -> LikelihoodSums.createZero(coefficients.length)
-                            .withBoundaryMismatch(Double.POSITIVE_INFINITY)));
+            results = new ArrayList<>(
+                    Lists.transform(candidates, coefficients -> LikelihoodSums.createRejected(coefficients.length)));
         }
 
         static boolean isAccepted(LikelihoodSums sums) {
@@ -121,9 +150,10 @@ public final class ChunkedFilter implements Likelihood {
                                 series.getRowCount() / MIN_CHUNK_ROWS_PER_HISTORY_ROW);
     }
 
-    private List<LikelihoodSums> runSeededPass(List<DD[]> candidates, int historyLength) {
+    private List<LikelihoodSums> runSeededPass(
+            List<DD[]> candidates, int historyLength, Function<FilterTask, double[]> passRunner) {
         FilterTask task = createTask(candidates, Precision.DOUBLE, Mode.SEEDED_SUMS, historyLength);
-        double[] totals = series.runTask(task, List.of()).sums();
+        double[] totals = passRunner.apply(task);
         List<LikelihoodSums> results = IntStream.range(0, candidates.size())
                 .mapToObj(index -> SeededSums.unpackTotals(task.getCoefficientCount(), task.readPart(totals, index)))
                 .toList();

@@ -13,6 +13,7 @@ import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.ChunkVector;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
@@ -131,6 +132,17 @@ public record FilterTask(
                 .toList();
     }
 
+    /**
+     * Returns the seeded sums of this task's only candidate, and adds half of the derivative of SSE by each differenced row to {@code derivatives}. Returns
+     * {@link #packFailure} unless the sparse solver takes the chunk.
+     */
+    public double[] computeSumsAndDerivatives(ChunkValues chunk, TaskInput input, ChunkVector derivatives) {
+        CandidatePass pass = new CandidatePass(this, 0, chunk, input, derivatives);
+        Map<SparseEvaluation.Request, SparseEvaluation.Result> results =
+                SparseBatch.evaluateAll(chunk, pass.getRequest().stream().toList());
+        return results.isEmpty() ? packFailure() : pass.computePart(results);
+    }
+
     /** Returns whether a {@link SparseBatch} takes the chunks that have few missing rows. */
     boolean usesSparseSolver() {
         return precision == Precision.DOUBLE && SparseBatch.isAvailable(FilterShape.of(spec.order()), version);
@@ -155,7 +167,7 @@ public record FilterTask(
     }
 
     /** Returns a candidate's part that is 0, with sums whose rounding error requires compensated arithmetic. */
-    double[] packFailure() {
+    public double[] packFailure() {
         DD[] sums = ChunkSweep.packSums(
                 LikelihoodSums.createZero(getCoefficientCount()).withRounding(precision, FAILED_ROUNDING_ERROR));
         return getEncoding()

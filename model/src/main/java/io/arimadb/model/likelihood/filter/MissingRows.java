@@ -15,21 +15,33 @@ import java.util.Optional;
  * @param rows ascending
  * @param longGapRows those of {@code rows} that belong to a long gap
  */
-record MissingRows(int[] rows, int[] longGapRows) {
+public record MissingRows(int[] rows, int[] longGapRows) {
     private static final MissingRows NONE = new MissingRows(new int[0], new int[0]);
 
-    private record CountKey() implements StatisticKey {
+    private interface MaskKey extends StatisticKey {
+        @Override
+        default boolean dependsOnValues() {
+            return false;
+        }
+    }
+
+    private record CountKey() implements MaskKey {
         @Override
         public long estimateBytes() {
             return Integer.BYTES;
         }
     }
 
-    private record ListKey(int count) implements StatisticKey {
+    private record ListKey(int count) implements MaskKey {
         @Override
         public long estimateBytes() {
             return 2L * Integer.BYTES * count;
         }
+    }
+
+    /** Returns empty if {@code chunk} has too many missing rows for the sparse solver. */
+    public static Optional<MissingRows> findForSparseSolver(ChunkValues chunk, SeriesRows history) {
+        return find(chunk, history, SparseBatch.getMaxMissingCount(chunk.getRowCount()));
     }
 
     /** Returns empty if {@code chunk} has more than {@code maxCount} missing rows. Its own list is cached with it. */

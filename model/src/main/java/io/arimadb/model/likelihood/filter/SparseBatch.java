@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  * other evaluations. See journal/sparse-solver.md. Not thread-safe.
  */
 final class SparseBatch {
+    /** The row filter is faster on a shorter chunk. */
     private static final int MIN_ROW_COUNT = 16 * LANE_COUNT;
 
     // The limits below count a chunk's rows within this range.
@@ -62,7 +63,7 @@ final class SparseBatch {
         budgetRowCount = getBudgetRowCount(chunk.getRowCount());
         input = first.input();
         differencePeriods = first.model().spec.order().listDifferencePeriods();
-        missing = MissingRows.find(chunk, input.historyRows(), budgetRowCount / MIN_ROWS_PER_MISSING_ROW);
+        missing = MissingRows.findForSparseSolver(chunk, input.historyRows());
     }
 
     static boolean isAvailable(FilterShape shape, EstimatorVersion version) {
@@ -96,7 +97,7 @@ final class SparseBatch {
     static Map<Request, Result> evaluateAll(ChunkValues chunk, List<Request> requests) {
         Map<Request, Result> results = new IdentityHashMap<>();
         List<Request> remaining = requests.stream()
-                .filter(request -> chunk.getRowCount() >= MIN_ROW_COUNT)
+                .filter(request -> chunk.getRowCount() >= MIN_ROW_COUNT || request.derivatives() != null)
                 .sorted(Comparator.comparingInt(
                         request -> -request.input().historyRows().getRowCount()))
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -106,6 +107,10 @@ final class SparseBatch {
             batch.missing.ifPresent(missing -> batch.evaluateRequests(missing, results));
         }
         return results;
+    }
+
+    static int getMaxMissingCount(int rowCount) {
+        return getBudgetRowCount(rowCount) / MIN_ROWS_PER_MISSING_ROW;
     }
 
     private static int getBudgetRowCount(int rowCount) {

@@ -1,11 +1,13 @@
 package io.arimadb.model.likelihood.filter;
 
-import com.google.common.collect.Streams;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.series.ChunkVector;
 import io.arimadb.model.series.TaskInput;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
+import org.jspecify.annotations.Nullable;
 
 /** One coefficient vector on one chunk, as a {@link SparseWindow}, less the window of the overlap if the chunk is seeded. Not thread-safe. */
 final class SparseEvaluation {
@@ -24,6 +26,7 @@ final class SparseEvaluation {
     /**
      * @param windows that of the chunk, and optionally that of its overlap
      * @param needsSums whether the second sweep runs
+     * @param derivatives receives half of the derivative of SSE by each differenced row
      */
     record Request(
             FilterModel model,
@@ -31,7 +34,8 @@ final class SparseEvaluation {
             TaskInput input,
             List<SparseWindow.Request> windows,
             boolean needsSums,
-            long seriesRowCount) {}
+            long seriesRowCount,
+            @Nullable ChunkVector derivatives) {}
 
     /**
      * @param transfers one for each window
@@ -43,10 +47,8 @@ final class SparseEvaluation {
         this.request = request;
         this.basis = basis;
         blockLength = layouts.getFirst().blockLength;
-        windows = Streams.zip(
-                        layouts.stream(),
-                        request.windows.stream(),
-                        (layout, window) -> new SparseWindow(request.model, request.rows, basis, layout, window))
+        windows = IntStream.range(0, layouts.size())
+                .mapToObj(index -> new SparseWindow(request, index, basis, layouts.get(index)))
                 .toList();
         tableGradient = new WeightGradient(request.model.shape.getSize());
     }
@@ -62,9 +64,7 @@ final class SparseEvaluation {
     /** Runs between the two sweeps, and overwrites {@code tape}. */
     void solveWindows(double[] tape) {
         ResponseTables tables = new ResponseTables(basis, blockLength);
-        for (int index = 0; index < windows.size(); index++) {
-            windows.get(index).solveRanges(tables, tape, index == 0 ? 1 : -1);
-        }
+        windows.forEach(window -> window.solveRanges(tables, tape));
         if (request.needsSums) {
             tables.addGradient(tableGradient);
         }

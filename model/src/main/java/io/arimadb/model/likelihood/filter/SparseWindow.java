@@ -9,8 +9,10 @@ import io.arimadb.model.likelihood.filter.BlockSweep.Tile;
 import io.arimadb.model.likelihood.filter.WindowLayout.Block;
 import io.arimadb.model.likelihood.filter.WindowLayout.Piece;
 import io.arimadb.model.likelihood.filter.WindowLayout.Range;
+import io.arimadb.model.series.ChunkVector;
 import java.util.List;
 import org.apache.commons.numbers.core.DD;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the row filter's results on consecutive rows from a least-squares problem in the corrections of the missing ones. A first sweep
@@ -23,6 +25,8 @@ final class SparseWindow {
     private final ResidualBasis basis;
     private final WindowLayout layout;
     private final Request request;
+    private final int sign;
+    private final @Nullable RowDerivatives derivatives;
     private final int size;
     private final BlockSweep sweep;
     /** For each missing row its score, and then its correction. */
@@ -49,12 +53,16 @@ final class SparseWindow {
      */
     record Request(int firstRow, int endRow, Boundary startState, LaterRows later, boolean needsTransition) {}
 
-    SparseWindow(FilterModel model, FilterRows rows, ResidualBasis basis, WindowLayout layout, Request request) {
-        this.model = model;
-        this.rows = rows;
+    /** Creates the window at {@code index} of {@code evaluation}. The derivatives of all but the first are subtracted. */
+    SparseWindow(SparseEvaluation.Request evaluation, int index, ResidualBasis basis, WindowLayout layout) {
         this.basis = basis;
         this.layout = layout;
-        this.request = request;
+        model = evaluation.model();
+        rows = evaluation.rows();
+        request = evaluation.windows().get(index);
+        sign = index == 0 ? 1 : -1;
+        ChunkVector target = evaluation.derivatives();
+        derivatives = target == null ? null : new RowDerivatives(model, target, sign);
         size = model.shape.getSize();
         sweep = new BlockSweep(model.expanded, basis, layout.missingRows);
         values = new double[getValueCount(layout)];
@@ -81,8 +89,8 @@ final class SparseWindow {
         takeBlocks(tile).forEach(block -> sweep.computeScores(tile, block, values, boundaries));
     }
 
-    /** Adds {@code sign} times the main part of the log determinant's derivatives to {@code tables}. Overwrites {@code tape}. */
-    void solveRanges(ResponseTables tables, double[] tape, int sign) {
+    /** Adds the main part of the log determinant's derivatives to {@code tables}. Overwrites {@code tape}. */
+    void solveRanges(ResponseTables tables, double[] tape) {
         blockIndex = 0;
         for (int index = 0; index < layout.ranges.size(); index++) {
             Blocking.checkInterrupted();
@@ -95,14 +103,18 @@ final class SparseWindow {
             solveRange(
                     range,
                     new PieceScan(tables, pieces, layout.missingRows, boundaries),
-                    new InformationFilter(tables, layout.getPlan(index, basis), tape, values, endIndex),
-                    sign);
+                    new InformationFilter(tables, layout.getPlan(index, basis), tape, values, endIndex));
         }
     }
 
     /** Takes the next tile of the second sweep. */
     void addSums(Tile tile) {
-        takeBlocks(tile).forEach(block -> sweep.addSums(tile, block, values, boundaries));
+        for (Block block : takeBlocks(tile)) {
+            sweep.addSums(tile, block, values, boundaries);
+            if (derivatives != null) {
+                derivatives.addBlock(block, tile.signals());
+            }
+        }
     }
 
     /** The end state is 0 in a long gap or in lag rows. The adjoint includes the later rows, and the transition is 0 unless it was requested. */
@@ -138,7 +150,7 @@ final class SparseWindow {
         return explainedSse;
     }
 
-    private void solveRange(Range range, PieceScan scan, InformationFilter filter, int sign) {
+    private void solveRange(Range range, PieceScan scan, InformationFilter filter) {
         SegmentStart segment = range.segmentRow().isPresent()
                 ? new SegmentStart(model, rows, range.segmentRow().getAsLong())
                 : null;
@@ -157,6 +169,10 @@ final class SparseWindow {
             startAdjoint = adjoint;
         } else {
             segment.addGradients(adjoint, sseGradient, logDeterminantGradient);
+            if (derivatives != null
+                    && !model.spec.isStationaryStart(range.segmentRow().getAsLong() == 0)) {
+                derivatives.addLagRows(range.firstRow(), adjoint.vector());
+            }
             residualCount -= segment.countUncertainLags();
             logDeterminant = logDeterminant.subtract(
                     DD.ofProduct(segment.countUncertainLags(), StrictMath.log(LikelihoodSpec.LAG_VARIANCE)));

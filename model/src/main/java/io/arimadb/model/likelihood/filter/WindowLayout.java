@@ -127,7 +127,7 @@ final class WindowLayout {
     }
 
     private int getLane(int row) {
-        return Math.clamp(row / laneLength, 0, LANE_COUNT - 1);
+        return row < 0 ? 0 : row < LANE_COUNT * laneLength ? row / laneLength : LANE_COUNT - 1;
     }
 
     private int getStep(int row) {

@@ -1,0 +1,60 @@
+# The sparse solver
+
+## Problem
+
+[Least squares in the corrections](gap-search-speed.md#cheaper-evaluations) needed an overlap, so it stopped at MA roots of 0.99. Of the 72 orders `(0..5,0..2,0..3)`, 13 have a slower root on feeders,
+so nearly every random search ran [the row filter's](row-filter.md) scan at 12 to 36 ns a row. `(5,2,3)`, with the roots 0.98 and 0.99998, needed compensated arithmetic at 1,000 to 1,800.
+Each long gap cost four scalar filters of an overlap. And a profile of the fast case had 37% of its samples in reading and differencing the rows, twice for each order.
+
+## The basis decides the rounding errors
+
+The solver had to take and return the row filter's boundaries. Then the scan, its check and the starts of segments stay as they are, and the row filter can still take any single chunk.
+
+| State of the filter that visits the missing rows | Verdict |
+|---|---|
+| The predictions, forward, as in the row filter | Not built. After a gap the covariance falls from 1 to the reciprocal of the memory, and keeps its absolute error |
+| The dual process, as before | Not built. A root that cancels a difference is nearly unobservable there, so a stationary start needs the inverse of a nearly singular matrix |
+| The information about the predictions, backward | Not built. At the end of a segment, a pivot is a difference of two numbers of the size of the memory |
+| **The same in coordinates where endless readings have the identity as their information** | Chosen. Every number is of order 1, and the slow root has an axis of its own |
+
+Only the conversion at the ends of a range is ill-conditioned, and it runs in double-double. In this basis each block of a lane can start from zero in both directions, and a linear scan joins the blocks.
+So lanes need no seeds, a short series uses all eight, and a long gap only cuts a block. The second sweep then checks every block's boundaries, and that every corrected row has a score of 0.
+
+700 random cases (p up to 5, d up to 2, q up to 3, 40% of the MA roots from 0.9 to 0.99997, 300 to 30,000 rows, runs of up to 600, up to 12 chunks) were compared with the sequential filter in double-double. The error
+is the largest of the sums and the derivatives, each derivative relative to its standard deviation:
+
+| Version | Compensated | Median | 90% | 99% | Largest |
+|---|---|---|---|---|---|
+| The row filter, and least squares where it applied | 28 | 5e-14 | 2e-10 | 2e-7 | 2e-6 |
+| The sparse solver, with checks only in its pass of sums | 22 | 3e-14 | 1e-10 | 3e-7 | 2e-5 |
+| **With the checks in the transfers too, and a limit on the blocks' mismatch** | 24 | 3e-14 | 1e-10 | 2e-8 | 1e-6 |
+
+- **A wrong guess:** that the outliers came from sending boundaries as doubles. Double-double changed none of them, and stayed only because the conversion amplifies that rounding by the root's memory.
+  The cause was a chunk whose sums fell back to the row filter, while its transfer, which had no check, did not.
+- **The limit on the mismatch grows with the root of the series' length,** since it moves a coefficient by standard errors. That lets long series keep MA gains up to 1e13 in doubles, where the row filter ends at 1e8.
+
+## Each change by itself
+
+CPU ns a row for the passes of `(0..3,1,0..2)` on 8e6 feeder rows, on one thread of a machine with two to three runnable threads for each core. Days take 32 evaluations, and single gaps 44.
+
+| Change | 0.5% of days | 1% singly |
+|---|---|---|
+| Before | 84 to 100 | 120 to 139 |
+| The solver, with reads that the orders share | 105 | 133 |
+| Runs of one length share their matrices if no other gap is within the decay length; tables end where they decay | 74 | 108 to 125 |
+| Blocks of 4,096 steps instead of 2,048; no backward filter without MA terms | 68 | 108 |
+
+The first version was slower than its predecessor. A missing day is 48 steps on the whole state, which has lost the companion form, and each step is five small dense products.
+
+| Tried in a loop alone, ns a row | (5,3) terms | (2,1) terms |
+|---|---|---|
+| Arrays | 0.255 | 0.206 |
+| Native memory aligned to cache lines | 0.211 | 0.179 |
+
+So a loop is bound by the latency of one multiply-add a step, and **loops for each shape were not built**: they would gain a fifth of 40%, for 72 more compilations.
+
+## Not done
+
+- **Fewer evaluations.** A sample of each chunk could correct the start and the Hessian, and save one evaluation of three or four. By the gaps' count it needs about 3e8 rows to be accurate enough.
+- **Ending with the last step instead of evaluating it** would save nearly one more. A fit must end with a pass at its coefficients.
+- **Eight orders in the lanes of a vector** would divide the work for each missing row, which is a third with single gaps. A lone order would pay for all eight.

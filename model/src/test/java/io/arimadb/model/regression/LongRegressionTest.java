@@ -1,0 +1,140 @@
+package io.arimadb.model.regression;
+
+import static io.arimadb.model.FitAssertions.TOLERANCE;
+import static io.arimadb.model.FitAssertions.assertRelativelyClose;
+import static io.arimadb.model.TestSeries.removeRuns;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.primitives.Doubles;
+import io.arimadb.model.EstimatorVersion;
+import io.arimadb.model.FitListener;
+import io.arimadb.model.FitOptions;
+import io.arimadb.model.FittedModel;
+import io.arimadb.model.Order;
+import io.arimadb.model.TestSeries;
+import io.arimadb.model.Transform;
+import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.iteration.InterceptedSeries;
+import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.series.ChunkTask;
+import io.arimadb.model.series.ChunkedSeries;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The joint fits that follow an approximate summary on the rows. */
+class LongRegressionTest {
+    private static final int ROW_COUNT = 140_000;
+
+    private final List<ChunkTask> tasks = new ArrayList<>();
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"(2,1,1) | CSS | 1400 | 1 | ", "(1,0,1) | ML | 15 | 48 | weather"})
+    void gapsTakeAFewPassesToTheSequentialFit(
+            String order, FitOptions.Method method, int gapCount, int gapLength, @Nullable String tableName) {
+        RegressionCase data = RegressionCase.simulate(
+                        removeRuns(
+                                RegressionCase.simulateErrors(Order.parse(order), ROW_COUNT), gapCount, gapLength, 1),
+                        "24:1")
+                .withOptions(Transform.NONE, tableName, RegressionSpec.Method.JOINT);
+        FitOptions options = FitOptions.DEFAULT.withMethod(method);
+
+        FittedModel model = fitAndObserve(data, order, options);
+
+        assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSizeLessThanOrEqualTo(3);
+        assertThat(tasks).filteredOn(GapGradientTask.class::isInstance).hasSizeBetween(2, 10);
+        // The first version filters every regressor at every point.
+        assertSameFit(model, data.fitSequentially(order, options.withVersion(EstimatorVersion.FIRST)));
+        assertSameFit(model, data.fitSequentially(order, options));
+    }
+
+    /** With 22 terms the summary has 1,024 lags, and an MA root of 0.985 needs over 2,000. */
+    @Test
+    void filterThatOutlastsTheSummaryNeedsNoProductsOfTheRows() {
+        RegressionCase data = RegressionCase.simulate(
+                TestSeries.integrateValues(TestSeries.simulateArma(ROW_COUNT, 1, List.of(), List.of(-0.985))), "24:10");
+
+        FittedModel model = fitAndObserve(data, "(0,1,1)", FitOptions.DEFAULT);
+
+        assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSize(2);
+        assertThat(tasks).filteredOn(GradientTask.class::isInstance).hasSizeBetween(1, 3);
+        assertSameFit(model, data.fitSequentially("(0,1,1)", FitOptions.DEFAULT));
+    }
+
+    @Test
+    void denseGapsFallBackToTheProductsOfTheRows() {
+        double[] errors = RegressionCase.simulateErrors(Order.of(1, 1, 0), ROW_COUNT);
+        for (int row = 1; row < ROW_COUNT - 1; row += 23) {
+            errors[row] = Double.NaN;
+            errors[row + 2] = row % 2 == 0 ? Double.NaN : errors[row + 2];
+        }
+        RegressionCase data = RegressionCase.simulate(errors, "");
+
+        FittedModel model = fitAndObserve(data, "(1,1,0)", FitOptions.DEFAULT);
+
+        assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSizeGreaterThan(3);
+        assertSameFit(model, data.fitSequentially("(1,1,0)", FitOptions.DEFAULT));
+    }
+
+    /** At the exact solution of the regression, the derivatives by its coefficients are 0, and elsewhere they lead to it. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "(2,1,1) | 0.5 -0.2 -0.6 | false | 5",
+                "(1,2,1) | 0.5 -0.6 | true | 3",
+                "(2,0,1) | 0.5 -0.2 0.4 20 | false | 7"
+            })
+    void derivativesByTheRegressorsMatchTheirFilteredProducts(
+            String text, String coefficientText, boolean isStationary, int chunkCount) {
+        Order order = Order.parse(text);
+        double[] errors = removeRuns(RegressionCase.simulateErrors(order, 20_003), 60, 3, 1);
+        Arrays.fill(errors, 1, 2, Double.NaN);
+        Arrays.fill(errors, 9000, 9400, Double.NaN);
+        errors[9401] = Double.NaN;
+        RegressionSeries series = RegressionCase.simulate(errors, "24:1").createSeries(order, chunkCount);
+        LikelihoodSpec spec = new LikelihoodSpec(order, isStationary);
+        double[] arma = Arrays.stream(coefficientText.split(" "))
+                .mapToDouble(Double::parseDouble)
+                .toArray();
+        double[] coefficients = {0.5, -2, 1, 1};
+        GramMatrix expected = new GramPasses(series, spec).filterAllRows(arma, coefficients, false);
+
+        GradientPasses.Sums sums = new GradientPasses(series, spec)
+                .computeLikelihood(arma, coefficients, FitOptions.DEFAULT, PassListener.NONE)
+                .orElseThrow();
+
+        assertRelativelyClose("step", expected.solveSystem(sums.rightSide()), expected.solveCoefficients(), 1e-9);
+    }
+
+    private FittedModel fitAndObserve(RegressionCase data, String order, FitOptions options) {
+        RegressionSeries series = data.createSeries(Order.parse(order), 1);
+        ChunkedSeries observed = new InterceptedSeries(series.rows(), (task, inputs) -> {
+            tasks.add(task);
+            return series.rows().runTask(task, inputs);
+        });
+        return new Estimator(options).fitRegression(series.withRows(observed), Order.parse(order), FitListener.NONE);
+    }
+
+    private static void assertSameFit(FittedModel actual, FittedModel expected) {
+        assertRelativelyClose(
+                "coefficients",
+                RegressionCase.listCoefficients(actual),
+                RegressionCase.listCoefficients(expected),
+                TOLERANCE);
+        assertThat(actual.getLogLikelihood()).isCloseTo(expected.getLogLikelihood(), within(1e-4));
+        assertRelativelyClose(
+                "standard errors",
+                Doubles.concat(actual.standardErrors(), actual.regression().standardErrors()),
+                Doubles.concat(expected.standardErrors(), expected.regression().standardErrors()),
+                0.01);
+    }
+}
