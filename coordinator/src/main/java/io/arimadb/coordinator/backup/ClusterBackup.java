@@ -2,6 +2,7 @@ package io.arimadb.coordinator.backup;
 
 import static java.util.Comparator.comparingLong;
 
+import com.google.common.collect.Iterators;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
@@ -75,8 +76,12 @@ public final class ClusterBackup {
             writer.writeRecord(BackupRecord.newBuilder().setSearch(search));
             trailer.setSearchCount(trailer.getSearchCount() + 1);
         }
-        for (TableSnapshot table : tables) {
-            writeTable(table, writer);
+        try (TableScans scans = new TableScans(Iterators.transform(tables.iterator(), this::createScan))) {
+            for (TableSnapshot table : tables) {
+                try (EncodedScan scan = scans.takeScan()) {
+                    writeTable(table, scan, writer);
+                }
+            }
         }
         writer.writeRecord(BackupRecord.newBuilder().setTrailer(trailer));
         return trailer.getRowCount();
@@ -108,24 +113,16 @@ public final class ClusterBackup {
         return hasOnlyTables ? header : header.setCatalog(catalog.exportUsersAndIds());
     }
 
-    private void writeTable(TableSnapshot table, BackupWriter writer) throws IOException {
+    private void writeTable(TableSnapshot table, EncodedScan scan, BackupWriter writer) throws IOException {
         writer.writeRecord(BackupRecord.newBuilder().setTable(CatalogBackup.exportTable(table)));
         trailer.setTableCount(trailer.getTableCount() + 1);
         writeSeries(table.series(), writer);
-        ReplacedRows rows = ReplacedRows.ALL;
         if (base.containsVersionsByTableId(table.id())) {
-            long baseVersion = base.getVersionsByTableIdOrThrow(table.id());
-            rows = new ReplacedRows(
-                    ChangedKeys.findChangedKeys(table, baseVersion),
-                    catalog.state().getClusterVersion().isAtLeast(ClusterVersion.SECOND)
-                            ? ChangedKeys.findChangedTimes(table, baseVersion)
-                            : KeyRangeSet.ALL);
-            writer.writeRecord(BackupRecord.newBuilder().setReplacedKeys(rows.toMessage()));
+            writer.writeRecord(
+                    BackupRecord.newBuilder().setReplacedKeys(selectRows(table).toMessage()));
         }
         try {
-            if (!rows.keys().isEmpty()) {
-                writeRows(table, rows, writer);
-            }
+            writeRows(scan, writer);
         } catch (ArimadbException e) {
             if (!TABLE_FAILURE_CODES.contains(e.getCode())) {
                 throw e;
@@ -146,7 +143,23 @@ public final class ClusterBackup {
         }
     }
 
-    private void writeRows(TableSnapshot table, ReplacedRows rows, BackupWriter writer) throws IOException {
+    private ReplacedRows selectRows(TableSnapshot table) {
+        if (!base.containsVersionsByTableId(table.id())) {
+            return ReplacedRows.ALL;
+        }
+        long baseVersion = base.getVersionsByTableIdOrThrow(table.id());
+        return new ReplacedRows(
+                ChangedKeys.findChangedKeys(table, baseVersion),
+                catalog.state().getClusterVersion().isAtLeast(ClusterVersion.SECOND)
+                        ? ChangedKeys.findChangedTimes(table, baseVersion)
+                        : KeyRangeSet.ALL);
+    }
+
+    private EncodedScan createScan(TableSnapshot table) {
+        ReplacedRows rows = selectRows(table);
+        if (rows.keys().isEmpty()) {
+            return new EncodedScan(List.of());
+        }
         ScanRequest request = new ScanRequest(
                 table.name(),
                 table.schema().listColumnIndexes(),
@@ -154,12 +167,14 @@ public final class ClusterBackup {
                 rows.createFilters(table.schema()),
                 ScanRequest.RowOrder.UNORDERED,
                 ScanRequest.NO_LIMIT);
-        try (EncodedScan scan = new EncodedScan(view, request)) {
-            for (Optional<EncodedScan.Batch> batch = scan.readBatch(); batch.isPresent(); batch = scan.readBatch()) {
-                Blocking.checkInterrupted();
-                writer.writeRecord(BackupRecord.newBuilder().setRows(batch.get().bytes()));
-                trailer.setRowCount(trailer.getRowCount() + batch.get().rowCount());
-            }
+        return new EncodedScan(view.splitScan(request, EncodedScan.THREAD_COUNT));
+    }
+
+    private void writeRows(EncodedScan scan, BackupWriter writer) throws IOException {
+        for (Optional<EncodedScan.Batch> batch = scan.readBatch(); batch.isPresent(); batch = scan.readBatch()) {
+            Blocking.checkInterrupted();
+            writer.writeRecord(BackupRecord.newBuilder().setRows(batch.get().bytes()));
+            trailer.setRowCount(trailer.getRowCount() + batch.get().rowCount());
         }
     }
 }

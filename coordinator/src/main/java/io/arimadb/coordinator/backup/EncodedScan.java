@@ -3,9 +3,7 @@ package io.arimadb.coordinator.backup;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.Blocking;
-import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
-import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.ArrayDeque;
@@ -33,16 +31,27 @@ final class EncodedScan implements AutoCloseable {
 
     private record Read(RowCursor cursor, Future<Optional<Batch>> batch) {}
 
-    EncodedScan(ReadView view, ScanRequest request) {
-        unopenedParts = new ArrayDeque<>(view.splitScan(request, THREAD_COUNT));
+    /** Takes at most {@link #THREAD_COUNT} parts, and opens none yet. */
+    EncodedScan(List<Supplier<RowCursor>> parts) {
+        unopenedParts = new ArrayDeque<>(parts);
+    }
+
+    int getPartCount() {
+        return cursors.size() + unopenedParts.size();
+    }
+
+    /** Starts to read the first batch of each part, unless that has happened. After a failure, the next call continues. */
+    void startReads() {
+        while (!unopenedParts.isEmpty()) {
+            cursors.add(unopenedParts.element().get());
+            unopenedParts.remove();
+            startRead(cursors.getLast());
+        }
     }
 
     /** Returns nothing at the end. */
     Optional<Batch> readBatch() {
-        while (!unopenedParts.isEmpty()) {
-            cursors.add(unopenedParts.remove().get());
-            startRead(cursors.getLast());
-        }
+        startReads();
         while (!reads.isEmpty()) {
             Optional<Batch> batch = Blocking.await(reads.element().batch());
             RowCursor cursor = reads.remove().cursor();
