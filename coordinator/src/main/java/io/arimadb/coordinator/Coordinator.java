@@ -6,6 +6,7 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.batch.SeriesBatches;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.catalog.raft.CoordinatorChanger;
 import io.arimadb.coordinator.catalog.raft.CoordinatorRow;
 import io.arimadb.coordinator.catalog.raft.RaftCatalog;
 import io.arimadb.coordinator.chunk.ChunkCluster;
@@ -134,13 +135,14 @@ public final class Coordinator implements AutoCloseable {
         return catalog.getCoordinators();
     }
 
-    /** See {@link RaftCatalog#changeCoordinators} and {@link CoordinatorConfig#parsePeers}. */
+    /** See {@link CoordinatorChanger#changeCoordinators} and {@link CoordinatorConfig#parsePeers}. */
     public void changeCoordinators(UserIdentity actor, List<String> rpcAddresses, List<String> raftAddresses) {
-        catalog.changeCoordinators(actor, CoordinatorConfig.parsePeers(rpcAddresses, raftAddresses, raftPort));
+        catalog.getChanger()
+                .changeCoordinators(actor, CoordinatorConfig.parsePeers(rpcAddresses, raftAddresses, raftPort));
     }
 
     public void waitForNewCoordinators() {
-        catalog.waitForNewCoordinators();
+        catalog.getChanger().waitForNewCoordinators();
     }
 
     public Path getDataDirectory() {

@@ -73,18 +73,10 @@ final class GenerationMonitor extends CoordinatorSetServiceGrpc.CoordinatorSetSe
         return joinFailure;
     }
 
-    /** Exchanges the latest sets with the process that runs as {@code coordinatorId} at {@code raftAddress}. */
-    ListenableFuture<CoordinatorProfile> fetchProfile(int coordinatorId, NodeAddress raftAddress) {
-        return Futures.transform(
-                CoordinatorSetServiceGrpc.newFutureStub(
-                                NodeIdCheck.attachCoordinatorId(channels.getChannel(raftAddress), coordinatorId))
-                        .withDeadlineAfter(EXCHANGE_TIMEOUT)
-                        .exchangeSet(getLatestSet().toMessage()),
-                profile -> {
-                    learnSet(CoordinatorSet.fromMessage(profile.getLatestSet()));
-                    return profile;
-                },
-                MoreExecutors.directExecutor());
+    /** Exchanges the latest sets with the process that runs as {@code coordinatorId}. At a new address, it may have been started only just now. */
+    ListenableFuture<CoordinatorProfile> fetchProfile(int coordinatorId, CoordinatorConfig.Peer peer) {
+        CoordinatorSetServiceGrpc.CoordinatorSetServiceFutureStub stub = createStub(coordinatorId, peer);
+        return sendSet(host.getNode().getConfig().peers().contains(peer) ? stub : stub.withWaitForReady());
     }
 
     CoordinatorProfile getProfile() {
@@ -184,10 +176,28 @@ final class GenerationMonitor extends CoordinatorSetServiceGrpc.CoordinatorSetSe
         }
     }
 
+    private CoordinatorSetServiceGrpc.CoordinatorSetServiceFutureStub createStub(
+            int coordinatorId, CoordinatorConfig.Peer peer) {
+        return CoordinatorSetServiceGrpc.newFutureStub(
+                        NodeIdCheck.attachCoordinatorId(channels.getChannel(peer.raftAddress()), coordinatorId))
+                .withDeadlineAfter(EXCHANGE_TIMEOUT);
+    }
+
+    private ListenableFuture<CoordinatorProfile> sendSet(
+            CoordinatorSetServiceGrpc.CoordinatorSetServiceFutureStub stub) {
+        return Futures.transform(
+                stub.exchangeSet(getLatestSet().toMessage()),
+                profile -> {
+                    learnSet(CoordinatorSet.fromMessage(profile.getLatestSet()));
+                    return profile;
+                },
+                MoreExecutors.directExecutor());
+    }
+
     private void exchangeWithAll(List<CoordinatorConfig.Peer> peers) {
         for (int id = 0; id < peers.size(); id++) {
             if (id != config.coordinatorId()) {
-                Future<?> _ = fetchProfile(id, peers.get(id).raftAddress());
+                Future<?> _ = sendSet(createStub(id, peers.get(id)));
             }
         }
     }

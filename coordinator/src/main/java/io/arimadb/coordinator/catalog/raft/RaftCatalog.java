@@ -3,7 +3,6 @@ package io.arimadb.coordinator.catalog.raft;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Futures;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
@@ -12,11 +11,8 @@ import io.arimadb.coordinator.catalog.AbstractCatalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
-import io.arimadb.coordinator.catalog.CoordinatorChanges;
 import io.arimadb.coordinator.catalog.CoordinatorProgress;
-import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.coordinator.catalog.User;
-import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.catalog.WorkerEntry;
 import io.arimadb.coordinator.catalog.raft.admission.Admission;
 import io.arimadb.coordinator.catalog.raft.witness.CommitConfirmation;
@@ -30,7 +26,6 @@ import io.arimadb.rpc.proto.CoordinatorAddresses;
 import io.arimadb.rpc.proto.CoordinatorStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,8 +40,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -176,48 +169,8 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         return getNode().getConfig().getRpcAddresses();
     }
 
-    /** Commits {@code peers} as the coordinators, unless they already are. Statements then wait for an election among them. */
-    public void changeCoordinators(UserIdentity actor, List<CoordinatorConfig.Peer> peers) {
-        CoordinatorChanges.checkChange(read(), actor);
-        RaftNode current = getNode();
-        CoordinatorSet stored = current.getHistory().getCoordinators();
-        if (!peers.equals(stored.getGeneration() == 0 ? config.peers() : stored.getPeers())) {
-            ChangePlanner planner = new ChangePlanner(
-                    getCoordinatorId(),
-                    current.getConfig().peers(),
-                    stored,
-                    (id, peer) -> id == getCoordinatorId()
-                            ? Futures.immediateFuture(generations.getProfile())
-                            : generations.fetchProfile(id, peer.raftAddress()));
-            execute(CoordinatorChanges.createCommand(actor, stored.getGeneration(), planner.planMembers(peers)));
-        }
-    }
-
-    /** Waits until the coordinators that the last change has added have the catalog. */
-    public void waitForNewCoordinators() {
-        CatalogState state = read();
-        RaftNode current = getNode();
-        List<CoordinatorSet.Member> members = current.getCoordinators().members();
-        CopyPoller copies = new CopyPoller(current, state.getLineage().position());
-        List<Integer> missingIds = IntStream.range(0, members.size())
-                .filter(id -> members.get(id).firstGeneration() == current.getGeneration())
-                .boxed()
-                .collect(Collectors.toCollection(ArrayList::new));
-        CompletableFuture<Boolean> isDone = new CompletableFuture<>();
-        Runnable attempt = () -> {
-            missingIds.removeIf(copies::pollCopy);
-            if (missingIds.isEmpty()) {
-                isDone.complete(true);
-            }
-        };
-        if (!retryUntilDone(isDone, attempt, timeout)) {
-            throw isWaitAborted()
-                    ? createWaitFailure()
-                    : new ArimadbException(
-                            ErrorCode.UNAVAILABLE,
-                            "the new coordinators %s have not caught up within %d s; watch arimadb_coordinators"
-                                    .formatted(missingIds, timeout.toSeconds()));
-        }
+    public CoordinatorChanger getChanger() {
+        return new CoordinatorChanger(this, generations, config.peers(), timeout);
     }
 
     @Override
@@ -400,7 +353,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         return state.getLineage().position().getLogIndex();
     }
 
-    private boolean isWaitAborted() {
+    boolean isWaitAborted() {
         return Thread.currentThread().isInterrupted()
                 || closed
                 || getNode().findFailure().isPresent();
@@ -577,7 +530,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     /** Runs {@code attempt} at intervals until {@code result} is done. Gives up on timeout, interruption, shutdown or a failure of this node. */
-    private boolean retryUntilDone(Future<?> result, Runnable attempt, Duration retryTimeout) {
+    boolean retryUntilDone(Future<?> result, Runnable attempt, Duration retryTimeout) {
         long startNanos = System.nanoTime();
         while (!result.isDone()
                 && !closed
@@ -596,7 +549,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         return result.isDone();
     }
 
-    private ArimadbException createWaitFailure() {
+    ArimadbException createWaitFailure() {
         return createWaitFailure(timeout);
     }
 

@@ -164,7 +164,7 @@ final class RaftHost implements AutoCloseable {
         if (!config.overridesAddresses()) {
             LOGGER.warn(
                     "Using the coordinators that arimadb_set_coordinators has set, {}, and not those of the command line",
-                    stored.getPeers());
+                    config.withPeers(stored.getPeers()).getRpcAddresses());
             return stored.getPeers();
         }
         if (stored.members().size() != config.peers().size()) {

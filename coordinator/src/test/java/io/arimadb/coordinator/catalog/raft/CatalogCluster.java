@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Raft catalogs in one JVM, on real sockets and directories, with a pausable link for each direction of calls. */
 final class CatalogCluster implements AutoCloseable {
@@ -39,6 +41,7 @@ final class CatalogCluster implements AutoCloseable {
     private final Path directory;
     private final RaftCatalog[] catalogs;
     private final PausableLink[][] links;
+    private final List<PausableLink> replacedLinks = new ArrayList<>();
 
     /** The length of the command line's list of coordinators at the next start. */
     int configuredCount;
@@ -64,11 +67,12 @@ final class CatalogCluster implements AutoCloseable {
         return IntStream.range(0, count).mapToObj(id -> toPeer(links[id][id])).toList();
     }
 
-    /** Gives the next start of {@code id} a new address of its own, and returns the link of its earlier one. */
-    PausableLink replaceOwnLink(int id) throws IOException {
-        PausableLink earlier = links[id][id];
-        links[id][id] = new PausableLink(NO_PORT);
-        return earlier;
+    /** Gives the stopped coordinator {@code id} new addresses. Its earlier ones, which running coordinators still use, lead nowhere. */
+    void changeAddresses(int id) throws IOException {
+        for (PausableLink[] outgoing : links) {
+            replacedLinks.add(outgoing[id]);
+            outgoing[id] = new PausableLink(NO_PORT);
+        }
     }
 
     RaftCatalog getCatalog(int id) {
@@ -217,10 +221,9 @@ final class CatalogCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         stopNodes(IntStream.range(0, catalogs.length).toArray());
-        for (PausableLink[] outgoing : links) {
-            for (PausableLink link : outgoing) {
-                link.close();
-            }
+        for (PausableLink link : Stream.concat(Arrays.stream(links).flatMap(Arrays::stream), replacedLinks.stream())
+                .toList()) {
+            link.close();
         }
     }
 

@@ -73,7 +73,7 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
         createUser(0, "before");
         cluster.stopNodes(1);
         cluster.eraseDisk(1);
-        cluster.replaceOwnLink(1).close();
+        cluster.changeAddresses(1);
         cluster.startNodes(1);
 
         changeCoordinators(2, 3);
@@ -180,7 +180,7 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
         createUser(2, "kept");
         cluster.stopNodes(0, 1, 2);
         for (int id = 0; id < 3; id++) {
-            cluster.replaceOwnLink(id).close();
+            cluster.changeAddresses(id);
         }
         cluster.eraseDisk(0);
         cluster.eraseDisk(1);
@@ -200,7 +200,7 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
                 cluster.getCatalog(0).read().findUser("analyst").orElseThrow().identity();
         List<Peer> peers = cluster.listOwnAddresses(5);
 
-        assertThatThrownBy(() -> cluster.getCatalog(0).changeCoordinators(analyst, peers.subList(0, 1)))
+        assertThatThrownBy(() -> cluster.getCatalog(0).getChanger().changeCoordinators(analyst, peers.subList(0, 1)))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.INSUFFICIENT_PRIVILEGE);
         assertRefused(0, peers.subList(0, 2), "1, 3 or 5");
         assertRefused(0, List.of(peers.get(0), peers.get(1), peers.get(1)), "the same address");
@@ -209,9 +209,6 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
                 0, List.of(peers.get(0), peers.get(2), peers.get(1)), "a call for coordinator 1 reached coordinator 2");
         assertRefused(0, peers, "coordinator 3 does not answer");
 
-        cluster.stopNodes(2);
-        cluster.eraseDisk(2);
-        cluster.replaceOwnLink(2).close();
         List<Peer> misspelled = List.of(
                 peers.get(0), new Peer(peers.get(4).rpcAddress(), peers.get(1).raftAddress()), peers.get(2));
         assertRefused(0, misspelled, "that coordinator's own --coordinators has");
@@ -233,11 +230,13 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
 
     private void changeCoordinators(int coordinatorId, int count) {
         RaftCatalog catalog = cluster.getCatalog(coordinatorId);
-        // A link refuses connections for a moment after its coordinator has started.
+        // A coordinator may still be starting, or joining the previous generation.
         await().atMost(CatalogCluster.TIMEOUT)
-                .ignoreExceptionsMatching(e -> String.valueOf(e.getMessage()).contains("does not answer"))
-                .untilAsserted(() -> catalog.changeCoordinators(FIRST_ADMINISTRATOR, cluster.listOwnAddresses(count)));
-        catalog.waitForNewCoordinators();
+                .ignoreExceptionsMatching(
+                        e -> String.valueOf(e.getMessage()).matches(".*(does not answer|must keep at least).*"))
+                .untilAsserted(() ->
+                        catalog.getChanger().changeCoordinators(FIRST_ADMINISTRATOR, cluster.listOwnAddresses(count)));
+        catalog.getChanger().waitForNewCoordinators();
         assertThat(catalog.getCoordinators()).hasSize(count);
     }
 
@@ -251,7 +250,8 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
     }
 
     private void assertRefused(int coordinatorId, List<Peer> peers, String expectedText) {
-        assertThatThrownBy(() -> cluster.getCatalog(coordinatorId).changeCoordinators(FIRST_ADMINISTRATOR, peers))
+        assertThatThrownBy(() ->
+                        cluster.getCatalog(coordinatorId).getChanger().changeCoordinators(FIRST_ADMINISTRATOR, peers))
                 .hasMessageContaining(expectedText);
     }
 }
