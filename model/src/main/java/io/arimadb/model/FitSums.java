@@ -26,7 +26,7 @@ public record FitSums(double sumOfSquares, double logDeterminant, long residualC
     }
 
     /** Returns these sums for {@code rowCountChange} more rows, with {@code sumOfSquares} times {@code scale}. */
-    FitSums adjustRows(long rowCountChange, double scale) {
+    public FitSums adjustRows(long rowCountChange, double scale) {
         return new FitSums(
                 sumOfSquares * scale,
                 logDeterminant,

@@ -1,7 +1,6 @@
 package io.arimadb.model;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * A complete fit. The components are all that needs storing: the model forecasts without its table.
@@ -128,30 +127,6 @@ public record FittedModel(
                 lastValues,
                 lastResiduals,
                 regression);
-    }
-
-    /**
-     * Returns this model for the {@code readingCount} rows that are not drawn. A drawn row has a residual of the same variance,
-     * but carries no information, and its noise adds to the variance of the coefficients.
-     *
-     * @param errorFactors what the gaps' positions further multiply each standard error by
-     */
-    public FittedModel discountDrawnRows(long readingCount, double[] errorFactors) {
-        int conditioningCount = order.getConditioningRowCount();
-        double share = (double) (readingCount - conditioningCount) / (double) (rowCount - conditioningCount);
-        return new FittedModel(
-                order,
-                coefficients,
-                IntStream.range(0, standardErrors.length)
-                        .mapToDouble(i -> standardErrors[i] * errorFactors[i] * Math.sqrt(1 / share + 1 - share))
-                        .toArray(),
-                readingCount,
-                sums.adjustRows(readingCount - rowCount, share),
-                atBoundary,
-                iterationCount,
-                passCount,
-                lastValues,
-                lastResiduals);
     }
 
     public ModelSpec getSpec() {

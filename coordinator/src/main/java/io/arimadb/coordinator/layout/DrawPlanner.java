@@ -10,6 +10,7 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.model.draw.BreakShift;
+import io.arimadb.model.draw.DrawnGaps;
 import io.arimadb.model.draw.GapSampler;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GridSelection;
@@ -124,7 +125,7 @@ final class DrawPlanner {
         // Without seasons, only a gap that gets fewer rows than it has missing readings can shift.
         List<Integer> brokenParts = IntStream.range(0, parts.size())
                 .filter(i -> scans.get(i).filledCount() < scans.get(i).missingCount()
-                        || (fill.getPeriod() > 1 && fill.canShift(scans.get(i).missingCount())))
+                        || (fill.getPeriod() > 1 && DrawnGaps.canShift(fill, scans.get(i).missingCount())))
                 .boxed()
                 .toList();
         List<ChunkItemResult> results = dispatcher.readItems(
@@ -143,7 +144,7 @@ final class DrawPlanner {
             results.get(i).getBreakEndsList().forEach(end -> ends.add(firstIndex + end));
         }
         IntStream.range(1, parts.size())
-                .filter(i -> fill.canShift(countMissingBefore(i)))
+                .filter(i -> DrawnGaps.canShift(fill, countMissingBefore(i)))
                 .forEach(i -> ends.add(boundaries[i]));
         return ends.stream().sorted().toList();
     }

@@ -42,9 +42,9 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         private Break(Readings readings, int endIndex, List<Integer> outageEnds, TimeGrid grid, GapFill fill) {
             lastKey = readings.keys()[endIndex - 1];
             nextKey = readings.keys()[endIndex];
-            isShortened = fill.isBreak(grid.countMissing(lastKey, nextKey));
-            IntPredicate endsSide = i -> outageEnds.contains(i) || fill.isBreak(countMissing(readings, i, grid));
-            IntPredicate endsAdjacentSide = endsSide.or(i -> fill.canShift(countMissing(readings, i, grid)));
+            isShortened = DrawnGaps.isBreak(fill, grid.countMissing(lastKey, nextKey));
+            IntPredicate endsSide = i -> outageEnds.contains(i) || DrawnGaps.isBreak(fill, countMissing(readings, i, grid));
+            IntPredicate endsAdjacentSide = endsSide.or(i -> DrawnGaps.canShift(fill, countMissing(readings, i, grid)));
             sides = Sides.describe(readings, endIndex, endsSide, grid, fill);
             adjacentSides =
                     fill.getPeriod() == 1 ? sides : Sides.describe(readings, endIndex, endsAdjacentSide, grid, fill);
@@ -75,7 +75,7 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         private static int findOuterEnd(Readings readings, int endIndex, int direction, TimeGrid grid, GapFill fill) {
             return IntStream.range(1, BreakSide.MIN_USABLE_COUNT)
                     .map(distance -> endIndex + direction * distance)
-                    .takeWhile(i -> i > 0 && i < readings.count() && !fill.canShift(countMissing(readings, i, grid)))
+                    .takeWhile(i -> i > 0 && i < readings.count() && !DrawnGaps.canShift(fill, countMissing(readings, i, grid)))
                     .filter(i -> countMissing(readings, i, grid) > fill.maxGapLength() / 4)
                     .reduce(endIndex, (_, further) -> further);
         }
@@ -102,11 +102,11 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         }
     }
 
-    /** Returns the index of each reading that ends a gap for which {@link GapFill#canShift} holds. */
+    /** Returns the index of each reading that ends a gap for which {@link DrawnGaps#canShift} holds. */
     public static List<Integer> findBreakEnds(KeyRuns keys, TimeGrid grid, GapFill fill) {
         List<Integer> endIndexes = new ArrayList<>();
         GapLayout.visitGaps(keys, grid, null, (endIndex, missingCount) -> {
-            if (fill.canShift(missingCount)) {
+            if (DrawnGaps.canShift(fill, missingCount)) {
                 endIndexes.add(endIndex);
             }
         });

@@ -93,7 +93,7 @@ record BreakSide(
 
     /** Returns how many readings on each side of a break {@link #describe} reads. */
     static int getWideCount(GapFill fill) {
-        return Math.max(MIN_WIDE_COUNT, fill.getBreakLength());
+        return Math.max(MIN_WIDE_COUNT, DrawnGaps.getBreakLength(fill));
     }
 
     /** Reads from {@code nearestIndex} in {@code direction}, which is 1 or -1, up to a gap whose end index matches {@code endsSide}. */
@@ -113,7 +113,7 @@ record BreakSide(
             int phase = Math.floorMod(index, fill.getPeriod());
             double offset = (double) (index - grid.getIndex(keys[nearestIndex]));
             wide.get(phase).add(offset, readings.values()[i]);
-            if (count++ >= fill.getBreakLength()) {
+            if (count++ >= DrawnGaps.getBreakLength(fill)) {
                 continue;
             }
             if (near.get(phase).count() > 0) {
@@ -142,7 +142,7 @@ record BreakSide(
                 Trend.of(near),
                 Trend.of(wide),
                 Variation.of(steps),
-                count >= Math.max(MIN_USABLE_COUNT, fill.getBreakLength() * 3 / 4),
+                count >= Math.max(MIN_USABLE_COUNT, DrawnGaps.getBreakLength(fill) * 3 / 4),
                 count >= MIN_USABLE_COUNT,
                 count < Math.max(MIN_USABLE_COUNT, fill.maxGapLength() * 3 / 16));
     }

@@ -387,7 +387,7 @@ final class ConditionalDraw {
         if (differenceCount > 0) {
             computeDifferences(differenceCount);
         }
-        int[] lags = limitLags(seasons.listLags(COMMON_LAG_COUNT - 1, COMMON_LAG_COUNT));
+        int[] lags = limitLags(SeasonalLags.listLags(seasons, COMMON_LAG_COUNT - 1, COMMON_LAG_COUNT));
         return Arrays.copyOf(fitDifferences(lags, differenceCount, false).weights(), COMMON_LAG_COUNT);
     }
 
@@ -403,7 +403,7 @@ final class ConditionalDraw {
             int differenceCount,
             int firstIteration) {
         RealRootModel model = RealRootModel.create(
-                limitLags(seasons.listLags(RealRootModel.LAGS_PER_SEASON - 1, RealRootModel.LAGS_PER_SEASON)),
+                limitLags(SeasonalLags.listLags(seasons, RealRootModel.LAGS_PER_SEASON - 1, RealRootModel.LAGS_PER_SEASON)),
                 rowCount - missingRows.length);
         int firstRow = Math.max(model.getMaxLag(), Ints.max(alternative.lags())) + differenceCount;
         double maxDeviance = 2 * (alternative.lags().length - model.lags().length - 1)

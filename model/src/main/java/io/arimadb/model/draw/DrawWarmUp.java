@@ -24,7 +24,7 @@ public final class DrawWarmUp {
     /** Draws isolated readings and whole days of a series with level shifts. Each round starts with {@code idleWait}. */
     public static void runRounds(KernelWarmUp.IdleWait idleWait) throws InterruptedException {
         TimeGrid grid = new TimeGrid(TimeGrid.Kind.FIXED, 1, 0, 0, 0, "");
-        GapFill fill = GapFill.createDrawing(Seasons.NONE, Long.MAX_VALUE);
+        GapFill fill = DrawnGaps.createFill(Seasons.NONE, Long.MAX_VALUE);
         SplittableRandom random = new SplittableRandom(0);
         double[] series = random.doubles(ROW_COUNT).toArray();
         Arrays.setAll(series, row -> series[row] + row / FEEDER_LENGTH % 2 * 10);

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
  * Approximates the Fisher information that gaps take from a model's coefficients. Scattered gaps act like added white noise, which fills in
  * the spectrum where it is near 0. Those frequencies hold most of the information about a slow MA root.
  */
-public final class GapInformation {
+final class GapInformation {
     /** A prime above {@link Order#MAX_LAG}, so that the frequencies sample a polynomial of any period evenly. */
     private static final int CIRCLE_POINT_COUNT = 8191;
 
@@ -45,7 +45,7 @@ public final class GapInformation {
      * Returns, for each of {@code coefficients}, by what factor {@code gapsPerRow} raises its standard error beyond that of a
      * coefficient of white noise. The factor is at least 1, and exactly 1 for the mean and in an order without MA terms.
      */
-    public static double[] computeErrorFactors(Order order, double[] coefficients, double gapsPerRow) {
+    static double[] computeErrorFactors(Order order, double[] coefficients, double gapsPerRow) {
         double[] factors = new double[coefficients.length];
         Arrays.fill(factors, 1);
         if (order.getMaLag() == 0) {

@@ -80,7 +80,7 @@ public final class GapSampler {
         static Lags create(Seasons seasons, int shortLagCount) {
             return new Lags(IntStream.iterate(shortLagCount + 1, count -> count >= LAGS_PER_SEASON, count -> count - 1)
                     .limit(seasons.periods().isEmpty() ? 1 : shortLagCount)
-                    .mapToObj(count -> seasons.listLags(shortLagCount, count))
+                    .mapToObj(count -> SeasonalLags.listLags(seasons, shortLagCount, count))
                     .toList());
         }
 
@@ -103,7 +103,7 @@ public final class GapSampler {
      *
      * @param previousValue that of the reading before row 0, or NaN
      * @param filledKeys the key of each missing row of {@code rows}
-     * @param breakSeeds the seed of the last row of each gap for which {@link GapFill#canShift} holds
+     * @param breakSeeds the seed of the last row of each gap for which {@link DrawnGaps#canShift} holds
      */
     private record Lines(
             GapLayout layout, GappedRows rows, double previousValue, long[] filledKeys, Set<Long> breakSeeds) {
@@ -256,7 +256,7 @@ public final class GapSampler {
         }
         Set<Long> breakSeeds = new HashSet<>();
         GapLayout.visitGaps(layout.getKeys(), grid, previous, (endIndex, missingCount) -> {
-            if (fill.canShift(missingCount)) {
+            if (DrawnGaps.canShift(fill, missingCount)) {
                 breakSeeds.add(seeds[layout.countFilledBefore(endIndex) - 1]);
             }
         });

@@ -3,6 +3,7 @@ package io.arimadb.model.gaps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Order;
+import io.arimadb.model.draw.DrawnGaps;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
@@ -31,9 +32,6 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
     private static final int MIN_BRIDGE_LIMIT = 16;
     private static final int MAX_BRIDGE_LIMIT = 4096;
 
-    private static final int MIN_DRAWN_LENGTH_LIMIT = 32;
-    private static final int MAX_DRAWN_LENGTH_LIMIT = 1024;
-    private static final int MIN_SECTIONED_READING_COUNT = 1 << 18;
 
     /** Longer than the differencing, AR and autocorrelation lags together, even without one period. */
     private static final int MAX_MARKED_LENGTH = 1 << 14;
@@ -77,12 +75,6 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
         return new GapFill(Kind.MARK, new Seasons(List.of(period), false), 0, false);
     }
 
-    /** A single gap fills at most a quarter of a short series. The limit changes only when {@code readingCount} doubles. */
-    public static GapFill createDrawing(Seasons seasons, long readingCount) {
-        int limit = Math.clamp(Long.highestOneBit(readingCount) / 4, MIN_DRAWN_LENGTH_LIMIT, MAX_DRAWN_LENGTH_LIMIT);
-        return new GapFill(Kind.DRAW, seasons, limit, readingCount >= MIN_SECTIONED_READING_COUNT);
-    }
-
     /** Refuses a chunk that gets {@code filledCount} rows and ends at {@code lastTime}, if they are too many. */
     public static void checkFilledCount(long filledCount, Supplier<String> lastTime) {
         if (filledCount > MAX_FILLED_ROWS_PER_CHUNK) {
@@ -95,7 +87,7 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
 
     /** Completes the result of {@link #of} for a series of {@code readingCount} readings. */
     public GapFill withReadingCount(long readingCount) {
-        return kind == Kind.DRAW ? createDrawing(seasons, readingCount) : this;
+        return kind == Kind.DRAW ? DrawnGaps.createFill(seasons, readingCount) : this;
     }
 
     /** Requires {@link Kind#MASK}. */
@@ -103,28 +95,9 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
         return new GapRule(maxGapLength, getPeriod());
     }
 
-    /** A break has at least two seasons, so that its sides can be compared at equal phases. */
-    private int getMaxDrawnLength() {
-        return Math.max(maxGapLength, 8 * getPeriod());
-    }
-
-    /** Returns the least number of rows for a break. */
-    public int getBreakLength() {
-        return getMaxDrawnLength() / 4;
-    }
-
     /** Returns the longest season, or 1. */
     public int getPeriod() {
         return seasons.periods().isEmpty() ? 1 : seasons.periods().getLast();
-    }
-
-    public boolean isBreak(long missingCount) {
-        return canShift(missingCount) && getLength(missingCount) < missingCount;
-    }
-
-    /** Returns whether the gap is a break, or would be one without seasons. */
-    public boolean canShift(long missingCount) {
-        return kind == Kind.DRAW && missingCount > maxGapLength;
     }
 
     /** Returns the number of rows for a gap of {@code missingCount} readings. */
@@ -140,10 +113,7 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
                 yield maxLength - Math.floorMod(maxLength - missingCount, period);
             }
             case MASK -> getRule().getRowCount(missingCount);
-            case DRAW ->
-                missingCount <= getMaxDrawnLength()
-                        ? missingCount
-                        : getBreakLength() + Math.floorMod(missingCount - getBreakLength(), period);
+            case DRAW -> DrawnGaps.getLength(this, missingCount);
         };
         return Math.min(missingCount, limit);
     }

@@ -6,7 +6,7 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
 import io.arimadb.model.FittedModel;
-import io.arimadb.model.draw.GapInformation;
+import io.arimadb.model.draw.DrawnGaps;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GridStatistics;
 import io.arimadb.model.gaps.RowOptions;
@@ -107,12 +107,7 @@ public record SeriesPlan(
                 model.order().getConditioningRowCount() + (long) model.getParameterCount());
         return onGap == OnGap.BRIDGE
                 ? model.withRowCount(statistics.readingCount())
-                : model.discountDrawnRows(
-                        statistics.readingCount(),
-                        GapInformation.computeErrorFactors(
-                                model.order(),
-                                model.coefficients(),
-                                (double) statistics.gaps().count() / (double) model.rowCount()));
+                : DrawnGaps.discountRows(model, statistics.readingCount(), statistics.gaps().count());
     }
 
     private static String describeDefects(TimeGrid grid, GridStatistics statistics, SeriesColumns columns) {
