@@ -125,7 +125,8 @@ final class DrawPlanner {
         // Without seasons, only a gap that gets fewer rows than it has missing readings can shift.
         List<Integer> brokenParts = IntStream.range(0, parts.size())
                 .filter(i -> scans.get(i).filledCount() < scans.get(i).missingCount()
-                        || (fill.getPeriod() > 1 && DrawnGaps.canShift(fill, scans.get(i).missingCount())))
+                        || (fill.getPeriod() > 1
+                                && DrawnGaps.canShift(fill, scans.get(i).missingCount())))
                 .boxed()
                 .toList();
         List<ChunkItemResult> results = dispatcher.readItems(

@@ -43,7 +43,8 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
             lastKey = readings.keys()[endIndex - 1];
             nextKey = readings.keys()[endIndex];
             isShortened = DrawnGaps.isBreak(fill, grid.countMissing(lastKey, nextKey));
-            IntPredicate endsSide = i -> outageEnds.contains(i) || DrawnGaps.isBreak(fill, countMissing(readings, i, grid));
+            IntPredicate endsSide =
+                    i -> outageEnds.contains(i) || DrawnGaps.isBreak(fill, countMissing(readings, i, grid));
             IntPredicate endsAdjacentSide = endsSide.or(i -> DrawnGaps.canShift(fill, countMissing(readings, i, grid)));
             sides = Sides.describe(readings, endIndex, endsSide, grid, fill);
             adjacentSides =
@@ -75,7 +76,8 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         private static int findOuterEnd(Readings readings, int endIndex, int direction, TimeGrid grid, GapFill fill) {
             return IntStream.range(1, BreakSide.MIN_USABLE_COUNT)
                     .map(distance -> endIndex + direction * distance)
-                    .takeWhile(i -> i > 0 && i < readings.count() && !DrawnGaps.canShift(fill, countMissing(readings, i, grid)))
+                    .takeWhile(i ->
+                            i > 0 && i < readings.count() && !DrawnGaps.canShift(fill, countMissing(readings, i, grid)))
                     .filter(i -> countMissing(readings, i, grid) > fill.maxGapLength() / 4)
                     .reduce(endIndex, (_, further) -> further);
         }

@@ -403,7 +403,8 @@ final class ConditionalDraw {
             int differenceCount,
             int firstIteration) {
         RealRootModel model = RealRootModel.create(
-                limitLags(SeasonalLags.listLags(seasons, RealRootModel.LAGS_PER_SEASON - 1, RealRootModel.LAGS_PER_SEASON)),
+                limitLags(SeasonalLags.listLags(
+                        seasons, RealRootModel.LAGS_PER_SEASON - 1, RealRootModel.LAGS_PER_SEASON)),
                 rowCount - missingRows.length);
         int firstRow = Math.max(model.getMaxLag(), Ints.max(alternative.lags())) + differenceCount;
         double maxDeviance = 2 * (alternative.lags().length - model.lags().length - 1)

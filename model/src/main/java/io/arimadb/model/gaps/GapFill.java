@@ -32,7 +32,6 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
     private static final int MIN_BRIDGE_LIMIT = 16;
     private static final int MAX_BRIDGE_LIMIT = 4096;
 
-
     /** Longer than the differencing, AR and autocorrelation lags together, even without one period. */
     private static final int MAX_MARKED_LENGTH = 1 << 14;
 

@@ -107,7 +107,8 @@ public record SeriesPlan(
                 model.order().getConditioningRowCount() + (long) model.getParameterCount());
         return onGap == OnGap.BRIDGE
                 ? model.withRowCount(statistics.readingCount())
-                : DrawnGaps.discountRows(model, statistics.readingCount(), statistics.gaps().count());
+                : DrawnGaps.discountRows(
+                        model, statistics.readingCount(), statistics.gaps().count());
     }
 
     private static String describeDefects(TimeGrid grid, GridStatistics statistics, SeriesColumns columns) {

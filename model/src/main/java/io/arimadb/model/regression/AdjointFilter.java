@@ -25,6 +25,8 @@ final class AdjointFilter {
     /** An impulse response below this has ended. */
     private static final double DECAY_TOLERANCE = 1e-17;
 
+    private static final int MAX_REGISTER_LAG = 3;
+
     private static final VectorSpecies<Double> SPECIES = ChunkValues.SPECIES;
 
     private final Order order;
@@ -123,16 +125,17 @@ final class AdjointFilter {
     void addGradient(Window window, double[] sums, int offset) {
         int first = getFirstResidual(window);
         int count = window.end - first;
-        int index = offset;
         Arrays.fill(window.adjoints, window.end, window.end + maLag * window.width, 0);
         divideByMa(window.adjoints, window, true);
-        for (int lag : arLags) {
-            sums[index++] -= loops.computeDot(window.adjoints, first, window.values, first - lag * window.width, count);
+        int productCount = arLags.length + maLags.length;
+        double[][] arrays = new double[productCount][];
+        int[] indexes = new int[productCount];
+        for (int i = 0; i < productCount; i++) {
+            arrays[i] = i < arLags.length ? window.values : window.residuals;
+            indexes[i] = first - window.width * (i < arLags.length ? arLags[i] : maLags[i - arLags.length]);
         }
-        for (int lag : maLags) {
-            sums[index++] -=
-                    loops.computeDot(window.adjoints, first, window.residuals, first - lag * window.width, count);
-        }
+        addMultiple(
+                sums, offset, -1, loops.computeDots(window.adjoints, first, arrays, indexes, count), 0, productCount);
         Arrays.fill(window.values, window.start, first, 0);
         System.arraycopy(window.adjoints, first, window.values, first, count);
         for (int lag : arLags) {
@@ -184,7 +187,11 @@ final class AdjointFilter {
             return;
         }
         for (int lane = 0; lane < window.width; lane += SPECIES.length()) {
-            divideVectors(elements, firstIndex + lane, stride, stepCount);
+            if (maLag <= MAX_REGISTER_LAG && stepCount > 0) {
+                divideInRegisters(elements, firstIndex + lane, stride, stepCount);
+            } else {
+                divideVectors(elements, firstIndex + lane, stride, stepCount);
+            }
         }
     }
 
@@ -195,6 +202,26 @@ final class AdjointFilter {
                 sum = Math.fma(elements[index - lag * stride], -maPolynomial[lag], sum);
             }
             elements[index] = sum;
+        }
+    }
+
+    /** As {@link #divideVectors}, without the latency of a store and a load in each step. The lags beyond the last have the weight 0. */
+    private void divideInRegisters(double[] elements, int firstIndex, int stride, int stepCount) {
+        double[] weights = Arrays.copyOf(maPolynomial, MAX_REGISTER_LAG + 1);
+        DoubleVector weight1 = DoubleVector.broadcast(SPECIES, -weights[1]);
+        DoubleVector weight2 = DoubleVector.broadcast(SPECIES, -weights[2]);
+        DoubleVector weight3 = DoubleVector.broadcast(SPECIES, -weights[3]);
+        DoubleVector output1 = DoubleVector.fromArray(SPECIES, elements, firstIndex - stride);
+        DoubleVector output2 = DoubleVector.fromArray(SPECIES, elements, firstIndex - Math.min(2, maLag) * stride);
+        DoubleVector output3 = DoubleVector.fromArray(SPECIES, elements, firstIndex - maLag * stride);
+        for (int step = 0, index = firstIndex; step < stepCount; step++, index += stride) {
+            DoubleVector output = output1.fma(
+                    weight1,
+                    output2.fma(weight2, output3.fma(weight3, DoubleVector.fromArray(SPECIES, elements, index))));
+            output.intoArray(elements, index);
+            output3 = output2;
+            output2 = output1;
+            output1 = output;
         }
     }
 

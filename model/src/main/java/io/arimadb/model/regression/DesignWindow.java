@@ -7,6 +7,7 @@ import io.arimadb.common.Blocking;
 import io.arimadb.model.Transform;
 import io.arimadb.model.likelihood.solver.VectorLoops;
 import io.arimadb.model.series.SeriesRows;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -82,10 +83,16 @@ final class DesignWindow {
 
     /** Adds to the sums of {@code terms}, given half of the {@code derivatives} by the errors of {@code count} elements from {@code first} on. */
     void addDerivatives(Terms terms, int first, int count, double[] derivatives, int derivativeIndex) {
-        for (int column = Design.FIRST_STORED_COLUMN; column < columns.length; column++) {
-            terms.sums[column - Design.FIRST_STORED_COLUMN] -=
-                    loops.computeDot(derivatives, derivativeIndex, columns[column], first, count);
-        }
+        double[][] regressors = Arrays.copyOfRange(columns, Design.FIRST_STORED_COLUMN, columns.length);
+        int[] indexes = new int[regressors.length];
+        Arrays.fill(indexes, first);
+        addMultiple(
+                terms.sums,
+                0,
+                -1,
+                loops.computeDots(derivatives, derivativeIndex, regressors, indexes, count),
+                0,
+                indexes.length);
         if (table != null) {
             subtractByTableRow(terms.tableSums, first, count, derivatives, derivativeIndex);
         }

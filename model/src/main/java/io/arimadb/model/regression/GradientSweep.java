@@ -5,7 +5,6 @@ import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
-import io.arimadb.model.ModelSpec;
 import io.arimadb.model.likelihood.solver.VectorLoops;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.SeriesRows;
@@ -115,15 +114,11 @@ final class GradientSweep {
             start = Math.min(end, start + period * width);
             subtractShifted(start, end, -period * width);
         }
-        int meanIndex = task.getMeanIndex();
-        addMultiple(
-                values,
-                start,
-                -ModelSpec.inferLayout(task.order(), task.armaCoefficients().length)
-                        .getMean(task.armaCoefficients()),
-                ones,
-                0,
-                end - start);
+        boolean hasMean = task.armaCoefficients().length > task.order().getCoefficientCount();
+        if (hasMean) {
+            addMultiple(
+                    values, start, -task.armaCoefficients()[task.armaCoefficients().length - 1], ones, 0, end - start);
+        }
         AdjointFilter.Window window = new AdjointFilter.Window(values, residuals, adjoints, width, start, end);
         evaluation.filter.computeResiduals(window);
         int firstCounted = Math.max(start, padding + earlyCount);
@@ -131,7 +126,9 @@ final class GradientSweep {
         Arrays.fill(adjoints, start, firstCounted, 0);
         System.arraycopy(residuals, firstCounted, adjoints, firstCounted, end - firstCounted);
         evaluation.filter.addGradient(window, evaluation.sums, 1);
-        evaluation.sums[meanIndex] -= loops.computeDot(values, start, ones, 0, end - start);
+        if (hasMean) {
+            evaluation.sums[evaluation.sums.length - 1] -= loops.computeDot(values, start, ones, 0, end - start);
+        }
         Arrays.fill(values, padding, start, 0);
         for (int period : evaluation.differencePeriods) {
             subtractShifted(padding, Math.max(padding, end - period * width), period * width);

@@ -14,7 +14,9 @@ public final class VectorLoops {
     /** Four of the widest vectors. A shorter range is processed an element at a time. */
     private static final int STRIP_LENGTH = 4 * LANE_COUNT;
 
-    private final double[] laneSums = new double[LANE_COUNT];
+    private static final int DOT_GROUP_SIZE = 4;
+
+    private final double[] laneSums = new double[DOT_GROUP_SIZE * LANE_COUNT];
 
     /** Adds {@code factor} times {@code count} elements of {@code source} to {@code target}. The ranges must be disjoint. */
     public static void addMultiple(
@@ -80,9 +82,59 @@ public final class VectorLoops {
             }
             sum.intoArray(laneSums, lane);
         }
-        double total = ((laneSums[0] + laneSums[1]) + (laneSums[2] + laneSums[3]))
-                + ((laneSums[4] + laneSums[5]) + (laneSums[6] + laneSums[7]));
-        for (int i = end; i < count; i++) {
+        return finishDot(0, left, leftIndex, right, rightIndex, count);
+    }
+
+    /** Returns the {@link #computeDot} of {@code left} with each of {@code rights}. Several sums at a time hide each other's latency. */
+    public double[] computeDots(double[] left, int leftIndex, double[][] rights, int[] rightIndexes, int count) {
+        double[] dots = new double[rights.length];
+        for (int first = 0; first < rights.length; first += DOT_GROUP_SIZE) {
+            for (int lane = 0; lane < LANE_COUNT; lane += WIDTH) {
+                sumDotGroup(left, leftIndex, rights, rightIndexes, first, lane, count - count % LANE_COUNT);
+            }
+            for (int i = first; i < Math.min(rights.length, first + DOT_GROUP_SIZE); i++) {
+                dots[i] = finishDot((i - first) * LANE_COUNT, left, leftIndex, rights[i], rightIndexes[i], count);
+            }
+        }
+        return dots;
+    }
+
+    /** An incomplete group repeats its last array. */
+    private void sumDotGroup(
+            double[] left, int leftIndex, double[][] rights, int[] rightIndexes, int first, int lane, int end) {
+        int second = Math.min(rights.length - 1, first + 1);
+        int third = Math.min(rights.length - 1, first + 2);
+        int fourth = Math.min(rights.length - 1, first + 3);
+        double[] right0 = rights[first];
+        double[] right1 = rights[second];
+        double[] right2 = rights[third];
+        double[] right3 = rights[fourth];
+        int index0 = rightIndexes[first];
+        int index1 = rightIndexes[second];
+        int index2 = rightIndexes[third];
+        int index3 = rightIndexes[fourth];
+        DoubleVector sum0 = DoubleVector.zero(SPECIES);
+        DoubleVector sum1 = sum0;
+        DoubleVector sum2 = sum0;
+        DoubleVector sum3 = sum0;
+        for (int i = lane; i < end; i += LANE_COUNT) {
+            DoubleVector factor = DoubleVector.fromArray(SPECIES, left, leftIndex + i);
+            sum0 = factor.fma(DoubleVector.fromArray(SPECIES, right0, index0 + i), sum0);
+            sum1 = factor.fma(DoubleVector.fromArray(SPECIES, right1, index1 + i), sum1);
+            sum2 = factor.fma(DoubleVector.fromArray(SPECIES, right2, index2 + i), sum2);
+            sum3 = factor.fma(DoubleVector.fromArray(SPECIES, right3, index3 + i), sum3);
+        }
+        sum0.intoArray(laneSums, lane);
+        sum1.intoArray(laneSums, LANE_COUNT + lane);
+        sum2.intoArray(laneSums, 2 * LANE_COUNT + lane);
+        sum3.intoArray(laneSums, 3 * LANE_COUNT + lane);
+    }
+
+    /** Adds up the lanes' sums from {@code first} on, and the products that did not fill the lanes. */
+    private double finishDot(int first, double[] left, int leftIndex, double[] right, int rightIndex, int count) {
+        double total = ((laneSums[first] + laneSums[first + 1]) + (laneSums[first + 2] + laneSums[first + 3]))
+                + ((laneSums[first + 4] + laneSums[first + 5]) + (laneSums[first + 6] + laneSums[first + 7]));
+        for (int i = count - count % LANE_COUNT; i < count; i++) {
             total = Math.fma(left[leftIndex + i], right[rightIndex + i], total);
         }
         return total;
