@@ -70,3 +70,7 @@ first weekend, and at a phase that all rows share, left 0.53 ms. Describing a se
 A pooled series is the same layout with a long gap between the series, which the likelihood already treats as independent segments. That took no
 change to the estimator. I expected the sparse gap solver to make it nearly as fast as a concatenated one. It takes 22 to 26 core-seconds warm against 0.7:  three passes
 for each order, and a third of their time in the patches around the joins. A sum of squares that restarts at each series would need one pass, and is not built.
+
+## On one-core workers
+
+Question for real machines: how long does a call take on workers that compile the estimator on their only core, and does the coordinator keep up with their rows?
