@@ -8,6 +8,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [The optimizer](optimizer.md)
 - [The feasible region](feasible-region.md)
 - [The starting rule](starting-rule.md)
+- [Starts on the spectrum](spectral-starts.md)
 - [Maximizing the likelihood of the observed readings](likelihood-estimator.md)
 - [Starts that the summary did not reach](slow-starts.md)
 - [The lagged-product summary](summary.md)
@@ -67,6 +68,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Searches whose chunks exceed the workers' memory](search-admission.md)
 - [From 100 to 1,000 machines](scaling.md)
 - [Searches as worker tasks, and fits of many series](many-series-fits.md)
+- [Pooled fits](pooled-fits.md)
 - [Merged series on a cluster: owners and their copies](series-copies.md)
 
 ## Storage and replication

@@ -36,15 +36,14 @@ Forecasts, backtests and gaps are streams with a bounded lookahead: 336 steps of
 
 The end state was 29% of a plain search of twelve orders on 30,000 rows, 8% of a daily one and 56% of a weekly one, by sampled CPU time.
 
-| Workers' processor time for twelve orders on 30,000 rows | Now | The goal on 100 cores, for 100,000 series | What limits it |
+| Workers' processor time for twelve orders on 30,000 rows | At first | The goal on 100 cores, for 100,000 series | What limits it |
 |---|---|---|---|
 | Plain | 23 ms | 15 ms | 45% explores starts on the summary, half of that in `Jet`; 14% is the passes |
 | Plain, 0.5% of days missing | 68 ms | 30 ms | The likelihood's passes |
 | Daily | 155 ms | 30 ms | 71% is the scalar recurrence with Hessians, on which seasonal starts are explored |
 | Weekly | 735 ms | 60 ms | 66% is that recurrence, and 12% the best model's Kalman filter |
 
-Reading is a few percent of a plain search, and the coordinator spent about 0.1 ms on a row of the output, messages included. The remaining gain needs eight
-runs in the lanes of one sweep, which changes the starting rule, and so must hold for the chunked and the sequential fit too. It is not built.
+Reading is a few percent of a plain search, and the coordinator spent about 0.1 ms on a row of the output, messages included. [Starts on the spectrum](spectral-starts.md) removed most of the rest.
 
 ## Merged series
 
@@ -69,8 +68,20 @@ first weekend, and at a phase that all rows share, left 0.53 ms. Describing a se
 
 A pooled series is the same layout with a long gap between the series, which the likelihood already treats as independent segments. That took no
 change to the estimator. I expected the sparse gap solver to make it nearly as fast as a concatenated one. It takes 22 to 26 core-seconds warm against 0.7:  three passes
-for each order, and a third of their time in the patches around the joins. A sum of squares that restarts at each series would need one pass, and is not built.
+for each order, and a third of their time in the patches around the joins. [Pooled fits](pooled-fits.md) now have an evaluator of their own.
+
+## Failures
+
+A statement cannot outlive its session, so only its work can. Keeping results on the workers would cache models. A hidden staging table would keep the commit atomic, but could only
+be resumed on the same snapshot, which nothing pins once the coordinator is gone. So `resume` is a choice of the caller: the output table is committed in steps, and is its own checkpoint.
+
+A task that ended its worker was retried forever, since each attempt's activity ended the outage. Attempts whose worker stops responding are now counted. A retry first probes its worker, so the dead
+workers of a lost zone do not count. The limit is 8, not the 3 of a coordinator's crashes: nothing tells a kill for memory from a failed machine here, and a fault test must not fail a search.
 
 ## On one-core workers
 
 Question for real machines: how long does a call take on workers that compile the estimator on their only core, and does the coordinator keep up with their rows?
+Four one-core workers had 1,000 series each, as on the reference cluster. [The figures](../docs/performance.md#tables-of-many-series) are in the manual.
+
+The first plain call took 18 s more than the second. In one process, the first 1,000 searches cost 10 s of C2, 2 s of C1 and 5 s of slow code. The coordinator used 1.1 ms a series, of which about a quarter
+was the rows and their messages, and the rest compilation, collection and background work. That quarter would be 25 core-seconds for 100,000 series, 5 of them on the session's thread.
