@@ -71,7 +71,9 @@ final class Replacement {
         if (schema.hasPrimaryKey() && !options.replacesRange) {
             String conflictClause = formatConflictClause();
             TableLoader.Totals totals = stagedRows.copyRows(encoders, this::addExtent);
-            stagedRows.moveRows(conflictClause);
+            if (totals.rowCount() == 0 || hasStoredRowsInSpan() || !stagedRows.tryAppendRows()) {
+                stagedRows.moveRows(conflictClause);
+            }
             return totals;
         }
         // The commit then fails instead of deleting rows that were written after the checks.
@@ -82,6 +84,14 @@ final class Replacement {
         }
         stagedRows.moveRows("");
         return totals;
+    }
+
+    private boolean hasStoredRowsInSpan() throws SQLException {
+        return !loader.client()
+                .executeQuery(
+                        "SELECT 1 FROM %s t WHERE %s LIMIT 1".formatted(quoteIdentifier(loader.table()), formatSpan()))
+                .rows()
+                .isEmpty();
     }
 
     /** --replace keeps the stored values of the columns that the files lack. */

@@ -27,6 +27,17 @@ class ReplacedSeriesTest {
     Path directory;
 
     @Test
+    void replaceAppendsLaterTimesAndRefusesARepeatedKey() throws Exception {
+        replaceRows("later", writeFile(formatRows("a", 0, 1, 10))).checkSuccess();
+
+        assertThat(appendRows("later --replace", writeFile("20,a,1\n21,b,2\n20,a,3\n"))
+                        .stderr())
+                .contains("(feeder, ts)=(a, 20) is repeated");
+        appendRows("later --replace", writeFile("20,a,1\n21,b,2\n")).checkSuccess();
+        assertThat(countRows("later")).isEqualTo(12);
+    }
+
+    @Test
     void seriesColumnBecomesTheKeyThatReplaceUpdates() throws Exception {
         Path first = writeFile(formatRows("1.1", 0, 1, 10) + formatRows("1.10", 0, 1, 10));
         assertThat(replaceRows("keyed", first).checkSuccess())
