@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.batch;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
@@ -58,6 +60,16 @@ public final class SeriesWorkers {
     /** Returns an instance for whole searches, whose few rows cost less to fetch than their code does to compile. See {@link SlowStart}. */
     public static SeriesWorkers createForSearches(ChunkCluster cluster) {
         return new SeriesWorkers(cluster, new SlowStart());
+    }
+
+    /** Returns the running tasks of an instance for searches, as a multiple of the live workers' capacity. */
+    public double getSearchLoad() {
+        return (double) busyWorkerIds.size()
+                / Math.max(
+                        1,
+                        cluster.getWorkers().getLiveWorkers().stream()
+                                .mapToInt(requireNonNull(slowStart)::getCapacity)
+                                .sum());
     }
 
     /** Waits for a task that reads {@code keys}. Interruption cancels it. */

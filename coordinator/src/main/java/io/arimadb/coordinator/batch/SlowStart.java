@@ -32,7 +32,7 @@ final class SlowStart {
                 .thenComparingInt(WorkerStatus::id);
     }
 
-    private int getCapacity(WorkerStatus worker) {
+    int getCapacity(WorkerStatus worker) {
         return Math.clamp(1 + getSearchCount(worker) / SEARCHES_PER_ADDED_CORE, 1, Math.max(1, worker.coreCount()));
     }
 

@@ -30,18 +30,20 @@ public final class ShortSearchClient implements ShortSearchRunner, AutoCloseable
     /** Longer series gain from the summaries that their chunks cache. */
     private static final int MAX_ROW_COUNT = 1 << 18;
 
+    /** On few cores, this many searches still end sooner than the first one on a worker. */
+    private static final int MIN_LOCAL_SEARCH_LIMIT = 12;
+
     private final ChunkCluster cluster;
     private final SeriesWorkers workers;
     private final LocalShortSearches localSearches;
     private final int localThreadCount;
-    private final AtomicInteger runningCount = new AtomicInteger();
+    private final AtomicInteger localCount = new AtomicInteger();
 
     /** Leaves one core to the catalog and the sessions. */
     public ShortSearchClient(ChunkCluster cluster, MemoryBudget budget) {
         this(cluster, budget, Runtime.getRuntime().availableProcessors() - 1);
     }
 
-    /** @param localThreadCount also the most searches, here and on workers together, at which a search is computed here */
     ShortSearchClient(ChunkCluster cluster, MemoryBudget budget, int localThreadCount) {
         this.cluster = cluster;
         this.localThreadCount = localThreadCount;
@@ -72,17 +74,11 @@ public final class ShortSearchClient implements ShortSearchRunner, AutoCloseable
                                 : List.of())
                 .build();
         context.startPhase(SeriesPhase.Step.FITTING);
-        try {
-            Optional<List<FitOutcome>> outcomes =
-                    runningCount.incrementAndGet() <= localThreadCount && allowsLocalSearch(context)
-                            ? localSearches.tryRunSearch(context, template)
-                            : Optional.empty();
-            Metrics.counter("arimadb.short.searches", "node", outcomes.isPresent() ? "coordinator" : "worker")
-                    .increment();
-            return outcomes.orElseGet(() -> runOnWorker(context, template));
-        } finally {
-            runningCount.decrementAndGet();
-        }
+        Optional<List<FitOutcome>> outcomes =
+                allowsLocalSearch(context) ? tryRunLocally(context, template) : Optional.empty();
+        Metrics.counter("arimadb.short.searches", "node", outcomes.isPresent() ? "coordinator" : "worker")
+                .increment();
+        return outcomes.orElseGet(() -> runOnWorker(context, template));
     }
 
     @Override
@@ -91,10 +87,23 @@ public final class ShortSearchClient implements ShortSearchRunner, AutoCloseable
     }
 
     private boolean allowsLocalSearch(SeriesContext context) {
-        return context.getPriority() == Priority.INTERACTIVE
+        return localThreadCount > 0
+                && context.getPriority() == Priority.INTERACTIVE
                 && cluster.catalog().getLocalState().getClusterVersion().isAtLeast(ClusterVersion.SECOND)
                 && cluster.getWorkers().getLiveWorkers().stream()
                         .allMatch(worker -> worker.coreCount() <= localThreadCount);
+    }
+
+    /** The limit rises while the workers exceed their own capacity, which is small until they have compiled the optimizer. */
+    private Optional<List<FitOutcome>> tryRunLocally(SeriesContext context, ShortSearchRequest template) {
+        double maxCount = Math.max(MIN_LOCAL_SEARCH_LIMIT, localThreadCount) * Math.max(1, workers.getSearchLoad());
+        try {
+            return localCount.incrementAndGet() <= maxCount
+                    ? localSearches.tryRunSearch(context, template)
+                    : Optional.empty();
+        } finally {
+            localCount.decrementAndGet();
+        }
     }
 
     private List<FitOutcome> runOnWorker(SeriesContext context, ShortSearchRequest template) {
