@@ -7,6 +7,7 @@ On one machine, all processes share the cores and the JIT compilers take them fr
 | Question | Workers |
 |---|---|
 | Since searches have drivers, what do 400 searches a minute wait for? What do a lost machine, a lost leader and a batch job add? | 24, with as many rows each as on the reference cluster |
+| What remains at the size of the goals, and what does an upsert of a day take there? | 100 |
 
 ## What the first run showed
 
@@ -33,13 +34,13 @@ optimizer. Its thread then waited for some 20 s of compilation, on a core that i
 |---|---|
 | Warm the optimizer up on every worker | Not built. It adds 10 to 20 s to each one-core start, and the search still takes one core, beside passes |
 | The chunked path of longer series | Not built. Its eight round trips gave series of 1e6 to 3e7 rows 0.5 / 1.6 s under that load |
-| On the leader whenever few run | On one machine, the first burst's p95 fell from 4.5 to 5.2 s to 3.3 to 3.8 s. But the workers stayed cold, and when 64 clients overflowed to them, the first searches took 8 to 11 s at the median, against 0.4 s. One client gained nothing |
-| **On the leader while few run, if it has more cores than the workers** | Chosen. A worker sorts the rows and returns them encoded. With as many searches running as the leader has cores, all go to workers, so its work is bounded |
-| **On the workers that have run the most** (`SlowStart`) | Chosen for the rest |
+| On the leader while few run anywhere | On one machine, the first burst's p95 fell from 4.5 to 5.2 s to 3.3 to 3.8 s. But when 64 clients overflowed to the cold workers, the searches that waited for their compilers kept the count high. All later ones followed them, and took 8 to 11 s at the median, while the leader was idle |
+| **On the leader, by its own load, if it has more cores than the workers** | Chosen. A worker sorts the rows and returns them encoded, for 3 ms. The leader computes on all but one of its cores, so its work is bounded |
+| **Otherwise on the workers that have run the most** (`SlowStart`) | Chosen. A cold worker gets few searches at a time, and a light load compiles the optimizer in one process |
 
-The collapse in the third row has the cause of the slow first burst. Each process that meets the optimizer compiles it, and meanwhile runs a thread for each core in profiled code. On one machine those threads
-leave the compilers a small share of the cores. In a profile of the first burst, compilers had 45% of the coordinators' samples and 30% of the workers'.
-Lowering the priority of computing threads would cure that, but any other program on the machine would then starve them. JDK 25's cache of method profiles needs linked classes, which [the Vector API prevents](jit-compilation.md#the-ahead-of-time-cache).
+The slow first burst on one machine has the same cause: each process that meets the optimizer compiles it. In a profile of that burst, compilers had 45% of the coordinators' samples and 30% of the workers'.
+A coordinator's warm-up also paused for every search, however many cores were idle.
+Lowering the priority of computing threads would speed the compilers up, but any other program on the machine would then starve them. JDK 25's cache of method profiles needs linked classes, which [the Vector API prevents](jit-compilation.md#the-ahead-of-time-cache).
 
 ## The end state
 
