@@ -36,6 +36,34 @@ Rank 1 of the twelve; MAPE a day / a week ahead:
 On vic_elec, plain factors whose one-step variances differ by 0.3% differ by 5% a day ahead, and the larger are worse. The chosen row is the best in the first column, but I had seen the second too.
 It misses the hand-picked order a week ahead in 2014. `rank` stays the one-step criterion, without the cap of the penalty, so that the search equals an ordinary one.
 
+## Cost of the chosen orders
+
+With regressors, that rule chose orders up to `(2,0,4)(2,0,1)[48](2,0,1)[336]`. Their errors differed by under 0.05, but each MA term adds a nested order to a fit by likelihood, and the joint search took 14,322 passes.
+
+| Long seasonal series; MAPE a day ahead | vic_elec on 2012 | On 2012 and 2013 | taylor | AEP | Great Britain | Ontario |
+|---|---|---|---|---|---|---|
+| `q` up to 5, a coefficient gains 0.044% | 4.51 | 4.44 | 1.04 | 4.11 | 4.88 | 7.43 |
+| `q` up to 2 | 4.61 | 4.44 | 1.06 | 4.13 | 4.71 | 7.43 |
+| **`q` up to 2, and 0.2%** | 4.51 | 4.44 | 1.06 | 4.13 | 4.71 | 7.43 |
+| `q` up to 1, and 0.2% | 4.51 | 4.44 | 1.06 | 4.14 | 5.13 | 7.30 |
+| `q` up to 2, and 0.5% | 4.51 | 4.53 | 1.06 | 4.13 | 4.71 | 7.43 |
+
+## vic_elec with regressors
+
+The model is on the logarithm, with `fourier => '48:12; 336:27; 17531.64:3'` in Melbourne's zone, and 72 columns that were fixed before any fit. `h(k)` stands for products with the first `k` harmonics of the day.
+
+| Columns | Count |
+|---|---|
+| Degrees above 18 and below 16 of the observed temperature and of its mean over 6 hours, each also with `h(2)` | 20 |
+| The same of its means over 24 and 72 hours, and the degrees above 26 of all four | 8 |
+| A holiday on a workday, also with `h(4)`; a workday from 24 December to 4 January, also with `h(1)` | 12 |
+| The sine and the cosine of the year, with `h(8)` | 32 |
+
+| Fitted on 2012 and 2013; MAPE in 2014 of rank 1, a day / a week ahead | Least squares first | Joint |
+|---|---|---|
+| The larger orders | 2.43 / 2.82 | 2.62 / 3.28 |
+| **The present rule** | 2.44 / 2.83 | 2.71 / 3.42 |
+
 ## Short series
 
 Error over `auto.arima`'s, on 477 cases of R's packages datasets, forecast, tseries and MASS. The standard error is 0.012 to 0.016. The first four rows rank exact fits of a whole grid.

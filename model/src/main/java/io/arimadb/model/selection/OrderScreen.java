@@ -40,6 +40,14 @@ record OrderScreen(
     /** On a longer series the penalty demands an effect of a fixed size, since every coefficient becomes significant. */
     private static final long MAX_PENALIZED_ROW_COUNT = 10_000;
 
+    /** With a season, larger plain factors forecast no better, and each further MA term adds a nested order to a fit by likelihood. */
+    private static final int MAX_MULTI_STEP_Q = 2;
+
+    private static final double MIN_MULTI_STEP_GAIN = 0.002;
+
+    /** Differences that vary by less than this many units in the last place of the values are constant. */
+    private static final int ROUNDING_ULP_COUNT = 16;
+
     /** A larger inverse AR root is a unit root, which the order with one more difference has. */
     private static final double MAX_STATIONARY_RADIUS = 0.999;
 
@@ -55,6 +63,9 @@ record OrderScreen(
             return List.of();
         }
         SeriesSummary summary = SeriesSummary.of(series, Differencing.of(template), lagCount);
+        if (Math.sqrt(summary.getVariance()) <= ROUNDING_ULP_COUNT * Math.ulp(summary.getMagnitude())) {
+            return List.of();
+        }
         return series.callWithMemory(
                 "the choice of orders",
                 (long) BYTES_PER_LAG * (summary.getHead().length + MAX_FACTOR_LAG_COUNT),
@@ -120,7 +131,10 @@ record OrderScreen(
         Spectrum decimated = residuals.decimate(factor.period(), MAX_FACTOR_LAG_COUNT);
         if (factor.period() == 1) {
             return ArmaFit.fitOrders(
-                    decimated, Math.min(ArmaFit.MAX_DEGREE, maxPlainCount), ArmaFit.MAX_DEGREE, maxPlainCount);
+                    decimated,
+                    Math.min(ArmaFit.MAX_DEGREE, maxPlainCount),
+                    stepCount > 1 ? MAX_MULTI_STEP_Q : ArmaFit.MAX_DEGREE,
+                    maxPlainCount);
         }
         double maxLag = Math.min(Order.MAX_LAG, MAX_CONDITIONING_SHARE * (double) series.getRowCount());
         int maxP = Math.clamp((int) (maxLag / factor.period()) - factor.d(), 0, MAX_SEASONAL_P);
@@ -173,6 +187,8 @@ record OrderScreen(
 
     private double computePenalty(int parameterCount) {
         double rowCount = (double) Math.min(series.getRowCount() - series.getFilledRowCount(), MAX_PENALIZED_ROW_COUNT);
-        return RankScores.computePenalty(parameterCount, rowCount) / rowCount;
+        return Math.max(
+                RankScores.computePenalty(parameterCount, rowCount) / rowCount,
+                stepCount > 1 ? MIN_MULTI_STEP_GAIN * parameterCount : 0);
     }
 }

@@ -132,6 +132,16 @@ class OrderSelectorTest {
                 .containsExactly(OrderSelector.PLAIN_ORDER);
     }
 
+    @Test
+    void straightLineGetsNoOrderWhoseDifferencesAreConstant() {
+        OrderSelector.Choice choice = chooseOrders(
+                IntStream.range(0, 3000).mapToDouble(row -> 0.1 * row).toArray());
+
+        assertThat(choice.orders())
+                .allSatisfy(order ->
+                        assertThat(order).matches(plain -> !plain.isSeasonal() && plain.getDifferencingLag() == 0));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             FIXED    | 1800 | 86400 | 10000 | [48, 336]
