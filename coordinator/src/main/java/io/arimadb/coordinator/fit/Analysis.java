@@ -18,9 +18,12 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.Correlogram;
 import io.arimadb.model.diagnostics.CorrelogramLag;
+import io.arimadb.model.diagnostics.EstimatePage;
+import io.arimadb.model.diagnostics.EstimateQuery;
 import io.arimadb.model.diagnostics.ReadingEstimates;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
+import io.arimadb.model.forecast.EstimateTask;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.forecast.VarianceMode;
@@ -200,11 +203,16 @@ final class Analysis {
     }
 
     private AnalysisResponse computeEstimates(TableSeries series) {
+        EstimateQuery query = EstimateMessages.toQuery(request.getEstimates());
+        // The page outlives its passes.
+        long maxCount = query.kind() == EstimateTask.Kind.FILL
+                ? series.getPlan().statistics().missingCount()
+                : series.getRowCount();
+        var _ = series.reserveThreads(1, EstimatePage.BYTES_PER_ESTIMATE * Math.min(maxCount, query.maxCount()));
         FittedModel model = getFit().getForecastModel();
         ReadingEstimates estimates = new ReadingEstimates(model, getMethod(), series, series.getModeledSeries(model));
         return EstimateMessages.toResponse(
-                estimates.computePage(EstimateMessages.toQuery(request.getEstimates())),
-                series.getPlan().grid());
+                estimates.computePage(query), series.getPlan().grid());
     }
 
     private List<CorrelogramLag> computeCorrelogram(TableSeries series) {
