@@ -33,8 +33,11 @@ final class SeriesJob<R> implements Job {
     /** Failures of machines rarely hit one task this often, even in a fault test. */
     private static final int MAX_LOST_WORKER_COUNT = 8;
 
-    /** An owner waits for its sources during an exchange, and a hedge would fetch all its series again. */
-    private static final long MAX_OWNER_IDLE_NANOS = Duration.ofSeconds(4).toNanos();
+    /** A hedge of an owner fetches all its series again, and so does the build of its chunks. */
+    private static final long MAX_OWNER_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** An owner that answers is probably waiting for a source, which it hedges itself. */
+    private static final long MAX_OWNER_IDLE_NANOS = Duration.ofSeconds(20).toNanos();
 
     private final SeriesWorkers workers;
     private final SeriesContext context;
@@ -98,6 +101,7 @@ final class SeriesJob<R> implements Job {
         private Future<Long> probe = Futures.immediateCancelledFuture();
         private long probeNanos;
         private long activityNanos;
+        private long answerNanos;
         private @Nullable Long marker;
         private volatile boolean wasWorkerReachable;
 
@@ -166,11 +170,14 @@ final class SeriesJob<R> implements Job {
                 marker = probe.resultNow();
                 activityNanos = elapsedNanos;
             }
+            answerNanos = probe.state() == Future.State.SUCCESS ? elapsedNanos : answerNanos;
             if (probe.isDone() && elapsedNanos - probeNanos >= PROBE_INTERVAL_NANOS) {
                 probe = startActivityProbe().orElseThrow();
                 probeNanos = elapsedNanos;
             }
-            return activityNanos + (getWorkerId() == ownerId ? MAX_OWNER_IDLE_NANOS : MAX_IDLE_NANOS);
+            return getWorkerId() == ownerId
+                    ? Math.min(answerNanos + MAX_OWNER_SILENCE_NANOS, activityNanos + MAX_OWNER_IDLE_NANOS)
+                    : activityNanos + MAX_IDLE_NANOS;
         }
     }
 }

@@ -87,6 +87,10 @@ final class SeriesExtents {
             return ordinal < extents.size() ? extents.get(ordinal) : null;
         }
 
+        long estimateRowCount(int ordinal, long meanRowCount) {
+            return findExtent(ordinal) instanceof Extent extent ? extent.span.readingCount() : meanRowCount;
+        }
+
         long sumBytes() {
             long byteCount = TrackedChanges.MAX_BYTE_COUNT + (long) Long.BYTES * extents.size();
             for (Extent extent : extents) {
@@ -129,7 +133,9 @@ final class SeriesExtents {
         Entry earlier = (Entry) cache.findValue(key).orElse(new Entry(0, List.of(), new TrackedChanges(0, times)));
         RangeMap<Integer, Long> changedPartitions = SeriesRanges.findFirstPartitions(
                 table.schema().getKeyCodec(), earlier.changes.getChangedKeys(table), times);
-        int[] ownerIds = assignOwners(table, ordinals, earlier);
+        long meanRowCount =
+                1 + table.sumStoredRows() / Math.max(1, table.series().size());
+        int[] ownerIds = assignOwners(table, ordinals, earlier, meanRowCount);
         List<@Nullable Extent> extents = new ArrayList<>();
         for (int ordinal = 0; ordinal < table.series().size(); ordinal++) {
             extents.add(changedPartitions.get(ordinal) == null ? earlier.findExtent(ordinal) : null);
@@ -138,7 +144,11 @@ final class SeriesExtents {
         for (int index = 0; index < ordinals.length; index++) {
             int ordinal = ordinals[index];
             if (extents.get(ordinal) == null) {
-                itemsByOwner.put(ownerIds[index], createItem(table, ordinal, earlier, changedPartitions));
+                itemsByOwner.put(
+                        ownerIds[index],
+                        createItem(table, ordinal, earlier, changedPartitions)
+                                .setEstimatedRowCount(1 + earlier.estimateRowCount(ordinal, meanRowCount))
+                                .build());
             }
         }
         SeriesBatchRequest.Builder template = SeriesBatchRequest.newBuilder()
@@ -149,7 +159,7 @@ final class SeriesExtents {
         template.getModelBuilder().setOrder(Order.of(0, 0, 0).toString()).setRowOptions(options);
         describeItems(new SeriesBatches.Operation(context, template.build(), BYTES_PER_SERIES), itemsByOwner, extents);
         Entry entry = new Entry(table.version(), extents, new TrackedChanges(table.version(), times));
-        int[] finalOwnerIds = assignOwners(table, ordinals, entry);
+        int[] finalOwnerIds = assignOwners(table, ordinals, entry, meanRowCount);
         List<Extent> selected = new ArrayList<>();
         for (int index = 0; index < ordinals.length; index++) {
             selected.add(requireNonNull(extents.get(ordinals[index])).withOwner(finalOwnerIds[index]));
@@ -162,16 +172,13 @@ final class SeriesExtents {
         return selected;
     }
 
-    /** A series that {@code entry} has not described counts as an average one. */
-    private int[] assignOwners(TableSnapshot table, int[] ordinals, Entry entry) {
-        long meanRowCount =
-                1 + table.sumStoredRows() / Math.max(1, table.series().size());
+    private int[] assignOwners(TableSnapshot table, int[] ordinals, Entry entry, long meanRowCount) {
         int[] earlierIds = new int[ordinals.length];
         long[] rowCounts = new long[ordinals.length];
         for (int index = 0; index < ordinals.length; index++) {
             Extent extent = entry.findExtent(ordinals[index]);
             earlierIds[index] = extent == null ? SeriesOwners.NO_OWNER : extent.ownerId;
-            rowCounts[index] = extent == null ? meanRowCount : extent.span.readingCount();
+            rowCounts[index] = entry.estimateRowCount(ordinals[index], meanRowCount);
         }
         List<Integer> workerIds = batches.getCluster().getWorkers().getLiveWorkers().stream()
                 .filter(worker -> !worker.draining())
@@ -186,14 +193,14 @@ final class SeriesExtents {
                 batches.getMaxChunkRowCount() / 2 + 1);
     }
 
-    private static SeriesItem createItem(
+    private static SeriesItem.Builder createItem(
             TableSnapshot table, int ordinal, Entry earlier, RangeMap<Integer, Long> changedPartitions) {
         SeriesItem.Builder item = SeriesItem.newBuilder().setOrdinal(ordinal).setMinCopyVersion(table.version());
         if (earlier.version <= table.version() && earlier.findExtent(ordinal) instanceof Extent extent) {
             item.setMinCopyVersion(extent.version)
                     .setFirstChangedPartition(requireNonNull(changedPartitions.get(ordinal)));
         }
-        return item.build();
+        return item;
     }
 
     /** Sets the element of {@code extents} at the ordinal of each item. */

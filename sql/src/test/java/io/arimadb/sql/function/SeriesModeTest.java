@@ -86,6 +86,15 @@ class SeriesModeTest extends KeyedTableTestBase {
         }
     }
 
+    /** The workers reserve memory for the mean length, and count the rows of such a series instead. */
+    @Test
+    void concatenatesASeriesFarLongerThanTheMean() throws SQLException {
+        insertSeries("m", 3000, "true");
+        execute("INSERT INTO t SELECT 'm' || i, '2024-01-01', 10 + i % 3 FROM generate_series(1, 300) i");
+
+        assertMatchesNumberedRows("", "true");
+    }
+
     @Test
     void keepsTheGapsInsideASeries() throws SQLException {
         insertMeters("i % 400 <> 33");

@@ -3,10 +3,11 @@ package io.arimadb.worker.chunk;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.rpc.block.BlockMessages;
@@ -21,15 +22,17 @@ import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.KeyValueSorter;
 import io.arimadb.storage.TimeRange;
+import io.arimadb.storage.codec.PageCodec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +47,11 @@ public final class SeriesCopies {
     /** The slices and the copy of an incompressible key and value. */
     private static final long BYTES_PER_ENCODED_ROW = 32;
 
-    /** The most rows that are decoded and sorted at once, unless one series has more. */
-    private static final long MAX_SORTED_ROW_COUNT = 1 << 18;
+    /** The most rows that are decoded and sorted at once. */
+    private static final int MAX_SORTED_ROW_COUNT = 1 << 18;
+
+    /** A series may have this many times the largest estimate of its group. */
+    private static final int ESTIMATE_FACTOR = 8;
 
     private final RangeExchange exchange;
     private final BudgetedCache cache;
@@ -152,37 +158,88 @@ public final class SeriesCopies {
      * @param storesCopies whether to cache the copies that were not complete
      */
     public <R> R readSeries(Selection selection, List<Item> items, boolean storesCopies, Function<Result, R> consumer) {
-        LongSummaryStatistics rowCounts =
-                items.stream().mapToLong(Item::rowCount).summaryStatistics();
-        long sortedRowCount = Math.min(MAX_SORTED_ROW_COUNT, rowCounts.getSum() / 8);
-        long byteCount = BYTES_PER_ENCODED_ROW * rowCounts.getSum()
-                + (BYTES_PER_LONE_ROW - BYTES_PER_ENCODED_ROW) * Math.max(sortedRowCount, rowCounts.getMax());
-        FetchRowsRequest.Builder template =
-                ReadingsReader.createTemplate(selection.source).addColumnIndexes(selection.columnIndex);
-        try (MemoryBudget.Reservation _ = exchange.reserveMemory(template.build(), byteCount)) {
-            Map<Integer, Prefix> prefixes = new HashMap<>();
-            items.forEach(item -> prefixes.put(item.ordinal, findPrefix(selection, item)));
-            List<KeyRange> ranges = listMissingKeys(selection, items, prefixes, sortedRowCount);
-            List<BlockSource> sources =
-                    BlockMessages.selectSources(selection.source.getSourcesList(), new KeyRangeSet(ranges));
-            template.addAllRanges(Lists.transform(ranges, BlockMessages::toMessage))
-                    .setIsBulk(RangeExchange.isBulk(sources, rowCounts.getSum()));
-            String queueKey = selection.source.getQueueKey();
-            Result result = exchange.callWithSlices(
-                    template.build(),
-                    sources,
-                    selection.source.getWorkerId(),
-                    _ -> {},
-                    slices -> exchange.executor().call(queueKey, () -> completeCopies(selection, prefixes, slices)));
-            if (storesCopies && selection.snapshot instanceof SeriesSnapshotId snapshot) {
-                prefixes.forEach((ordinal, prefix) -> {
-                    if (prefix.endPartition != Long.MAX_VALUE) {
-                        storeCopy(createKey(selection, snapshot, ordinal), result.getCopy(ordinal));
-                    }
-                });
-            }
-            return exchange.executor().call(queueKey, () -> consumer.apply(result));
+        try (MemoryBudget.Reservation _ = reserveMemory(selection, items, findMaxRowCount(items))) {
+            Result result = fetchCopies(selection, items, storesCopies, _ -> {});
+            return exchange.executor().call(selection.source.getQueueKey(), () -> consumer.apply(result));
         }
+    }
+
+    /**
+     * As {@link #readSeries}, for row counts that are only estimates. Returns empty if the series need more memory than those allow
+     * for, or one has more than {@code maxRowCount} rows.
+     */
+    public <R> Optional<R> tryReadSeries(
+            Selection selection, List<Item> items, long maxRowCount, Function<Result, R> consumer) {
+        long reservedRowCount = Math.min(maxRowCount, ESTIMATE_FACTOR * findMaxRowCount(items));
+        AtomicLong remainingBytes = new AtomicLong(BYTES_PER_ENCODED_ROW / 2 * sumRowCounts(items));
+        try (MemoryBudget.Reservation _ = reserveMemory(selection, items, reservedRowCount)) {
+            Result result = fetchCopies(selection, items, true, byteCount -> {
+                if (remainingBytes.addAndGet(-byteCount) < 0) {
+                    throw new ArimadbException(ErrorCode.LIMIT_EXCEEDED, "the series exceed their estimated size");
+                }
+            });
+            return result.copiesByOrdinal.values().stream().allMatch(copy -> copy.countRows() <= reservedRowCount)
+                    ? Optional.of(
+                            exchange.executor().call(selection.source.getQueueKey(), () -> consumer.apply(result)))
+                    : Optional.empty();
+        } catch (ArimadbException e) {
+            // A transport may report the refusal as another failure.
+            if (e.getCode() != ErrorCode.LIMIT_EXCEEDED && remainingBytes.get() >= 0) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    /** {@code maxRowCount} bounds the rows of one series. */
+    private MemoryBudget.Reservation reserveMemory(Selection selection, List<Item> items, long maxRowCount) {
+        return exchange.reserveMemory(
+                ReadingsReader.createTemplate(selection.source).build(),
+                BYTES_PER_ENCODED_ROW * sumRowCounts(items)
+                        + (BYTES_PER_LONE_ROW - BYTES_PER_ENCODED_ROW)
+                                * Math.max(chooseSortedRowCount(items), maxRowCount));
+    }
+
+    private static long sumRowCounts(List<Item> items) {
+        return items.stream().mapToLong(Item::rowCount).sum();
+    }
+
+    private static long findMaxRowCount(List<Item> items) {
+        return items.stream().mapToLong(Item::rowCount).max().orElse(0);
+    }
+
+    private static int chooseSortedRowCount(List<Item> items) {
+        return Math.clamp(sumRowCounts(items) / 8, PageCodec.PAGE_ROW_COUNT, MAX_SORTED_ROW_COUNT);
+    }
+
+    private Result fetchCopies(Selection selection, List<Item> items, boolean storesCopies, LongConsumer sizeListener) {
+        Map<Integer, Prefix> prefixes = new HashMap<>();
+        items.forEach(item -> prefixes.put(item.ordinal, findPrefix(selection, item)));
+        List<KeyRange> ranges = listMissingKeys(selection, prefixes);
+        List<BlockSource> sources =
+                BlockMessages.selectSources(selection.source.getSourcesList(), new KeyRangeSet(ranges));
+        FetchRowsRequest template = ReadingsReader.createTemplate(selection.source)
+                .addColumnIndexes(selection.columnIndex)
+                .addAllRanges(Lists.transform(ranges, BlockMessages::toMessage))
+                .setIsBulk(RangeExchange.isBulk(sources, sumRowCounts(items)))
+                .build();
+        Result result = exchange.callWithSlices(
+                template,
+                sources,
+                selection.source.getWorkerId(),
+                sizeListener,
+                slices -> exchange.executor()
+                        .call(
+                                template.getQueueKey(),
+                                () -> completeCopies(selection, prefixes, slices, chooseSortedRowCount(items))));
+        if (storesCopies && selection.snapshot instanceof SeriesSnapshotId snapshot) {
+            prefixes.forEach((ordinal, prefix) -> {
+                if (prefix.endPartition != Long.MAX_VALUE) {
+                    storeCopy(createKey(selection, snapshot, ordinal), result.getCopy(ordinal));
+                }
+            });
+        }
+        return result;
     }
 
     /** A search of an old snapshot leaves the copy of a later one. */
@@ -197,22 +254,16 @@ public final class SeriesCopies {
                 snapshot.getDriverNonce(), snapshot.getTableId(), selection.columnIndex, selection.times, ordinal);
     }
 
-    /** Returns ascending ranges, each in one partition and with one series or at most {@code maxRowCount} rows. */
-    private static List<KeyRange> listMissingKeys(
-            Selection selection, List<Item> items, Map<Integer, Prefix> prefixes, long maxRowCount) {
-        ListMultimap<TimeRange, Item> itemsByTimes = ArrayListMultimap.create();
-        for (Item item : ImmutableList.sortedCopyOf(Comparator.comparingInt(Item::ordinal), items)) {
-            requireNonNull(prefixes.get(item.ordinal))
-                    .findMissingTimes(selection)
-                    .ifPresent(times -> itemsByTimes.put(times, item));
-        }
+    /** Returns ascending ranges, each in one partition. */
+    private static List<KeyRange> listMissingKeys(Selection selection, Map<Integer, Prefix> prefixes) {
+        ListMultimap<TimeRange, Integer> ordinalsByTimes = ArrayListMultimap.create();
+        prefixes.forEach((ordinal, prefix) ->
+                prefix.findMissingTimes(selection).ifPresent(times -> ordinalsByTimes.put(times, ordinal)));
         List<KeyRange> ranges = new ArrayList<>();
-        for (TimeRange times : itemsByTimes.keySet()) {
-            for (List<Item> part : partitionByRows(itemsByTimes.get(times), Item::rowCount, maxRowCount)) {
-                ranges.addAll(SeriesRanges.listRanges(
-                        selection.codec, selection.extents, Lists.transform(part, Item::ordinal), times));
-            }
-        }
+        ordinalsByTimes
+                .asMap()
+                .forEach((times, ordinals) ->
+                        ranges.addAll(SeriesRanges.listRanges(selection.codec, selection.extents, ordinals, times)));
         ranges.sort(Comparator.comparingLong(KeyRange::firstKey));
         return ranges;
     }
@@ -234,7 +285,7 @@ public final class SeriesCopies {
     }
 
     private static Result completeCopies(
-            Selection selection, Map<Integer, Prefix> prefixes, List<RangeExchange.Slices> ranges) {
+            Selection selection, Map<Integer, Prefix> prefixes, List<RangeExchange.Slices> ranges, int sortedRowCount) {
         long version = selection.snapshot instanceof SeriesSnapshotId snapshot ? snapshot.getVersion() : 0;
         Map<Integer, SeriesCopy> copies = new HashMap<>();
         prefixes.forEach((ordinal, prefix) ->
@@ -242,16 +293,22 @@ public final class SeriesCopies {
         SeriesCopy.Codec encoder = new SeriesCopy.Codec();
         KeyValueBuffer pairs = new KeyValueBuffer();
         KeyValueSorter sorter = new KeyValueSorter();
+        Runnable flush = () -> {
+            sorter.sort(pairs);
+            pairs.removeNulls();
+            addSegments(pairs, selection.codec, encoder, copies);
+            pairs.clear();
+        };
         long fetchedByteCount = 0;
         try (Scratch scratch = Scratch.acquireForReading()) {
             for (RangeExchange.Slices slices : ranges) {
-                pairs.clear();
-                slices.readParts(
-                        scratch.output(),
-                        input -> pairs.appendAll(scratch.decoder().decodeSlice(input)));
-                sorter.sort(pairs);
-                pairs.removeNulls();
-                addSegments(pairs, selection.codec, encoder, copies);
+                slices.readParts(scratch.output(), input -> {
+                    pairs.appendAll(scratch.decoder().decodeSlice(input));
+                    if (pairs.size() >= sortedRowCount) {
+                        flush.run();
+                    }
+                });
+                flush.run();
                 fetchedByteCount += slices.remoteByteCount();
             }
         }

@@ -2,6 +2,7 @@ package io.arimadb.worker.chunk;
 
 import io.arimadb.model.readings.Readings;
 import io.arimadb.storage.KeyValueBuffer;
+import io.arimadb.storage.KeyValueSorter;
 import io.arimadb.storage.codec.ByteReader;
 import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.DoubleCodec;
@@ -13,13 +14,13 @@ import java.util.List;
 /**
  * The non-NULL readings of one series at a table version, compressed like a block.
  *
- * @param segments in time order. Copies of different versions share the segments of unchanged partitions
+ * @param segments in the order of their partitions. Those of one partition can interleave. Copies of different versions share the segments of unchanged partitions
  */
 public record SeriesCopy(long version, List<Segment> segments) {
     /** The record and the header of its array. */
     private static final long BYTES_PER_SEGMENT = 56;
 
-    /** The readings of one partition: {@link LongCodec} frames of the times, then {@link DoubleCodec} frames of the values. */
+    /** Sorted readings of one partition: {@link LongCodec} frames of the times, then {@link DoubleCodec} frames of the values. */
     @SuppressWarnings("ArrayRecordComponent") // Segments are never compared.
     record Segment(long partition, int rowCount, byte[] bytes) {}
 
@@ -28,6 +29,7 @@ public record SeriesCopy(long version, List<Segment> segments) {
         private final LongCodec timeCodec = new LongCodec();
         private final DoubleCodec valueCodec = new DoubleCodec();
         private final KeyValueBuffer pairs = new KeyValueBuffer();
+        private final KeyValueSorter sorter = new KeyValueSorter();
         private final ByteWriter output = new ByteWriter();
 
         Segment encodeSegment(long partition, long[] times, double[] values, int offset, int count) {
@@ -44,11 +46,16 @@ public record SeriesCopy(long version, List<Segment> segments) {
             pairs.clear();
             pairs.resize(Math.toIntExact(copy.countRows()));
             int offset = 0;
+            boolean isSorted = true;
             for (Segment segment : copy.segments) {
                 ByteReader input = new ByteReader(segment.bytes);
                 timeCodec.decode(input, pairs.getKeys(), offset, segment.rowCount);
                 valueCodec.decode(input, pairs.getValues(), offset, segment.rowCount);
+                isSorted &= offset == 0 || pairs.getKeys()[offset - 1] < pairs.getKeys()[offset];
                 offset += segment.rowCount;
+            }
+            if (!isSorted) {
+                sorter.sort(pairs);
             }
             return new Readings(pairs.getKeys(), pairs.getValues(), offset);
         }

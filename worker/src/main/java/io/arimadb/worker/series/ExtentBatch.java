@@ -36,6 +36,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** One {@link SeriesBatchRequest} that describes the series of a merged series. It leaves their copies in this worker's cache. */
 final class ExtentBatch {
@@ -65,30 +67,47 @@ final class ExtentBatch {
 
     SeriesBatchResponse computeResponse(ChunkClient peers) {
         Map<Integer, SeriesResult> resultsByOrdinal = new HashMap<>();
-        List<SeriesCopies.Item> items = countRows(peers);
-        for (SeriesCopies.Item item : items) {
-            if (item.rowCount() > maxRowCount) {
-                resultsByOrdinal.put(
-                        item.ordinal(), createResult(item).setIsTooLong(true).build());
-            }
-        }
+        Consumer<List<SeriesResult>> collector =
+                results -> results.forEach(result -> resultsByOrdinal.put(result.getOrdinal(), result));
+        List<SeriesCopies.Item> estimated = request.getItemsList().stream()
+                .filter(item -> item.getEstimatedRowCount() > 0 && item.getEstimatedRowCount() <= maxRowCount)
+                .map(item -> toItem(item, item.getEstimatedRowCount()))
+                .toList();
         copies.mapGroups(
-                        items.stream()
-                                .filter(item -> item.rowCount() <= maxRowCount)
-                                .toList(),
+                        estimated,
+                        SeriesCopies.Item::rowCount,
+                        group ->
+                                copies.tryReadSeries(selection, group, maxRowCount, rows -> describeGroup(group, rows)))
+                .forEach(results -> results.ifPresent(collector));
+        // A count is another call to every source, with an interval for each series and partition.
+        Map<Boolean, List<SeriesCopies.Item>> countedByExcess = countRows(
+                        peers,
+                        request.getItemsList().stream()
+                                .filter(item -> !resultsByOrdinal.containsKey(item.getOrdinal()))
+                                .toList())
+                .stream()
+                .collect(Collectors.partitioningBy(item -> item.rowCount() > maxRowCount));
+        collector.accept(Lists.transform(
+                countedByExcess.getOrDefault(true, List.of()),
+                item -> createResult(item.ordinal(), item.rowCount())
+                        .setIsTooLong(true)
+                        .build()));
+        copies.mapGroups(
+                        countedByExcess.getOrDefault(false, List.of()),
                         SeriesCopies.Item::rowCount,
                         group -> copies.readSeries(selection, group, true, rows -> describeGroup(group, rows)))
-                .forEach(results -> results.forEach(result -> resultsByOrdinal.put(result.getOrdinal(), result)));
+                .forEach(collector);
         return SeriesBatchResponse.newBuilder()
-                .addAllResults(Lists.transform(items, item -> requireNonNull(resultsByOrdinal.get(item.ordinal()))))
+                .addAllResults(Lists.transform(
+                        request.getItemsList(), item -> requireNonNull(resultsByOrdinal.get(item.getOrdinal()))))
                 .build();
     }
 
-    /** Returns the items with their rows in the selected partitions. The peers count only those that are not cached. */
-    private List<SeriesCopies.Item> countRows(ChunkClient peers) {
+    /** Returns {@code items} with their rows in the selected partitions. The peers count only those that are not cached. */
+    private List<SeriesCopies.Item> countRows(ChunkClient peers, List<SeriesItem> items) {
         Map<Integer, Long> cachedRowCounts = new HashMap<>();
         ListMultimap<TimeRange, Integer> ordinalsByTimes = ArrayListMultimap.create();
-        for (SeriesItem item : request.getItemsList()) {
+        for (SeriesItem item : items) {
             SeriesCopies.Prefix prefix = copies.findPrefix(selection, toItem(item, 0));
             cachedRowCounts.put(item.getOrdinal(), prefix.copy().countRows());
             prefix.findMissingTimes(selection).ifPresent(times -> ordinalsByTimes.put(times, item.getOrdinal()));
@@ -110,7 +129,7 @@ final class ExtentBatch {
                 .addAllSources(BlockMessages.selectSources(request.getRows().getSourcesList(), new KeyRangeSet(ranges)))
                 .build();
         ListMultimap<Integer, SeriesCounter.Part> parts = new SeriesCounter(source, codec).countRows(peers);
-        return request.getItemsList().stream()
+        return items.stream()
                 .map(item -> toItem(
                         item,
                         cachedRowCounts.getOrDefault(item.getOrdinal(), 0L)
@@ -127,9 +146,10 @@ final class ExtentBatch {
         SeriesCopy.Codec decoder = new SeriesCopy.Codec();
         List<SeriesResult> results = new ArrayList<>();
         for (SeriesCopies.Item item : items) {
-            SeriesResult.Builder result = createResult(item);
+            SeriesCopy copy = rows.getCopy(item.ordinal());
+            SeriesResult.Builder result = createResult(item.ordinal(), copy.countRows());
             try {
-                result.setExtent(describeExtent(decoder.decodeReadings(rows.getCopy(item.ordinal()))));
+                result.setExtent(describeExtent(decoder.decodeReadings(copy)));
             } catch (RuntimeException e) {
                 result.setAnalysis(AnalysisMessages.toResponse(TaskResources.checkFinalFailure(e)));
             }
@@ -152,7 +172,7 @@ final class ExtentBatch {
                 .build();
     }
 
-    private static SeriesResult.Builder createResult(SeriesCopies.Item item) {
-        return SeriesResult.newBuilder().setOrdinal(item.ordinal()).setRowCount(item.rowCount());
+    private static SeriesResult.Builder createResult(int ordinal, long rowCount) {
+        return SeriesResult.newBuilder().setOrdinal(ordinal).setRowCount(rowCount);
     }
 }

@@ -21,6 +21,7 @@ import io.arimadb.storage.block.Block;
 import io.arimadb.storage.block.BlockEncoder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -70,14 +71,13 @@ class SeriesCopiesTest {
         return Block.wrap(BlockEncoder.encode(id, rows.build(), 0).bytes());
     }
 
-    /** Reads series 1 from the block {@code version}, and returns the value of each partition. */
-    private List<Integer> readSeries(long nonce, int version, long minVersion, long firstChangedPartition) {
+    private static SeriesCopies.Selection createSelection(long nonce, int version) {
         RowSource source = RowSource.newBuilder()
                 .addSources(BlockSource.newBuilder()
                         .addWorkerIds(0)
                         .addBlocks(BlockRun.newBuilder().addSequences(version)))
                 .build();
-        SeriesCopies.Selection selection = new SeriesCopies.Selection(
+        return new SeriesCopies.Selection(
                 source,
                 CODEC,
                 CODEC.coverPartitions(List.of(new KeyRange(0, CODEC.encodeKey(0, TIME_COUNT - 1)))),
@@ -88,8 +88,12 @@ class SeriesCopiesTest {
                         .setTableId(TABLE_ID)
                         .setVersion(version)
                         .build());
+    }
+
+    /** Reads series 1 from the block {@code version}, and returns the value of each partition. */
+    private List<Integer> readSeries(long nonce, int version, long minVersion, long firstChangedPartition) {
         Readings readings = copies.readSeries(
-                selection,
+                createSelection(nonce, version),
                 List.of(new SeriesCopies.Item(1, TIME_COUNT, minVersion, firstChangedPartition)),
                 true,
                 rows -> new SeriesCopy.Codec().decodeReadings(rows.getCopy(1)));
@@ -132,5 +136,33 @@ class SeriesCopiesTest {
         assertThat(readSeries(2, 2, 1, UNCHANGED)).containsExactly(2, 2, 2);
         copies.removeTables(Set.of(TABLE_ID));
         assertThat(readSeries(1, 3, 1, UNCHANGED)).containsExactly(3, 3, 3);
+    }
+
+    @Test
+    void givesUpAnEstimateThatIsFarTooLow() {
+        assertThat(tryCountRows(1, 1, TIME_COUNT)).isEmpty();
+        assertThat(tryCountRows(2, TIME_COUNT, TIME_COUNT - 2)).isEmpty();
+        assertThat(tryCountRows(3, TIME_COUNT / 2, TIME_COUNT)).contains(TIME_COUNT - 1L);
+    }
+
+    private Optional<Long> tryCountRows(long nonce, long estimatedRowCount, long maxRowCount) {
+        return copies.tryReadSeries(
+                createSelection(nonce, 1),
+                List.of(new SeriesCopies.Item(1, estimatedRowCount, 1, 0)),
+                maxRowCount,
+                rows -> rows.getCopy(1).countRows());
+    }
+
+    @Test
+    void sortsSegmentsThatInterleave() {
+        SeriesCopy.Codec codec = new SeriesCopy.Codec();
+        long[] times = {1, 3, 0, 2};
+        double[] values = {10, 30, 0, 20};
+
+        Readings readings = codec.decodeReadings(new SeriesCopy(
+                1, List.of(codec.encodeSegment(0, times, values, 0, 2), codec.encodeSegment(0, times, values, 2, 2))));
+
+        assertThat(readings.keys()).startsWith(0, 1, 2, 3);
+        assertThat(readings.values()).startsWith(0, 10, 20, 30);
     }
 }
