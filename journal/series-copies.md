@@ -33,8 +33,11 @@ The new fields are hints, which an earlier release ignores, so they need no clus
 | Finding | Change |
 |---|---|
 | The first search was stopped after 60 s. Describing took 35 s on the mean worker, 18 of them in Java | A load by meter has blocks of 35 series, each of which spans all partitions. Every call searched 87 blocks for 940 ranges. A block now remembers the gaps that a search found, and a call skips from gap to gap. Six local workers had hidden it, with a sixteenth of the calls |
-| 47 of the 100 descriptions were hedged, since their workers waited for sources for a second. Each hedge fetched 1,000 series again, and so did the builds | An owner may be idle for 4 s |
+| 47 of the 100 descriptions were hedged, since their workers waited for sources for a second. Each hedge fetched 1,000 series again, and so did the builds | An owner is hedged once it has not answered for 3 s, or not computed for 20 s. With 4 s for both, 37 were still hedged |
+| The first search then took 28 s, with 5 s of Java on the mean worker before any description had ended | Each worker had asked 33 sources to count 26,000 intervals, and cut each fetch into 940 ranges to bound its decoding. It now reserves memory for an estimate, counts only if that fails, and decodes a bounded number of rows at a time |
 | Second copies took about a fifth of each worker during searches, since each needs 26 sources | None are built while a search uses the chunk |
+
+With 0.5% of days missing, inferring a series' grid took 1.6 ms, five times as long as all else, in the description and again in the build. A copy now keeps the positions that its description found.
 
 ## The change log
 

@@ -1,5 +1,7 @@
 package io.arimadb.worker.chunk;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -39,7 +41,6 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 
 /** The sending side of a redistribution: counts and reads key ranges of this worker's blocks. */
 final class BlockSliceReader {
@@ -175,9 +176,7 @@ final class BlockSliceReader {
             Scratch scratch)
             throws IOException {
         List<KeyRange> ranges = List.copyOf(Lists.transform(request.getRangesList(), BlockMessages::fromMessage));
-        List<List<InputStream>> slicesByRange = Stream.<List<InputStream>>generate(ArrayList::new)
-                .limit(ranges.size())
-                .toList();
+        ListMultimap<Integer, InputStream> slicesByRange = ArrayListMultimap.create();
         int[] columnIndexes = Ints.toArray(request.getColumnIndexesList());
         int[] byteCounts = new int[ranges.size()];
         ByteWriter output = scratch.output();
@@ -204,9 +203,7 @@ final class BlockSliceReader {
                 int offset = output.size();
                 scratch.reader().writeSlices(block, columnIndexes, ranges.get(i), deletedKeys, output, sliceListener);
                 if (output.size() > offset) {
-                    slicesByRange
-                            .get(i)
-                            .add(new ByteArrayInputStream(output.getBytes(), offset, output.size() - offset));
+                    slicesByRange.put(i, new ByteArrayInputStream(output.getBytes(), offset, output.size() - offset));
                     byteCounts[i] += output.size() - offset;
                 }
             }

@@ -18,6 +18,7 @@ import io.arimadb.storage.BlockId;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
@@ -137,7 +138,7 @@ public final class BulkRows implements AutoCloseable {
                     var _ = budget.chargeBytes("(transfers)", "sending rows", response.getSerializedSize())) {
                 for (ByteString rows : response.getEncodedRowsList()) {
                     socket.writeInt(rows.size());
-                    for (ByteBuffer piece : rows.asReadOnlyByteBufferList()) {
+                    for (ByteBuffer piece : rows.isEmpty() ? List.<ByteBuffer>of() : rows.asReadOnlyByteBufferList()) {
                         socket.writeBytes(piece);
                     }
                 }

@@ -30,7 +30,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /** Builds the chunks that derive from a table that is keyed by series, and leaves the others to another builder. */
@@ -121,11 +120,7 @@ record DerivedChunks(
                             .max()
                             .orElseThrow()];
             for (Build build : group) {
-                storeMergedChunk(
-                        build.chunk,
-                        build.derivation,
-                        ordinal -> decoder.decodeReadings(rows.getCopy(ordinal)),
-                        values);
+                storeMergedChunk(build.chunk, build.derivation, rows, decoder, values);
             }
             return rows.fetchedByteCount();
         });
@@ -165,7 +160,11 @@ record DerivedChunks(
     }
 
     private void storeMergedChunk(
-            PlannedChunk chunk, DerivedChunk derivation, IntFunction<Readings> seriesReader, double[] values) {
+            PlannedChunk chunk,
+            DerivedChunk derivation,
+            SeriesCopies.Result rows,
+            SeriesCopy.Codec decoder,
+            double[] values) {
         KeyRange interval = BlockMessages.fromMessage(chunk.getId().getInterval());
         RowOptions options = SeriesMessages.toRowOptions(derivation.getRowOptions(), Order.of(0, 0, 0));
         SeriesColumns columns = SeriesMessages.toColumns(derivation.getColumns());
@@ -173,13 +172,19 @@ record DerivedChunks(
 
         int rowCount = 0;
         for (DerivedChunk.Piece piece : derivation.getPiecesList()) {
-            PlannedReadings planned = PlannedReadings.create(seriesReader.apply(piece.getOrdinal()), options, columns);
+            SeriesCopy copy = rows.getCopy(piece.getOrdinal());
+            Readings readings = decoder.decodeReadings(copy);
+            KeyRuns runs = copy.findPositions(derivation.getRowOptions()).orElse(null);
+            if (runs == null) {
+                PlannedReadings planned = PlannedReadings.create(readings, options, columns);
+                readings = planned.readings();
+                runs = planned.listPositions();
+            }
             checkState(
-                    planned.readings().count() == piece.getRowCount(),
+                    readings.count() == piece.getRowCount(),
                     "read %s readings of a series, expected %s",
-                    planned.readings().count(),
+                    readings.count(),
                     piece.getRowCount());
-            KeyRuns runs = planned.listPositions();
             for (int run = 0; run < runs.firstKeys().length; run++) {
                 long runStart = piece.getFirstPosition() + runs.firstKeys()[run];
                 long start = Math.max(runStart, interval.firstKey());
@@ -188,11 +193,8 @@ record DerivedChunks(
                 if (start < end) {
                     positions.addRun(start, (int) (end - start));
                     System.arraycopy(
-                            planned.readings().values(),
-                            runs.firstRows()[run] + (int) (start - runStart),
-                            values,
-                            rowCount,
-                            (int) (end - start));
+                            readings.values(), runs.firstRows()[run] + (int) (start - runStart), values, rowCount, (int)
+                                    (end - start));
                     rowCount += (int) (end - start);
                 }
             }

@@ -47,13 +47,11 @@ record RangeExchange(
         /** Copies each part to {@code buffer}, and has {@code sliceReader} consume its slices one at a time. */
         void readParts(ByteWriter buffer, Consumer<ByteReader> sliceReader) {
             for (ByteString part : parts) {
-                if (!part.isEmpty()) {
-                    buffer.reserve(part.size() + PageCodec.PADDING_BYTES);
-                    part.copyTo(buffer.getBytes(), 0);
-                    ByteReader input = new ByteReader(buffer.getBytes(), 0, part.size());
-                    while (input.hasRemaining()) {
-                        sliceReader.accept(input);
-                    }
+                buffer.reserve(part.size() + PageCodec.PADDING_BYTES);
+                part.copyTo(buffer.getBytes(), 0);
+                ByteReader input = new ByteReader(buffer.getBytes(), 0, part.size());
+                while (input.hasRemaining()) {
+                    sliceReader.accept(input);
                 }
             }
         }
@@ -156,12 +154,16 @@ record RangeExchange(
         }
         List<Slices> ranges = new ArrayList<>();
         for (int index = 0; index < template.getRangesCount(); index++) {
-            int rangeIndex = index;
-            List<ByteString> parts = Lists.transform(responses, response -> response.getEncodedRows(rangeIndex));
-            long remoteByteCount = parts.subList(0, remoteCount).stream()
-                    .mapToLong(ByteString::size)
-                    .sum();
-            ranges.add(new Slices(rangeIndex, parts, remoteByteCount));
+            List<ByteString> parts = new ArrayList<>();
+            long remoteByteCount = 0;
+            for (int sourceIndex = 0; sourceIndex < responses.size(); sourceIndex++) {
+                ByteString part = responses.get(sourceIndex).getEncodedRows(index);
+                if (!part.isEmpty()) {
+                    parts.add(part);
+                    remoteByteCount += sourceIndex < remoteCount ? part.size() : 0;
+                }
+            }
+            ranges.add(new Slices(index, parts, remoteByteCount));
         }
         T result = consumer.apply(ranges);
         lease.releaseBuffers();

@@ -47,6 +47,9 @@ public final class SeriesCopies {
     /** The slices and the copy of an incompressible key and value. */
     private static final long BYTES_PER_ENCODED_ROW = 32;
 
+    /** The slices of a group then fit in one response. */
+    private static final int MAX_GROUP_ROW_COUNT = 1 << 22;
+
     /** The most rows that are decoded and sorted at once. */
     private static final int MAX_SORTED_ROW_COUNT = 1 << 18;
 
@@ -132,7 +135,8 @@ public final class SeriesCopies {
                 && copy.version() >= item.minVersion
                 && copy.version() <= snapshot.getVersion()) {
             long endPartition = copy.version() == snapshot.getVersion() ? Long.MAX_VALUE : item.firstChangedPartition;
-            return new Prefix(copy.removeSegmentsFrom(endPartition), endPartition);
+            return new Prefix(
+                    endPartition == Long.MAX_VALUE ? copy : copy.removeSegmentsFrom(endPartition), endPartition);
         }
         return Prefix.NONE;
     }
@@ -145,9 +149,10 @@ public final class SeriesCopies {
         // One more than the threads, so that fetching overlaps decoding.
         int concurrency = exchange.executor().getThreadCount() + 1;
         long maxRowCount = Math.min(
-                Math.max(
+                Math.clamp(
+                        elements.stream().mapToLong(rowCounter).sum() / (concurrency - 1),
                         MAX_SORTED_ROW_COUNT,
-                        elements.stream().mapToLong(rowCounter).sum() / (concurrency - 1)),
+                        MAX_GROUP_ROW_COUNT),
                 exchange.budget().getMaxShareBytes() / 4 * 3 / concurrency / BYTES_PER_ENCODED_ROW);
         return TaskGroup.mapConcurrently(partitionByRows(elements, rowCounter, maxRowCount), concurrency, task);
     }
@@ -288,8 +293,11 @@ public final class SeriesCopies {
             Selection selection, Map<Integer, Prefix> prefixes, List<RangeExchange.Slices> ranges, int sortedRowCount) {
         long version = selection.snapshot instanceof SeriesSnapshotId snapshot ? snapshot.getVersion() : 0;
         Map<Integer, SeriesCopy> copies = new HashMap<>();
-        prefixes.forEach((ordinal, prefix) ->
-                copies.put(ordinal, new SeriesCopy(version, new ArrayList<>(prefix.copy.segments()))));
+        prefixes.forEach((ordinal, prefix) -> copies.put(
+                ordinal,
+                prefix.endPartition == Long.MAX_VALUE
+                        ? prefix.copy
+                        : new SeriesCopy(version, new ArrayList<>(prefix.copy.segments()))));
         SeriesCopy.Codec encoder = new SeriesCopy.Codec();
         KeyValueBuffer pairs = new KeyValueBuffer();
         KeyValueSorter sorter = new KeyValueSorter();

@@ -1,6 +1,9 @@
 package io.arimadb.worker.chunk;
 
+import io.arimadb.model.plan.PlannedReadings;
+import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.KeyValueSorter;
 import io.arimadb.storage.codec.ByteReader;
@@ -10,19 +13,35 @@ import io.arimadb.storage.codec.LongCodec;
 import io.arimadb.storage.codec.PageCodec;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The non-NULL readings of one series at a table version, compressed like a block.
  *
  * @param segments in the order of their partitions. Those of one partition can interleave. Copies of different versions share the segments of unchanged partitions
+ * @param positions those that a description has found, which spare the builds a second inference of the grid
  */
-public record SeriesCopy(long version, List<Segment> segments) {
+public record SeriesCopy(long version, List<Segment> segments, AtomicReference<@Nullable Positions> positions) {
+    /** Positions with more runs are not kept. */
+    private static final int MIN_ROWS_PER_RUN = 64;
+
+    private static final int BYTES_PER_RUN = Long.BYTES + Integer.BYTES;
+
     /** The record and the header of its array. */
     private static final long BYTES_PER_SEGMENT = 56;
 
     /** Sorted readings of one partition: {@link LongCodec} frames of the times, then {@link DoubleCodec} frames of the values. */
     @SuppressWarnings("ArrayRecordComponent") // Segments are never compared.
     record Segment(long partition, int rowCount, byte[] bytes) {}
+
+    /** The result of {@link PlannedReadings#listPositions} under {@code options}, which keep every reading. */
+    record Positions(RowOptionsMessage options, KeyRuns runs) {}
+
+    SeriesCopy(long version, List<Segment> segments) {
+        this(version, segments, new AtomicReference<>());
+    }
 
     /** Converts between readings and segments. It reuses its memory and is not thread-safe. */
     public static final class Codec {
@@ -61,6 +80,21 @@ public record SeriesCopy(long version, List<Segment> segments) {
         }
     }
 
+    /** {@code planned} is the plan of this copy's readings under {@code options}. */
+    public void rememberPositions(RowOptionsMessage options, PlannedReadings planned) {
+        long rowCount = countRows();
+        if (planned.readings().count() == rowCount
+                && planned.plan().statistics().gaps().count() <= rowCount / MIN_ROWS_PER_RUN) {
+            positions.set(new Positions(options, planned.listPositions()));
+        }
+    }
+
+    Optional<KeyRuns> findPositions(RowOptionsMessage options) {
+        return Optional.ofNullable(positions.get())
+                .filter(known -> known.options.equals(options))
+                .map(Positions::runs);
+    }
+
     public long countRows() {
         long rowCount = 0;
         for (Segment segment : segments) {
@@ -70,7 +104,7 @@ public record SeriesCopy(long version, List<Segment> segments) {
     }
 
     long sumBytes() {
-        long byteCount = 0;
+        long byteCount = BYTES_PER_RUN * (1 + countRows() / MIN_ROWS_PER_RUN);
         for (Segment segment : segments) {
             byteCount += BYTES_PER_SEGMENT + segment.bytes.length;
         }

@@ -149,7 +149,7 @@ final class ExtentBatch {
             SeriesCopy copy = rows.getCopy(item.ordinal());
             SeriesResult.Builder result = createResult(item.ordinal(), copy.countRows());
             try {
-                result.setExtent(describeExtent(decoder.decodeReadings(copy)));
+                result.setExtent(describeExtent(copy, decoder.decodeReadings(copy)));
             } catch (RuntimeException e) {
                 result.setAnalysis(AnalysisMessages.toResponse(TaskResources.checkFinalFailure(e)));
             }
@@ -158,11 +158,13 @@ final class ExtentBatch {
         return results;
     }
 
-    private SeriesExtent describeExtent(Readings readings) {
+    private SeriesExtent describeExtent(SeriesCopy copy, Readings readings) {
         if (readings.count() == 0) {
             return SeriesExtent.getDefaultInstance();
         }
-        SeriesSpan span = SeriesSpan.of(PlannedReadings.create(readings, options, columns));
+        PlannedReadings planned = PlannedReadings.create(readings, options, columns);
+        copy.rememberPositions(request.getModel().getRowOptions(), planned);
+        SeriesSpan span = SeriesSpan.of(planned);
         return SeriesExtent.newBuilder()
                 .setReadingCount(span.readingCount())
                 .setPositionCount(span.positionCount())
