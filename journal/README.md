@@ -121,6 +121,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [COPY throughput](copy.md)
 - [Loading files](file-loading.md). **Superseded in part** by [rules](loader-rules.md)
 - [Rules instead of guesses in the loader](loader-rules.md)
+- [Loads on all cores and workers, and export](parallel-loads.md)
 
 ## Tests
 

@@ -168,7 +168,8 @@ public final class FragmentService extends FragmentServiceGrpc.FragmentServiceIm
                 : new TableOutput(
                         (block, target) -> writeBlock(block, target, task.getWorkerId()),
                         task.getBlockOutput(),
-                        series);
+                        series,
+                        /* hasIds= */ !task.hasCopyFrameInput());
         OperatorFactory factory = new OperatorFactory(
                 ZoneId.of(task.getTimeZone()),
                 Lists.transform(task.getBroadcastIdsList(), this::getBroadcast),

@@ -42,23 +42,31 @@ final class TableOutput implements TaskOutput {
     private final BatchBuilder rows = new BatchBuilder(MAX_BUFFER_BYTES);
 
     private final @Nullable SeriesKeys series;
+    private final @Nullable SeriesLookup lookup;
 
     private record PendingBlock(EncodedBlock block, BlockTarget target, KeyRangeSet occupiedKeys, KeyBounds bounds) {}
 
-    /** @param series null if the table has no series column */
+    /**
+     * @param series null if the table has no series column
+     * @param hasIds whether that column has ids, as opposed to their indexes
+     */
     TableOutput(
             BiFunction<EncodedBlock, BlockTarget, WrittenBlock> writer,
             BlockOutput message,
-            @Nullable SeriesKeys series) {
+            @Nullable SeriesKeys series,
+            boolean hasIds) {
         this.writer = writer;
         this.message = message;
         this.series = series;
+        lookup = series != null && hasIds ? new SeriesLookup(series) : null;
     }
 
     /** The rows, their sorted keys and the encoded block. */
     @Override
     public long estimateBytes() {
-        return 3L * MAX_BUFFER_BYTES + (series == null ? 0 : series.estimateBytes());
+        return 3L * MAX_BUFFER_BYTES
+                + (series == null ? 0 : series.estimateBytes())
+                + (lookup == null ? 0 : lookup.estimateBytes());
     }
 
     @Override
@@ -69,7 +77,8 @@ final class TableOutput implements TaskOutput {
                 throw RowAssembler.createNullError(name);
             }
         });
-        VectorBatch stored = series == null ? batch : series.encodeRows(batch);
+        VectorBatch indexed = lookup == null ? batch : lookup.replaceIds(batch);
+        VectorBatch stored = series == null || indexed == null ? indexed : series.encodeKeys(indexed);
         if (stored != null) {
             bufferRows(stored);
         } else {
@@ -91,8 +100,8 @@ final class TableOutput implements TaskOutput {
     public void encodeBufferedRows() {
         VectorBatch batch = rows.takeBatch();
         int targetIndex = result.getBlocksCount() + pendingBlocks.size();
-        if (series != null && series.lacksOrdinals()) {
-            result.setSeriesIds(series.encodeUsedIds());
+        if (lookup != null && lookup.hasUnexpectedId()) {
+            result.setSeriesIds(lookup.encodeUsedIds());
         } else if (batch.getRowCount() > 0 && targetIndex == message.getTargetsCount()) {
             result.setNeedsMoreTargets(true);
         } else if (batch.getRowCount() > 0) {

@@ -1,0 +1,72 @@
+# Loads on all cores and workers
+
+## The problem
+
+One CSV file of `(meter_id, ts, kwh)` loaded at 2.3e6 rows/s into a table with a primary key, on 32 idle cores. The goal is 3e7, which allows 33 ns for each row
+in all serial stages together, and about 1,000 ns of processor time. For 3e7 rows, the client took 2,200 ns a row and the coordinator 2,000. Three stages were serial:
+
+- One thread decoded and cut the file, twice: once for the forms of its cells, and once to encode it.
+- The session's thread looked up each row's series and buffered the row.
+- After the last row, it read every key back from the workers in order, to check the primary key. That was 2.3 of 13.1 s.
+
+## Who encodes
+
+| Option | Outcome |
+|---|---|
+| Workers parse the text | Not built. The loader's rules need the whole file, and its messages the line. The coordinator would also relay 36 bytes a row |
+| The client writes blocks to the workers | Not built. It would need the nodes' network and certificates, and a worker must decode a foreign block to trust it |
+| Several COPY connections in one transaction | Not built. It divides the coordinator's work, and does not remove it |
+| **The client sends compressed columns, and each frame is a fragment task** | Chosen. A frame is a few bytes a row. The coordinator keeps it until a worker has written it, so retries and hedges come from the scheduler |
+
+A worker treats a frame as a client's input: it checks the types, each count before it allocates, and every value's range.
+
+Only the coordinator assigns ordinals. A frame therefore lists its distinct ids, and its rows hold indexes into that list. The coordinator's work is one lookup for each
+series of a frame. That is a tenth of the rows with 1e5 meters in time order, but every row with 1e6.
+
+For `INSERT ... SELECT` nobody knows a task's ids beforehand. A task gets the ids of the last one that listed its own, which is right for a source in time order. If it meets
+another id, it only lists its ids and runs again. Copying the dictionary to the workers was rejected: it grows during the statement, and a restarted worker would need it again.
+
+## The primary key
+
+A worker finds a key that one block repeats while it sorts. It also reports the block's least and greatest key in two orders, by time and by series. Two blocks can share a key
+only if their bounds overlap in both, so a file that is sorted either way needs nothing more. Ranges of packed keys cannot show that, since they overlap for both orders.
+
+The stored blocks are scanned with filters on the new times and ordinals. If no row passes, they are done. Whatever remains is exchanged by key and counted, by the operators of GROUP BY.
+A small load into a large table keeps the coordinator's probes.
+
+## The client
+
+Each step, for 3e8 rows of 1e5 meters in one file, on 32 idle cores with one coordinator and three workers beside the client:
+
+| Change | Rows/s | Client, ns a row |
+|---|---|---|
+| Before, on 3e7 rows | 2.3e6 | 2,200 |
+| Frames, workers' key check, and parts found in parallel, with a faster parser of rows | 1.1e7 to 1.6e7 | 1,250 |
+| Parts read by column | not resolved: the host was busy | 850 to 980 |
+
+**Parts.** A thread cannot know whether a line feed in the middle of a file is quoted. So each assumes that it is not, and reports whether its part ends outside quotes, which proves the
+next part's start. If one does not, the file is cut by one thread, as before.
+
+**Columns.** The first attempt kept an object for each row and cell, and only made them cheaper. Its profile was flat. A regular part is now tokenized into offsets, and a column of plain numbers or ISO
+times is parsed from the bytes. Any other column goes cell by cell through the old rules, and a part with an invalid row is encoded again row by row, which writes the message. So the
+rules exist once. In steady state on three threads, the pass for the forms takes 135 ns a row and the encoding 220 to 280.
+
+**Strings.** Rows wait for their frame, and copying a string for each took 1.4 s of collections. Sharing them through a hash map cost 250 ns a row in cache misses. Trying the
+string that followed the previous one first took the encoding from 500 to 220 ns.
+
+**The JIT compiler.** The same code took 2,000 ns a row in its first pass over 2e7 rows on 32 threads, against 700 on three. Threads in profiled code share each method's counters, and
+overwrite each other's counts. A loop that one thread takes to the optimizer in milliseconds stayed there for 0.6 to 1.4 s, at each of several stages. Lower thresholds for the loader's
+packages gave 900 to 1,000 ns. `-Xbatch` alone made it worse, and the default inlining limits changed nothing.
+
+**Time zones.** The rule for the repeated hour needs each series' neighboring rows. Merging a map of series for each part was serial work for every row of a file in time order. Parts now
+log their rows, and the merge follows each series to its successor, at 30 ns a row. That still limits such a file to about 2e7 rows/s.
+
+## Parquet
+
+DuckDB's vectors are copied into columns, and a cell becomes text only for a message or for a conversion that has rules, such as a double into an integer column. The file is still read twice.
+
+`export` gives DuckDB the rows of a binary COPY as a table function, so nothing is staged. One connection and one thread decode them.
+
+## Not built
+
+An upsert still passes through the coordinator, so `--replace` does where stored rows lie within the files' times. Otherwise it inserts its staged rows on the workers.
