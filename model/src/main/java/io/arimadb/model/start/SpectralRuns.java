@@ -4,11 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.Memo;
 import io.arimadb.model.FitOptions;
-import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
-import io.arimadb.model.optimizer.ParameterTransform;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.start.Descent.End;
+import io.arimadb.model.start.SpectralDescent.Sample;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -42,13 +41,7 @@ final class SpectralRuns {
     private final Map<Order, Memo<Runs>> runs = new ConcurrentHashMap<>();
 
     /** The ends of an order's runs, and the lowest sum of squares that was found for each of its nested orders. */
-    private record Runs(List<End> ends, Map<Order, Double> nestedSums) {}
-
-    private record Explorer(WhittleObjective objective, ParameterTransform transform) {
-        End explore(double[] start, List<End> knownEnds) {
-            return Descent.explore(objective, transform, start, knownEnds);
-        }
-    }
+    private record Runs(List<Sample> ends, Map<Order, Double> nestedSums) {}
 
     SpectralRuns(FitOptions options) {
         this.options = options;
@@ -57,9 +50,9 @@ final class SpectralRuns {
     /** Returns the distinct ends that may be the lowest, in the sequence of their starts. The mean is that of the sample. */
     List<double[]> listPoints(ChunkedSeries series, Order order) {
         double limit = (1 + MARGIN) * findBestEnd(series, order).sumOfSquares();
-        List<End> distinct = new ArrayList<>();
-        for (End end : findRuns(series, order).ends) {
-            if (!(end.sumOfSquares() > limit) && distinct.stream().noneMatch(other -> other.isNear(end.point()))) {
+        List<Sample> distinct = new ArrayList<>();
+        for (Sample end : findRuns(series, order).ends) {
+            if (!(end.sumOfSquares() > limit) && distinct.stream().noneMatch(other -> other.isNear(end))) {
                 distinct.add(end);
             }
         }
@@ -71,7 +64,7 @@ final class SpectralRuns {
 
     /** Returns whether {@code exact}, the best run from {@link #listPoints}, ended about where the approximation predicted. */
     boolean isConfirmedBy(ChunkedSeries series, Order order, End exact) {
-        End best = findBestEnd(series, order);
+        Sample best = findBestEnd(series, order);
         Order.Factor plain = order.factors().getFirst();
         return exact.isMinimum()
                 && Math.abs(exact.sumOfSquares() / best.sumOfSquares() - 1) < MAX_CONFIRMED_DIFFERENCE
@@ -88,7 +81,7 @@ final class SpectralRuns {
         return loss > MIN_CLEAR_LOSS && isConfirmedBy(series, order, exact);
     }
 
-    private End findBestEnd(ChunkedSeries series, Order order) {
+    private Sample findBestEnd(ChunkedSeries series, Order order) {
         return selectBest(findRuns(series, order).ends);
     }
 
@@ -101,20 +94,20 @@ final class SpectralRuns {
         List<double[]> starts = FixedStarts.listPoints(order, order.getCoefficientCount());
         for (Order nested : NestedOrders.listExplored(order)) {
             if (givesStart(nested, order)) {
-                End end = findBestEnd(series, nested);
+                Sample end = findBestEnd(series, nested);
                 result.nestedSums.put(nested, end.sumOfSquares());
                 starts.add(NestedOrders.embedPoint(end.point(), nested, order));
             }
         }
-        Explorer explorer = createExplorer(series, order);
-        starts.forEach(start -> result.ends.add(explorer.explore(start, result.ends)));
+        SpectralDescent descent = createDescent(series, order);
+        starts.forEach(start -> result.ends.add(descent.findMinimum(start, result.ends)));
         for (Order nested : NestedOrders.listExplored(order)) {
             if (!givesStart(nested, order)) {
                 double[] start =
                         NestedOrders.projectPoint(selectBest(result.ends).point(), order, nested);
                 result.nestedSums.put(
                         nested,
-                        createExplorer(series, nested).explore(start, List.of()).sumOfSquares());
+                        createDescent(series, nested).findMinimum(start, List.of()).sumOfSquares());
             }
         }
         return result;
@@ -131,14 +124,11 @@ final class SpectralRuns {
                         && !nested.factors().contains(factor));
     }
 
-    private Explorer createExplorer(ChunkedSeries series, Order order) {
-        return new Explorer(
-                new WhittleObjective(BinnedSpectrum.of(series, options.getSpec(order)), order),
-                ParameterTransform.create(
-                        ModelSpec.of(order), 0, 1, series.getRowCount() - order.getDifferencingLag()));
+    private SpectralDescent createDescent(ChunkedSeries series, Order order) {
+        return new SpectralDescent(BinnedSpectrum.of(series, options.getSpec(order)), order, series.getRowCount());
     }
 
-    private static End selectBest(List<End> ends) {
-        return Collections.min(ends, Comparator.comparingDouble(End::sumOfSquares));
+    private static Sample selectBest(List<Sample> ends) {
+        return Collections.min(ends, Comparator.comparingDouble(Sample::sumOfSquares));
     }
 }

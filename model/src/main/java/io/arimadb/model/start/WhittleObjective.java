@@ -1,15 +1,13 @@
 package io.arimadb.model.start;
 
 import io.arimadb.model.Order;
-import io.arimadb.model.optimizer.Quadratic;
-import io.arimadb.model.start.SummaryObjective.Estimate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Whittle's approximation of the sum of squares of an order without a mean: the powers of a {@link BinnedSpectrum} times the gain of the
  * order's filters. It omits the terms of the first and last rows, and takes a few microseconds. Not thread-safe.
  */
-final class WhittleObjective implements Descent.Objective {
+final class WhittleObjective {
     private final BinnedSpectrum spectrum;
     private final BandGain plain;
     private final @Nullable BandGain seasonal;
@@ -25,10 +23,8 @@ final class WhittleObjective implements Descent.Objective {
         columnPowers = new double[seasonal == null ? 0 : seasonal.getGain().length];
     }
 
-    @Override
-    public @Nullable Estimate evaluate(double[] coefficients, Accuracy required) {
-        double[] gradient = new double[coefficients.length];
-        double[][] hessian = new double[coefficients.length][coefficients.length];
+    /** Returns the sum of squares, and writes its derivatives to {@code gradient} and {@code hessian}, which must be zero. */
+    double evaluate(double[] coefficients, double[] gradient, double[][] hessian) {
         plain.moveTo(coefficients);
         if (seasonal != null) {
             seasonal.moveTo(coefficients);
@@ -41,7 +37,7 @@ final class WhittleObjective implements Descent.Objective {
                 hessian[j][i] = hessian[i][j];
             }
         }
-        return value > 0 ? new Estimate(new Quadratic(value, gradient, hessian), Accuracy.COARSE, 0) : null;
+        return value;
     }
 
     /** Writes the derivatives by the seasonal coefficients, with the mixed ones. */

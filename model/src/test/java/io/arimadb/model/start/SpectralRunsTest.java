@@ -1,6 +1,5 @@
 package io.arimadb.model.start;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -135,6 +134,8 @@ class SpectralRunsTest {
     private static Quadratic evaluate(WhittleObjective objective, double[] coefficients, int index, double change) {
         double[] changed = coefficients.clone();
         changed[index] += change;
-        return requireNonNull(objective.evaluate(changed, Accuracy.FINE)).sumOfSquares();
+        double[] gradient = new double[changed.length];
+        double[][] hessian = new double[changed.length][changed.length];
+        return new Quadratic(objective.evaluate(changed, gradient, hessian), gradient, hessian);
     }
 }
