@@ -19,6 +19,9 @@ final class FixedStarts {
         {0, -1, 0, -1},
     };
 
+    /** Further starts on the spectrum, where a run is cheap. Their MA roots are near 1 or -1, which the others rarely reach there. */
+    private static final double[][] SLOW_ROOT_PATTERNS = {{2.5, -1, 4, -2}, {1.5, 0, 3, 0}, {0, 0, -3, 0}};
+
     /** An order with longer lags than this, in all, is slow to evaluate and uses only the first few patterns. */
     private static final int MAX_LAG_FOR_ALL_PATTERNS = 48;
 
@@ -27,16 +30,28 @@ final class FixedStarts {
     private FixedStarts() {}
 
     static List<double[]> listPoints(Order order, int dimension) {
-        List<double[]> points = new ArrayList<>();
         if (NestedOrders.isVeryHigh(order)) {
-            return points;
+            return new ArrayList<>();
         }
-        Order.Factor factor = order.factors().getFirst();
         boolean convex = order.getMaLag() == 0 && order.getArPolynomials().size() <= 1;
         int count = order.getArLag() + order.getMaLag() > MAX_LAG_FOR_ALL_PATTERNS
                 ? LONG_LAG_PATTERN_COUNT
                 : PATTERNS.length;
-        for (double[] pattern : Arrays.copyOf(PATTERNS, convex ? 1 : count)) {
+        return addPoints(new ArrayList<>(), Arrays.copyOf(PATTERNS, convex ? 1 : count), order, dimension);
+    }
+
+    /** Returns the starts on the spectrum, which have no mean. */
+    static List<double[]> listSpectralPoints(Order order) {
+        Order.Factor factor = order.factors().getFirst();
+        List<double[]> points = listPoints(order, order.getCoefficientCount());
+        return factor.q() > 0 && factor.p() + factor.q() > 3
+                ? addPoints(points, SLOW_ROOT_PATTERNS, order, order.getCoefficientCount())
+                : points;
+    }
+
+    private static List<double[]> addPoints(List<double[]> points, double[][] patterns, Order order, int dimension) {
+        Order.Factor factor = order.factors().getFirst();
+        for (double[] pattern : patterns) {
             double[] point = new double[dimension];
             System.arraycopy(pattern, 0, point, 0, Math.min(factor.p(), 2));
             System.arraycopy(pattern, 2, point, factor.p(), Math.min(factor.q(), 2));

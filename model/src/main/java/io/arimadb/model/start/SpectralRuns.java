@@ -91,7 +91,7 @@ final class SpectralRuns {
 
     private Runs computeRuns(ChunkedSeries series, Order order) {
         Runs result = new Runs(new ArrayList<>(), new HashMap<>());
-        List<double[]> starts = FixedStarts.listPoints(order, order.getCoefficientCount());
+        List<double[]> starts = FixedStarts.listSpectralPoints(order);
         for (Order nested : NestedOrders.listExplored(order)) {
             if (givesStart(nested, order)) {
                 Sample end = findBestEnd(series, nested);
