@@ -22,6 +22,9 @@ final class FixedStarts {
     /** Further starts on the spectrum, where a run is cheap. Their MA roots are near 1 or -1, which the others rarely reach there. */
     private static final double[][] SLOW_ROOT_PATTERNS = {{2.5, -1, 4, -2}, {1.5, 0, 3, 0}, {0, 0, -3, 0}};
 
+    private static final double CANCELING_AR_COORDINATE = 2.5;
+    private static final double CANCELING_MA_COORDINATE = 1.5;
+
     /** An order with longer lags than this, in all, is slow to evaluate and uses only the first few patterns. */
     private static final int MAX_LAG_FOR_ALL_PATTERNS = 48;
 
@@ -47,6 +50,22 @@ final class FixedStarts {
         return factor.q() > 0 && factor.p() + factor.q() > 3
                 ? addPoints(points, SLOW_ROOT_PATTERNS, order, order.getCoefficientCount())
                 : points;
+    }
+
+    /** Returns {@code point} with AR and MA roots that nearly cancel next to 1, or to -1, in one seasonal factor at a time. */
+    static List<double[]> listSeasonalVariants(Order order, double[] point) {
+        List<double[]> variants = new ArrayList<>();
+        for (int index = 1; index < order.factors().size(); index++) {
+            Order.Factor factor = order.factors().get(index);
+            for (int sign = -1; sign <= 1 && Math.min(factor.p(), factor.q()) > 0; sign += 2) {
+                double[] variant = point.clone();
+                Arrays.fill(variant, order.getArOffset(index), order.getArOffset(index + 1), 0);
+                variant[order.getArOffset(index)] = sign * CANCELING_AR_COORDINATE;
+                variant[order.getMaOffset(index)] = sign * CANCELING_MA_COORDINATE;
+                variants.add(variant);
+            }
+        }
+        return variants;
     }
 
     private static List<double[]> addPoints(List<double[]> points, double[][] patterns, Order order, int dimension) {

@@ -70,7 +70,9 @@ final class SpectralDescent {
             Sample trial = evaluatePoint(target);
             double gainRatio = StrictMath.log(current.sumOfSquares / trial.sumOfSquares) / 2 / predictedDecrease;
             double length = Math.sqrt(dot(step, step));
-            radius = gainRatio > 0.75 ? Math.clamp(2 * length, radius, MAX_RADIUS) : gainRatio > 0.25 ? radius : length / 4;
+            radius = gainRatio > 0.75
+                    ? Math.clamp(2 * length, radius, MAX_RADIUS)
+                    : gainRatio > 0.25 ? radius : length / 4;
             current = gainRatio > 0 ? trial : current;
         }
         return current;

@@ -101,13 +101,17 @@ final class SpectralRuns {
         }
         SpectralDescent descent = createDescent(series, order);
         starts.forEach(start -> result.ends.add(descent.findMinimum(start, result.ends)));
+        FixedStarts.listSeasonalVariants(order, selectBest(result.ends).point())
+                .forEach(start -> result.ends.add(descent.findMinimum(start, result.ends)));
         for (Order nested : NestedOrders.listExplored(order)) {
             if (!givesStart(nested, order)) {
                 double[] start =
                         NestedOrders.projectPoint(selectBest(result.ends).point(), order, nested);
                 result.nestedSums.put(
                         nested,
-                        createDescent(series, nested).findMinimum(start, List.of()).sumOfSquares());
+                        createDescent(series, nested)
+                                .findMinimum(start, List.of())
+                                .sumOfSquares());
             }
         }
         return result;
