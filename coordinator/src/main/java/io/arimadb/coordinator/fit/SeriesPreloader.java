@@ -1,8 +1,11 @@
 package io.arimadb.coordinator.fit;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
+import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -15,6 +18,7 @@ import io.arimadb.coordinator.table.LoggedTransactions;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.estimator.CommonOrders;
+import io.arimadb.model.estimator.CommonOrders.FirstEvaluation;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.search.StoredFits;
 import io.arimadb.storage.KeyRangeSet;
@@ -28,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -62,6 +68,9 @@ final class SeriesPreloader implements AutoCloseable {
     private final BackgroundLoop loop;
     private final Map<ColumnId, Long> preloadedVersions = new HashMap<>();
     private final Stopwatch idleTime = Stopwatch.createStarted();
+
+    /** The length of the last series on which all common orders ran. A much longer one reaches other workers. */
+    private volatile long warmedUpRowCount;
 
     private record ColumnId(long tableId, String name) {
         static ColumnId ofSearch(Search search) {
@@ -210,11 +219,31 @@ final class SeriesPreloader implements AutoCloseable {
         });
     }
 
-    private static void prepareCommonOrders(Supplier<TableSeries> seriesOpener, FitOptions options) {
+    private void prepareCommonOrders(Supplier<TableSeries> seriesOpener, FitOptions options) {
         try (TableSeries series = seriesOpener.get()) {
-            CommonOrders.prepareStatistics(series, options);
+            List<FirstEvaluation> evaluations = CommonOrders.prepareStatistics(series, options);
+            if (!evaluations.isEmpty() && series.getRowCount() >= 2 * warmedUpRowCount) {
+                // The searches that cancel the warm-up continue it.
+                warmedUpRowCount = series.getRowCount();
+                Lists.partition(evaluations, MAX_PLAIN_ORDER_COUNT).forEach(batch -> runSharedPasses(series, batch));
+            }
         } catch (ArimadbException e) {
             LOGGER.debug("Cannot summarize a series ahead of its next search: {}", e.getMessage());
+        }
+    }
+
+    /** Makes the workers compile what the series' searches run, and measures their speeds, by which its chunks are balanced. */
+    private static void runSharedPasses(TableSeries series, List<FirstEvaluation> evaluations) {
+        Blocking.checkInterrupted();
+        Map<FirstEvaluation, TableSeries> handles = Maps.toMap(evaluations, _ -> series.observe(_ -> {}));
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            handles.forEach((evaluation, handle) -> threads.execute(() -> {
+                try (handle) {
+                    evaluation.runPasses(handle);
+                } catch (ArimadbException e) {
+                    LOGGER.debug("The warm-up of order {} failed: {}", evaluation.order(), e.getMessage());
+                }
+            }));
         }
     }
 

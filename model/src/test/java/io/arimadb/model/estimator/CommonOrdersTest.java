@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
@@ -36,12 +37,19 @@ class CommonOrdersTest {
             return chunks.runTask(task, inputs);
         });
 
-        CommonOrders.prepareStatistics(series, FitOptions.DEFAULT);
+        List<CommonOrders.FirstEvaluation> evaluations = CommonOrders.prepareStatistics(series, FitOptions.DEFAULT);
 
         assertThat(tasks).allMatch(ChunkTask::isSummary).contains(new ChunkMomentsTask(2));
         tasks.clear();
         Estimator estimator = new Estimator(FitOptions.DEFAULT);
         OrderList.parse("(1..2,0..2,1..2)").forEach(order -> estimator.fitOrder(series, order, FitListener.NONE));
         assertThat(tasks).isNotEmpty().allMatch(ChunkTask::isEvaluation);
+
+        List<ChunkTask> fitTasks = List.copyOf(tasks);
+        tasks.clear();
+        evaluations.stream()
+                .filter(evaluation -> evaluation.order().equals(Order.of(1, 1, 1)))
+                .forEach(evaluation -> evaluation.runPasses(series));
+        assertThat(tasks).hasSize(1).isSubsetOf(fitTasks);
     }
 }
