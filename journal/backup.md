@@ -39,8 +39,17 @@ The client merges the files while it sends them, newest first, and drops the old
 last file. Choosing tables and omitting failed ones needs no code on the server either.
 
 Parts written through several coordinators were considered: copies at different versions, followed by one increment since the earliest, give a consistent snapshot. But the result is one file on one
-client, whose network and disk are no faster than a coordinator's. So only the decoding and encoding are parallel. That took 1e8 rows from 32 s to 18 s, in one run each
-at a load of about 100 on 32 cores, which shows little; it has not been timed on a quiet machine.
+client, whose network and disk are no faster than a coordinator's. So only the decoding and encoding are parallel. On a quiet machine with 32 cores that gives 2e7 rows a second, so by
+extrapolation a full backup of 3e9 rows takes 2.5 minutes, and its restore 10.
+
+Two costs of an increment did not follow the changed rows:
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A write to 60,000 series spans the keys of their whole partition, of up to 24 days | An increment also names the times in the change log. On day 22 of a partition, three runs on a quiet machine | 6.5e7 rows, 130 MB, 2.5 to 3.5 s | 2.88e6 rows, 8 MB, 2.0 to 2.4 s |
+| Each table waited for its own read | The following tables are read ahead. A full backup of 2,000 small tables, three runs at a load above 100 | 12 to 28 s | 4 to 9 s |
+
+A table of many series that gets over 4,096 commits between two backups has lost the times, and still costs the first figure.
 
 ## An atomic restore
 
