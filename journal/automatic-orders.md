@@ -21,6 +21,18 @@ replay. An outcome with another list becomes a failure, so no model is ever stor
 Two periods give 26 x 6 x 6 orders for each of up to seven differencings, and one exact seasonal fit of vic_elec takes about a second. So each factor is fitted alone, by Whittle's method on the spectrum of the
 others' residuals, decimated to at most 1,024 lags. That is 38 small fits for a differencing. The spectrum is the transform of the summary's lagged products, with both ends of the series tapered.
 
+## Periods
+
+A period must lower the one-step score by 0.01. I first tested periods on the first level of the summary, and demanded 0.1 of a second one that the calendar did not give. With integer times, that missed the week of four of six load series:
+
+| Gain of the week | vic_elec | taylor | AEP | Great Britain | Ontario | Generated feeders |
+|---|---|---|---|---|---|---|
+| 1,024 lags | 0.040 | 0.174 | 0.175 | 0.012 | 0.090 | -0.005 |
+| **16,384 lags** | 0.287 | 0.343 | 0.268 | 0.102 | 0.114 | 0.036 |
+
+So the first level now only excludes a season, which keeps the second level from plain series. Of ten series with one season, one gets a needless second period: a fixed pattern of 7 rows, 30 times the noise, gains 0.047 at 343.
+On R's short series, integer times instead of months raise the error by about 1%.
+
 ## The score
 
 Rank 1 of the twelve; MAPE a day / a week ahead:

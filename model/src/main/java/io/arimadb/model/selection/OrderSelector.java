@@ -54,10 +54,10 @@ public final class OrderSelector {
     /** So few rows cannot exclude a gain of that size, so they keep the periods of the calendar. Tests choose their differences. */
     private static final int MAX_SHORT_ROW_COUNT = 1000;
 
-    /** Many multiples of a detected period gain a little. */
-    private static final double MIN_DETECTED_SECOND_PERIOD_GAIN = 0.1;
+    /** A first period that has less than this share of its least gain on a few seasons is not tested on more. */
+    private static final double MIN_PRELIMINARY_SHARE = 0.2;
 
-    /** The seasons that the lags of a summary cover, as far as its second level does: to test a period, and to compare its factors. */
+    /** The seasons that the lags of a summary cover, as far as its second level does: for a preliminary test of a period, and otherwise. */
     private static final int TESTED_SEASON_COUNT = 2;
 
     private static final int COMPARED_SEASON_COUNT = 32;
@@ -140,7 +140,7 @@ public final class OrderSelector {
         List<Integer> periods = new ArrayList<>();
         List<Integer> calendarPeriods = Periods.listCalendarPeriods(grid, series.getRowCount());
         for (int period : calendarPeriods) {
-            if (measureGain(periods, period, MAX_COMPETING_COEFFICIENT_COUNT) > MIN_PERIOD_GAIN) {
+            if (hasGain(periods, period, MAX_COMPETING_COEFFICIENT_COUNT, MIN_PERIOD_GAIN)) {
                 periods.add(period);
             }
         }
@@ -151,26 +151,36 @@ public final class OrderSelector {
     private List<Integer> detectPeriods() {
         List<Integer> periods = new ArrayList<>();
         double rowCount = (double) series.getRowCount();
-        // The best of many periods gains this much by chance.
-        double chanceGain = 2 * StrictMath.log(rowCount) / rowCount;
+        // The best of many periods gains the second term by chance.
+        double minGain = MIN_PERIOD_GAIN + 2 * StrictMath.log(rowCount) / rowCount;
         for (int count = 0; count < MAX_PERIOD_COUNT && periods.size() == count; count++) {
-            double minGain = chanceGain + (count == 0 ? MIN_PERIOD_GAIN : MIN_DETECTED_SECOND_PERIOD_GAIN);
+
             Periods.detectPeriod(series, count == 0 ? 1 : periods.getLast())
-                    .filter(period -> measureGain(periods, period, MAX_PLAIN_COEFFICIENT_COUNT) > minGain)
+                    .filter(period -> hasGain(periods, period, MAX_PLAIN_COEFFICIENT_COUNT, minGain))
                     .ifPresent(periods::add);
         }
         return periods;
     }
 
+    /** A series without a season needs only the first level of its summary. */
+    private boolean hasGain(List<Integer> periods, int period, int maxPlainCount, double minGain) {
+        int lagCount = chooseLevel(COMPARED_SEASON_COUNT * period);
+        int preliminaryLagCount = chooseLevel(TESTED_SEASON_COUNT * period);
+        boolean isPromising = !periods.isEmpty()
+                || preliminaryLagCount == lagCount
+                || measureGain(periods, period, maxPlainCount, preliminaryLagCount) > MIN_PRELIMINARY_SHARE * minGain;
+        return isPromising && measureGain(periods, period, maxPlainCount, lagCount) > minGain;
+    }
+
     /** Returns how much a factor of {@code period} lowers the one-step score of the differences with {@code periods}. */
-    private double measureGain(List<Integer> periods, int period, int maxPlainCount) {
+    private double measureGain(List<Integer> periods, int period, int maxPlainCount, int lagCount) {
         ToDoubleFunction<List<Integer>> scorer = testedPeriods -> getBestScore(new OrderScreen(
                         series,
                         options,
                         createTemplate(Periods.countDifferences(series), testedPeriods, NO_PERIOD),
                         maxPlainCount,
                         1,
-                        chooseLevel(TESTED_SEASON_COUNT * period))
+                        lagCount)
                 .listCandidates());
         return scorer.applyAsDouble(periods)
                 - scorer.applyAsDouble(ImmutableList.<Integer>builder()

@@ -86,6 +86,17 @@ class OrderSelectorTest {
                 .containsExactly(1, 24, 168);
     }
 
+    /** The first level of the summary has ten of these seasons, on which their gain is under 1%. */
+    @Test
+    void weakLongSeasonIsDetected() {
+        double[] noise = TestSeries.simulateArma(30_000, 9, List.of(0.7), List.of());
+        double[] values = IntStream.range(0, noise.length)
+                .mapToDouble(row -> noise[row] + Math.sin(row * Math.PI / 48) + (row % 96 == 2 ? 1 : 0))
+                .toArray();
+
+        assertThat(chooseOrders(values).periods()).containsExactly(96);
+    }
+
     @Test
     void shortSeriesWithAStableSeasonGetsASeasonalDifference() {
         double[] noise = TestSeries.simulateAr1(120, 6);
