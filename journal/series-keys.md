@@ -108,3 +108,9 @@ Retrying a refused batch against the cached keys, instead of the last change, wa
 
 An UPDATE of two readings of each of 1e6 series now commits at its first attempt, in 9 to 25 s on a machine with a load average of 150 to 200. Applying it took 1.5 s of processor time on each coordinator, and a writer of
 2,000 rows waited up to 5 s in the faster run. Until clustering had removed the tombstones, each of its probes sent all of them; it now sends those of its own keys.
+
+## Upserts before clustering
+
+On 100 workers, the first upsert of a day of 1e5 series took 44 s and the second 4.1 s. The first began just before the clustering of the new table's 864 blocks was committed, and its coordinator computed throughout.
+Every block spanned two partitions, and so all keys of each of 48 batches, which it was sent. On one machine such a probe cost 1.2 ms, which would be 50 s for all. Such blocks now return their few keys in the batch's range.
+With 170 blocks and 20,000 series, a first upsert fell from 5.0 to 2.9 s. The 100 workers were not timed again.

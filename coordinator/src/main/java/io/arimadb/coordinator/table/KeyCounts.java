@@ -4,12 +4,16 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.ProbeBlockRequest;
 import io.arimadb.rpc.proto.ProbeBlockResponse;
+import io.arimadb.rpc.proto.ScanBlockRequest;
+import io.arimadb.rpc.proto.ScanBlockResponse;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.block.BlockCursor;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +31,12 @@ import java.util.function.IntPredicate;
 @SuppressWarnings("ArrayRecordComponent")
 record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCounts) {
     private static final int MAX_CONCURRENT_PROBES = 16;
+    private static final int MAX_CONCURRENT_SCANS = 64;
+
+    /** If the probes would send each key more often than this, the blocks are not clustered, and most have few rows between the keys. */
+    private static final int MAX_PROBES_PER_KEY = 8;
+
+    private static final int MAX_SCANNED_KEY_COUNT = 1 << 14;
 
     /** The range of {@code reader} encloses {@code keys}. */
     static KeyCounts probeKeys(TableReader reader, long[] keys, SmallBlockKeys smallBlocks) {
@@ -43,12 +53,13 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
                 counts.gapCounts[index] += block.rowCount();
             }
         }
-        var _ = TaskGroup.mapConcurrently(probedBlocks, MAX_CONCURRENT_PROBES, block -> {
-            if (!counts.tryCountGaps(smallBlocks.readKeys(reader, block))) {
-                counts.probeBlock(reader, block);
-            }
-            return block;
-        });
+        var _ = TaskGroup.mapConcurrently(
+                counts.countSparseBlocks(reader, probedBlocks), MAX_CONCURRENT_PROBES, block -> {
+                    if (!counts.tryCountGaps(smallBlocks.readKeys(reader, block))) {
+                        counts.probeBlock(reader, block);
+                    }
+                    return block;
+                });
         return counts;
     }
 
@@ -83,6 +94,55 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
     /** Returns the keys of {@link #findRuns}. */
     KeyRangeSet selectKeys(IntPredicate isSelected) {
         return new KeyRangeSet(Lists.transform(findRuns(isSelected), Run::keys));
+    }
+
+    /** Counts the rows of those {@code blocks} that have fewer keys to return than a probe would send. Returns the others. */
+    private List<BlockEntry> countSparseBlocks(TableReader reader, List<BlockEntry> blocks) {
+        if (keys.length < MAX_SCANNED_KEY_COUNT
+                || blocks.stream().mapToLong(this::countKeysInside).sum() <= (long) MAX_PROBES_PER_KEY * keys.length) {
+            return blocks;
+        }
+        return TaskGroup.mapConcurrently(
+                        blocks,
+                        MAX_CONCURRENT_SCANS,
+                        block -> Optional.of(block).filter(_ -> !tryScanKeys(reader, block)))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private boolean tryScanKeys(TableReader reader, BlockEntry block) {
+        ScanBlockResponse response = reader.scanBlock(
+                block,
+                ScanBlockRequest.newBuilder()
+                        .setBlock(block.toVisibleBlock())
+                        .setTombstones(reader.selectTombstones(List.of(block)))
+                        .addColumnIndexes(BlockCursor.KEY_COLUMN)
+                        .setRange(BlockMessages.toMessage(new KeyRange(keys[0], keys[keys.length - 1])))
+                        .setLimit(Math.clamp(countKeysInside(block), 1, MAX_SCANNED_KEY_COUNT))
+                        .build());
+        if (response.getRemainingRowCount() > 0) {
+            return false;
+        }
+        addRows(RowBatchCodec.decode(response.getRows().toByteArray()));
+        return true;
+    }
+
+    /** {@code rows} has the keys of visible rows, from the first to the last of {@link #keys}. */
+    private synchronized void addRows(RowBatch rows) {
+        for (int row = 0; row < rows.getRowCount(); row++) {
+            int index = Arrays.binarySearch(keys, rows.getLong(0, row));
+            if (index >= 0) {
+                matchCounts[index]++;
+            } else {
+                gapCounts[-index - 1]++;
+            }
+        }
+    }
+
+    private int countKeysInside(BlockEntry block) {
+        return countKeysBelow(block.keyRange().lastKey())
+                - countKeysBelow(block.keyRange().firstKey());
     }
 
     /** Counts the rows of a block whose keys are known, unless it has one of {@link #keys}. Only a probe can tell whether that row is deleted. */

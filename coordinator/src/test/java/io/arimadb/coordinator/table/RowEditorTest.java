@@ -2,6 +2,7 @@ package io.arimadb.coordinator.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ContiguousSet;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.Column;
@@ -52,6 +53,55 @@ class RowEditorTest {
             // Their probes get only the tombstones of their own keys.
             insertRow(cluster, 9, 0);
             TestTables.assertFailure(ErrorCode.UNIQUE_VIOLATION, () -> insertRow(cluster, 9, 1));
+        }
+    }
+
+    /** Each of eleven blocks spans all keys. The one of time 5 has too many rows to return its keys, and is probed. */
+    @Test
+    void statementsFindTheirKeysInOverlappingBlocks() throws IOException {
+        int seriesCount = 20_000;
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            TestTables.runTransaction(cluster, transaction -> transaction.createTable("t", SCHEMA));
+            for (int blockIndex = 0; blockIndex <= 10; blockIndex++) {
+                long firstMeter = blockIndex % 10;
+                long step = blockIndex < 10 ? 10 : 1;
+                long[] meters = LongStream.iterate(firstMeter, meter -> meter < seriesCount, meter -> meter + step)
+                        .toArray();
+                long[] times = blockIndex < 10 ? new long[] {0, 1, 2, 3, 4} : new long[] {5};
+                TestTables.runTransaction(cluster, transaction -> {
+                    transaction.addSeries(
+                            "t",
+                            ContiguousSet.closedOpen(0L, (long) seriesCount).asList());
+                    LongStream.of(times)
+                            .forEach(time -> transaction.append(
+                                    "t",
+                                    RowBatch.ofLongs(
+                                            meters,
+                                            LongStream.of(meters).map(_ -> time).toArray())));
+                });
+            }
+
+            TestTables.runTransaction(
+                    cluster,
+                    transaction -> assertThat(
+                                    transaction.deleteTimes("t", List.of(new TimeRange(1, 1), new TimeRange(3, 3))))
+                            .isEqualTo(2 * seriesCount));
+            assertThat(TestTables.aggregateRows(cluster, "t", KeyRange.ALL).rowCount())
+                    .isEqualTo(4 * seriesCount);
+
+            long[] meters =
+                    LongStream.range(0, 3 * seriesCount).map(row -> row / 3).toArray();
+            long[] times =
+                    LongStream.range(0, meters.length).map(row -> 3 + row % 3).toArray();
+            TestTables.runTransaction(cluster, transaction -> {
+                try (RowEditor editor = transaction.startUpsert("t", null)) {
+                    editor.addRows(RowBatch.ofLongs(meters, times));
+                    assertThat(transaction.runOnOneSnapshot(editor::applyChanges))
+                            .isEqualTo(seriesCount);
+                }
+            });
+            assertThat(TestTables.aggregateRows(cluster, "t", KeyRange.ALL).rowCount())
+                    .isEqualTo(5 * seriesCount);
         }
     }
 
