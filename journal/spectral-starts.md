@@ -15,7 +15,7 @@ evaluations, which ended at one or two minima for each order. A seasonal evaluat
 
 The gain of a seasonal order is that of its plain factor, which is smooth in the frequency, times that of its seasonal factors, which depends only on the phase between two
 harmonics. So the periodogram is added into a table of about 100 frequency bands by 40 to 200 phase bands, and an evaluation is a few products of that table with a vector. Its size hardly depends
-on the row count. The same optimizer runs the same starts on it, and the exact sum of squares continues from the distinct ends.
+on the row count. The same starts run on it, and the exact sum of squares continues from the distinct ends.
 
 ## When the approximation misleads
 
@@ -34,6 +34,10 @@ that survey's orders, most of which are misspecified on purpose, and 2 to 5% of 
 A nested order without the seasonal MA term is no longer fitted if its approximation is above the order's exact sum. Comparing the two approximations instead lost 190 units
 in 3 of 96 weekly fits, because the first rows weigh differently in the two.
 
+The runs first used the optimizer of the fits, whose double-double steps took three times as long as the evaluations. A plain trust-region method in doubles replaced it, and takes other paths: 13 losses
+and 8 gains. Runs are now cheap, so three starts at slow MA roots and two at canceling seasonal roots were added. That left 4 losses and 13 gains on these series, and 6 and 8 in
+4,474 fits of 240 other series, of which I had seen the results once before adding the seasonal starts. The worst loss was 646.
+
 ## What each change gained
 
 Milliseconds of one thread for a search on generated load, on a machine with about three runnable threads a core. Equal runs differ by 20%.
@@ -45,6 +49,11 @@ Milliseconds of one thread for a search on generated load, on a machine with abo
 | The Hessian on vectors of consecutive rows, with adjoints instead of second derivatives | | 48 | 236 |
 | The final pass on one lane, a vectorized start covariance for the forecast state (85 to 30 ms), fewer nested runs | | 46 | 137 |
 | Reusing the last evaluation of a run (73 to 57 and 165 to 141 evaluations) | | 36 | 140 |
+| Runs in doubles (14.1 ms before them, in the same hour) | 10.3 | | |
+| The further starts, and the rows instead of Toeplitz forms of over `n / 32` lags | | | 121 |
+
+The recursive filter of a plain MA term takes about 30 cycles for eight rows, not the 12 that I had counted. Shorter dependency chains gained 8%, and removing the bounds checks nothing; neither was kept.
+An evaluation's time is linear in the rows from 7,000 on, so the caches are not the limit.
 
 Keeping the code around the optimizer out of the C2 compiler saved 3 of its 10 s in a worker's first 1,000 searches. On one-core machines the first call then took 33.1 s instead of 35.6,
 and the second 20.5 instead of 18.2, so the options were not adopted.
