@@ -34,8 +34,8 @@ public interface ChunkJob {
     /** Returns the request for one worker's ascending {@code indexes}, or for a prefix of them. Called concurrently. */
     ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes);
 
-    /** As {@link #createRequest}, for a worker that takes over from a preempted one, and holds the chunks that match {@code isHeld}. */
-    default ListenableFuture<ProcessChunksRequest.Builder> createContinuation(
+    /** As {@link #createRequest}, for a worker that can read histories from its chunks, which match {@code isHeld}. */
+    default ListenableFuture<ProcessChunksRequest.Builder> createRequestForHolder(
             List<Integer> indexes, Predicate<Chunk> isHeld) {
         return createRequest(indexes);
     }

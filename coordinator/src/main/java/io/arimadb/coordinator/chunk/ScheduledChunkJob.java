@@ -45,6 +45,7 @@ final class ScheduledChunkJob implements Job {
     private final List<WorkerSpeeds.Sample> speedSamples = new ArrayList<>();
 
     private boolean hasNewFailure;
+    private boolean isFirstAssignment = true;
     private int retryCount;
 
     ScheduledChunkJob(
@@ -105,13 +106,16 @@ final class ScheduledChunkJob implements Job {
                             .map(assignment -> new ChunkAttempt(
                                     assignment,
                                     state,
-                                    helperRates.containsKey(assignment.worker().id())))
+                                    helperRates.containsKey(assignment.worker().id())
+                                            || (isFirstAssignment
+                                                    && assignment.absentChunks().isEmpty())))
                             .toList();
         } catch (ArimadbException e) {
             state.clearAvoidedWorkers();
             state.postponeAssignment(e);
             return List.of();
         }
+        isFirstAssignment = false;
         // A hedge goes directly, since a relay may be the cause of the stragglers.
         if (state.getHedgeRoundCount() == 0) {
             formRelayGroups(attempts.stream()
@@ -146,7 +150,10 @@ final class ScheduledChunkJob implements Job {
         private final Assignment assignment;
         private final HedgePolicy.Work work;
         private final JobState state;
-        private final boolean isContinuation;
+
+        /** The worker may have evicted such a chunk, so a repeated request carries its histories. */
+        private final boolean readsHeldHistories;
+
         private @Nullable RelayGroup relayGroup;
         private final ContentionProbe probe;
         private boolean isStraggler;
@@ -163,8 +170,8 @@ final class ScheduledChunkJob implements Job {
         /** Creating the request may wait for other workers, which does not count against this one. */
         private volatile long preparationNanos = Long.MAX_VALUE;
 
-        ChunkAttempt(Assignment assignment, JobState state, boolean isContinuation) {
-            this.isContinuation = isContinuation;
+        ChunkAttempt(Assignment assignment, JobState state, boolean readsHeldHistories) {
+            this.readsHeldHistories = readsHeldHistories;
             this.assignment = assignment;
             this.state = state;
             this.work = measureWork(assignment.indexes());
@@ -323,8 +330,8 @@ final class ScheduledChunkJob implements Job {
         }
 
         private ListenableFuture<ProcessChunksRequest.Builder> createRequest() {
-            return isContinuation
-                    ? job.createContinuation(
+            return readsHeldHistories
+                    ? job.createRequestForHolder(
                             assignment.indexes(), chunk -> placement.isHeldBy(chunk, assignment.worker()))
                     : job.createRequest(assignment.indexes());
         }

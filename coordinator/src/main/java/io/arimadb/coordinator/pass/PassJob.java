@@ -63,11 +63,11 @@ final class PassJob implements ChunkJob {
 
     @Override
     public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
-        return createContinuation(indexes, _ -> false);
+        return createRequestForHolder(indexes, _ -> false);
     }
 
     @Override
-    public ListenableFuture<ProcessChunksRequest.Builder> createContinuation(
+    public ListenableFuture<ProcessChunksRequest.Builder> createRequestForHolder(
             List<Integer> indexes, Predicate<Chunk> isHeld) {
         return Futures.transform(
                 requestFactory.createRequest(indexes, isHeld),
