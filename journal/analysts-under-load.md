@@ -42,6 +42,20 @@ The slow first burst on one machine has the same cause: each process that meets 
 A coordinator's warm-up also paused for every search, however many cores were idle.
 Lowering the priority of computing threads would speed the compilers up, but any other program on the machine would then starve them. JDK 25's cache of method profiles needs linked classes, which [the Vector API prevents](jit-compilation.md#the-ahead-of-time-cache).
 
+## On 100 workers
+
+One run with the changes above, and with that release's faster passes and batch priority for large statements. [Performance](../docs/performance.md#forty-analysts) has the table.
+
+| Goal, p95 | Result, s | What limits it |
+|---|---|---|
+| 2 s while a machine and the leader fail | 1.8 | Met, on 30 searches. The slowest, 2.9 s, was running when the leader was killed |
+| 3 s at 400 a minute | 11.9 | Searches of the largest series end at 2.9 a second once they queue, and 2.6 arrive, so bursts drain slowly. Eight run at once, for 2.7 s each. The median worker was 36% idle and the busiest 14%, and the table's driver used 2.6 of its 4 cores |
+| 0.3 s for short series then | 0.9, and 0.3 at the median | The longer half of that class takes the chunked path through busy workers, in up to 1.6 s. The rest took 0.13 to 0.79 s, against 0.15 s at a low rate. Their rows also come from busy workers; that wait was not profiled |
+| 2 s beside `arima_fit_each` / `INSERT ... SELECT` | 4.3 / 2.8 | On 3e9 rows, 2.0 / 1.6. Every slower search was on one series of 3e8 rows whose over-differenced orders take up to eleven passes, and 2 s without any other work |
+
+Those orders are also the tail of the first window, at 5 to 9 s, probably while the workers compile the compensated kernel. Two things were not tried. A limit above 96 fits for a table would use the idle time and share more of each scan.
+Concurrent searches of one snapshot could share the fits of equal orders, but with eight random searches that is at most 45% of them, and much less while the table is written.
+
 ## The end state
 
 `Forecaster.computeEndState` was 45% of a worker's samples at 265 short searches a second. [An earlier attempt](drivers.md#the-end-state) with the Vector API had gained nothing, since the loop was bound by its two loads and two stores for each step.
