@@ -5,7 +5,7 @@ This supersedes the batch sizes of [the exchange](exchange.md), and the relay th
 ## Problem
 
 On one machine, a worker spends 2.5 s on its 3e7 feeder rows in a cold search, and 3.6 s at full precision. The reference cluster took 17
-and 41 s, and 6.2 s at 30 s after a restart. The goals were 5, 12 and 1.5 s. **All three are missed on 100 workers**, by 1.9 s, by more than 7 s and by 0.5 s.
+and 41 s, and 6.2 s at 30 s after a restart. The goals were 5, 12 and 1.5 s. **All three were missed on 100 workers**, by 1.9 s, by more than 7 s and by 0.5 s, and again in [a second round](#second-round).
 
 ## Questions for clusters
 
@@ -119,9 +119,70 @@ first part were the TLS handshake and the planning of the process's first statem
 | Direct writes of sorted blocks | Up to 0.4 s at full precision, but only with the previous idea, and not on every file system |
 | Hedging a slow batch sooner | A worker that loses a hedge is avoided, and its sorted blocks have no other replica yet. The search would sort them again |
 
-## Second round: questions for clusters
+## Second round
+
+### Questions for clusters
 
 | Question | Workers |
 |---|---|
 | At full precision, do slow sources limit the sort, and does dividing the sending by latency help? | 100 |
-| What do the calls of a merged series cost, when each chunk has 26 sources on other machines? | 100 |
+| How much of the sort is its end, and does repeating the last batches shorten it? | 100 |
+| What do the calls of [a merged series](series-copies.md) cost, when each chunk has 26 sources on other machines? | 100 |
+
+The method is as above. Three runs had three sets of machines, so again the shares are better evidence than the totals. Each table gave one sum of log-likelihoods in all runs, and
+the feeders gave the same one shuffled and in time order.
+
+### Timeline and floor
+
+| Seconds, in the last run | Feeders | Full precision | Restart |
+|---|---|---|---|
+| The statement, the count and the placement | 1.1 | 0.7 | 0.6 |
+| The sort, with most builds and first levels | 5.0 | 14.1 | |
+| of which the mean worker: Java / tunnel and stolen / idle | 2.7 / 1.8 / 0.4 | 5.7 / 5.2 / 3.1 | |
+| The last builds, histories and first levels, and the starts | 1.3 | 0.3 | |
+| The pass; its mean call | 0.8; 0.5 | 0.5; 0.4 | 1.5; 0.4 |
+| The whole search | 8.4 | 15.6 | 2.3 |
+| The whole search in the earlier runs | 9.1, 8.0 | 18.0 | 1.5 |
+
+Some machines of the last run lacked AVX-512. The feeders took longer than the first round's 6.9 s in all three runs. Java and the tunnel both took 1.3 times as long as then, so I
+attribute that to the machines, but the two versions never ran on the same ones.
+
+### Changes
+
+| Change | Its own effect |
+|---|---|
+| Idle workers repeat the last batches, and the overtaken worker is not avoided | Before, the workers were 90% busy for 4 s, and then over half idle for 1.7 s. On other machines the sort then took 4.3 and 5.0 s instead of 5.7, and the mean worker was idle for 0.4 s of the latter instead of 1.4 |
+| Readers report their sources' latencies, and the leader divides each block's readers by them | Two of 96 machines were idle for under 1 s at full precision, against six that were saturated in the first round. The search first ran to its end, in 18.0 s. It was not run without |
+| A load in time order reads its histories in one call a worker | 126 calls, where each of 5,029 chunks took its own. That search took 3.7 s, against 9.4 s in release 0.4.0, with all other changes since |
+| A coordinator plans a search's statement and runs a TLS handshake in memory after its start, and links its driver's classes | After a restart, the pass began after 0.46 and 0.62 s instead of 1.0 |
+| A block remembers the gaps that a fetch found in it | Choosing the blocks fell from 5.4% to 3.0% of a worker's samples, on tables of 5e8 and 3e8 rows. It matters most for [many series](series-copies.md) |
+| The sources of a shuffled load are listed once, not for each batch | It was 0.55 s of the leader's processor time for 5e8 rows, and then 16 ms for 1.9e8 |
+| The ranges are placed once, not before and after the compaction's record | 40 of 170 ms for 5,000 ranges on four workers. On 100, the time from the count to the first batch was 0.58 s before and 0.48 s after |
+| A chunk is decoded straight from its local blocks | Not timed alone. The copies that it saves were about 3% of a worker's samples |
+
+I had assumed that speculation needed no new rule, since the scheduler hedges. But a worker that loses a hedge is avoided, and its sorted blocks have no other replica, so the first round had rejected it. An attempt can
+now say that its hedge is speculative.
+
+The cold search of a 2e7-row table had gone from 0.5 to 1.0 s since release 0.5.2. The table was routed to a follower that had never driven a search: that took 3.1 s of processor time on the coordinators instead of 1.3, and
+the time was spread over all its steps. A small table now stays on the driver of a large one while no search runs; see [drivers](drivers.md).
+
+### What limits each goal now
+
+**Feeders, 5 s.** The mean worker is busy for 4.5 s in the sort and 0.5 s in the pass, so these machines miss the goal even with no barrier and no coordinator. Two fifths of the sort are the tunnel and stolen time.
+
+**Full precision, 12 s.** The mean worker is busy for 11.3 s, nearly half of it in the tunnel and stolen. Each moves 230 MB in and out, which no codec shortens. The remaining idle time is the wait for the slowest sources.
+
+**Restart, 1.5 s.** One run took 1.55 s. In the other, the mean worker computed for 1.1 s in a pass that takes 0.5 s warm. No worker had finished its warm-up, nine had not even compiled the kernels, and second copies were still being built.
+
+**One machine, 2.5 s.** The workers compute for 90 s, or 2.8 s on 32 cores, and a warm search alone takes 23 s of that. The first 0.8 s precede the sort, which takes 2.9 s, and 1.3 s follow it. On 3e8 rows, a worker's samples were
+30% compilers, 16% the first level and the pass, 7% builds, 8% slicing, 4% writing and 3% concatenation. No single step is left whose removal would halve it.
+
+### Still not built
+
+| Idea | Why |
+|---|---|
+| Summaries on disk | After a restart, the search's calls are all passes and reads: the preload has ended by then. A cold search computes them during the sort |
+| Handing the sorter's rows to the chunk cache | Concatenated pages are never decoded by the sorter, so there is nothing to hand over. At full precision it would save one decoding, which the profile of release 0.5.2 puts at 0.2 s of a worker |
+| Searches of an unsorted table on a follower | They would need the leader's uncommitted blocks and its count mirrored, on the critical path. The workers are the limit of such a search. Tables of many series, which do not wait for the sort, now go to any driver |
+| Rehearsing the placement on a synthetic table | At most 0.3 s, once in a leader's life |
+| Folding the barriers after the sort into the pass | They are 0.3 to 1.3 s, but the pass needs its start, which needs every chunk's first level |

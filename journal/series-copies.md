@@ -32,7 +32,7 @@ The new fields are hints, which an earlier release ignores, so they need no clus
 
 | Finding | Change |
 |---|---|
-| The first search was stopped after 60 s. Describing took 35 s on the mean worker, 18 of them in Java | A load by meter has blocks of 35 series, each of which spans all partitions. Every call searched 87 blocks for 940 ranges. A block now remembers the gaps that a search found, and a call skips from gap to gap. Six local workers had hidden it, with a sixteenth of the calls |
+| The first search was stopped after 60 s. Describing took 35 s on the mean worker, 18 of them in Java | A load by meter has blocks of 35 series, each of which spans all partitions. Every call searched 87 blocks for 940 ranges. A block now remembers the gaps that a search found, and a call skips from gap to gap. The local runs had hidden it, on a table that was already clustered |
 | 47 of the 100 descriptions were hedged, since their workers waited for sources for a second. Each hedge fetched 1,000 series again, and so did the builds | An owner is hedged once it has not answered for 3 s, or not computed for 20 s. With 4 s for both, 37 were still hedged |
 | The first search then took 28 s, with 5 s of Java on the mean worker before any description had ended | Each worker had asked 33 sources to count 26,000 intervals, and cut each fetch into 940 ranges to bound its decoding. It now reserves memory for an estimate, counts only if that fails, and decodes a bounded number of rows at a time |
 | Second copies took about a fifth of each worker during searches, since each needs 26 sources | None are built while a search uses the chunk |
@@ -50,3 +50,20 @@ The driver's random number is part of a copy's name, so a table that changes its
 ## Result
 
 On three local workers, reading and building after an append fell from 1.1 to 0.4 s of a worker's processor time for its 3e7 rows, with the same sums of log-likelihoods.
+
+| Seconds on 100 workers, three sets of machines | First | Warm | After a day's append |
+|---|---|---|---|
+| With the copies | Over 60 | | 6.8 |
+| With the gaps of blocks, and no second copies in a search | 28.0 | 0.7, 1.4 | 6.8, 4.3 |
+| Without the count | 17.2 | 0.8, 0.9 | 5.3, 4.3 |
+| Goal | 8 | 1 | 3 |
+
+The search is `(0..3,1,0..2)`, and the first one begins at the load's commit. Equal versions of the table gave equal sums in all runs. Locally, a search that lost a worker
+after a restart also gave the sum that the copies had given.
+
+**The first search** describes for 11.2 s, builds for 2.5 s and fits for 2.7 s. The mean worker is busy for 6.5 s of the description, which is Java for 4.3 s, against 2.7 s in a sort of as many bytes; no warm-up
+covers this code. It is idle for the rest, while one machine is saturated throughout. In a load by meter, about five of the 33 sources have rows of a group, but every group calls and waits for all, since the manifest has only
+a block's first and last key. With each block's range of ordinals in the catalog, it would call five. That is the next step, and was not built.
+
+**After an append,** the mean worker computes for 2.4 s of the 4.3: 0.45 s to describe, 0.35 s to build, and the rest for two levels of the summary, the moments and the pass. Each of those six steps waits for its slowest
+machine, which takes 1.5 to 2 times the mean. Owners have equal shares whatever their speed, since moving a series costs an exchange.
