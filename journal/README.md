@@ -30,6 +30,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Checking that the accepted mismatch does not move the fit](boundary-check.md)
 - [The kernel](kernel.md)
 - [The warm pass: packed chunks, shared passes, and why no fit skips it](warm-pass.md)
+- [The warm search on 100 machines and on one](warm-search.md)
 - [Compensated arithmetic](compensated-arithmetic.md)
 - [The delta basis in the kernel, or fewer compensated Hessians](delta-basis-kernel.md)
 - [Passes at slow MA roots](slow-roots.md). **Superseded in part** by [one pass](one-pass.md)

@@ -31,6 +31,6 @@ short chunks on one machine, a trace showed the causes: the moments that predict
 The preload now chooses the start of each of the 72 orders, which reads exactly what their searches will. It also runs the optimizer on the series' own summary before
 the first warm search does. It keeps no start.
 
-The first 20 warm searches then took 0.70 s at the median and up to 1.9 s, against 0.52 and 0.96 s for the next 40. In the early ones, up to 266 chunks waited over 30 ms, probably for the
+The first 20 warm searches then took 0.70 s at the median and up to 1.9 s, against 0.53 and 0.96 s for the next 40. In the early ones, up to 266 chunks waited over 30 ms, probably for the
 compiler: the synthetic warm-up has neither a request nor the Hessian that one order needed. The balancer was also moving chunks as it learned the speeds. So a driver's first preload now
 runs one evaluation of each order whose start is a minimum, twelve at a time. It takes no step, so a hard order cannot run unasked for long.
