@@ -69,7 +69,8 @@ The survey compares standard errors with central differences over 1e-13 in compe
 | Central steps of 1e-4 where the curvature is below 1e-4 | Valleys fell to about 1% |
 | **Also steps of `1e-7 cosh(u)`, and a long central step of the mean alone,** in which the gradient is quadratic | At most 0.24% in the same cases |
 
-A later survey of 960 seasonal fits found one more, 9% off: a (1,1,1)(0,1,1)[12] whose AR and MA roots cancel at -0.995, on a series with huge level shifts. It is not fixed.
+A later survey of 960 seasonal fits found one more, 9% off: a (1,1,1)(0,1,1)[12] whose AR and MA roots cancel at -0.995, on a series with huge level shifts. That series was not kept.
+With the differences by the intercept below, 900 seasonal fits with level shifts and 1,560 fits with gaps had no error above 1%, which does not prove that case fixed.
 
 Without differences on a twice-integrated series, the values dwarf the residuals, and the Hessian's noise made 8 of 128 runs in doubles crawl for all 500
 steps before compensated arithmetic finished them. Lengthening the steps by the square root of that ratio over 100 left 4, and removed most of the wrong standard
@@ -81,7 +82,7 @@ agreed. Only the scan over 320 chunks was noisy, by about 3e-7 standard errors, 
 a step needs compensated arithmetic. Of 150 such series, 5 had differed by 2.5e-7 to 7.8e-7, and now differ by at most 4e-8.
 
 That left a threshold where a rule belongs: a step of rounding errors was accepted up to a length of 1e-8 in the coordinates, whatever it did to the mean, and the error of an estimated Hessian was not counted at all. Both errors, like
-the boundary mismatch, are measured in standard errors. A run now ends only if they move no coefficient by more than four times its tolerance, in any direction. The searches of feeders take no further pass for that.
+the boundary mismatch, are measured in standard errors. A run now ends only if they move no coefficient by more than four times its tolerance, in any direction. The searches of feeders take at most one more pass in 32 for that.
 
 **Differences by the intercept.** Next to an AR root of 1 the mean is far from the sample's, and the objective is quartic in the two. In the intercept it is quadratic, so the gradients are converted to it before they
 are differenced, and the Hessian is converted back exactly. A survey of 1,800 fits with gaps had a standard error 1.1% off before; one of 1,560, with other lengths, had none over 1%. [Regressions](regression.md#convergence) on a trend took up to a tenth of the passes.

@@ -47,7 +47,8 @@ Twelve orders `(0..3,1,0..2)` on 1e7 rows, two workers on a 32-core AMD EPYC at 
 | 32 from a table of 1e4 rows | 22.9 | 0.95 to 1.02 | 1 |
 | The same on a series with an omitted sine, which gives two orders MA roots within 5e-4 of the unit circle | 113 | 77 to 82, and 51 to 57 on the coordinator | 22 and 24 for those two |
 
-At 3e7 rows for each core, the warm figures mean about 3 s, against a goal of 2 s. They were not measured at that size. The last row is the weak point: such roots fall back to the rows, and
+At 3e7 rows for each core, the warm figures mean about 3 s, against a goal of 2 s. They were not measured at that size. With [the approximate summary](#an-approximate-summary), 8e6 rows took 0.7 s with four stored regressors and 0.8 s with 32,
+or 55 to 60 ns a row beyond the first chunk, which is 1.7 to 2.6 s at that size. The last row is the weak point: such roots fall back to the rows, and
 beyond a memory of 2^17 rows to one thread. A reverse scan over the chunks, and cross terms in the filter energies, would remove it.
 
 ## Convergence

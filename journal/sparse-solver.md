@@ -53,6 +53,46 @@ The first version was slower than its predecessor. A missing day is 48 steps on 
 
 So a loop is bound by the latency of one multiply-add a step, and **loops for each shape were not built**: they would gain a fifth of 40%, for 72 more compilations.
 
+| Tried on the whole search | Gain |
+|---|---|
+| The vectors of a run of missing rows in scalar registers | 3%, reverted |
+| Gathering the boundaries of a block's pieces | None, reverted |
+
+## Through a cluster
+
+CPU seconds of one worker for `(0..3,1,0..2)` on 3e7 feeder rows: the last five of ten searches, with both versions running side by side on four cores each of a machine with three to six runnable threads a core.
+
+| Series | 56b8c78d | Now | Goal |
+|---|---|---|---|
+| Complete | 0.3 to 0.7 | 0.2 to 0.7 | |
+| 0.5% of days missing | 3.4 to 3.8 | 2.5 to 2.8 | 1.5 |
+| 1% missing singly | 4.3 to 5.2 | 3.9 to 4.4 | 3 |
+| `arima_fit_each` with days missing, ms for each of 300 series of 30,000 rows, last three of seven calls | 51 to 55 | 37 to 39 | 30 |
+
+An idle machine ran 8e6 rows on one worker with 32 threads, three times for each version. Each cell is the range of the last two of four to six calls. So few calls do not end the compilation, whose time is included,
+and **the two versions' plain orders do not differ there.**
+
+| Elapsed s / CPU s of the worker | 56b8c78d | Now |
+|---|---|---|
+| `(0..3,1,0..2)`, days | 0.36 to 0.42 / 1.8 to 2.7 | 0.38 to 0.86 / 1.9 to 2.6 |
+| The same, singly | 0.32 to 0.79 / 2.4 to 5.1 | 0.46 to 0.68 / 2.8 to 2.9 |
+| `(2..5,2,1..3)`, days (two of three calls) | Not run | 0.71 to 0.89 / 4.9 to 5.4 |
+| The same, singly | Not run | 2.0 to 2.2 / 11.9 to 12.5 |
+| A weekly order with days missing, first call | Not run | 10.4 to 11.3 / 82 to 89 |
+| A weekly order on three years, 1% singly | 1.4 to 1.7 / 1.4 to 1.7 | 1.1 to 1.3 / 1.0 to 1.2 |
+| `arima_fit_each` of 300 series, days | 1.1 to 1.6 / 22 to 30 | 0.94 to 1.2 / 18 to 22 |
+
+The gain is in the slow roots. `(5,2,3)` on 4e6 rows took 18.8 s with days and 40 s with single gaps in one process, and now takes 0.3 s.
+
+## What limits each goal
+
+| Goal | By profile |
+|---|---|
+| Plain orders, days | 32 evaluations of twelve orders. Each has four vector sweeps, which are bound by latency and take 55 to 60%. The solve at the missing rows takes 25%, and the reads 6%. The sweeps alone are at the goal, so it needs fewer evaluations |
+| Plain orders, singly | 44 evaluations, and the solve takes a third |
+| `arima_fit_each` | Timed by parts, not profiled: in one warm process a series takes 30 ms, of which 16 are the search of a complete series |
+| A weekly order, days | Four evaluations in [the gap solver](gap-solver.md#speed), at 266 ns a row at best, so at least 32 s on 3e7 rows. Matrix products with the state of 386 elements take 60%, and the tile kernel alone 42%. It needs fewer products, since the kernel is near the machine's peak |
+
 ## Not done
 
 - **Fewer evaluations.** A sample of each chunk could correct the start and the Hessian, and save one evaluation of three or four. By the gaps' count it needs about 3e8 rows to be accurate enough.

@@ -78,7 +78,7 @@ final class BlockSweep {
         }
         Arrays.fill(signals, length * LANE_COUNT, (length + WIDTH) * LANE_COUNT, 0);
         for (int lane = 0; hasMaTerms && lane < LANE_COUNT; lane += SPECIES.length()) {
-            filterBackward(signals, lane, length);
+            filterBackward(maWeights, signals, lane, length);
         }
         for (Piece piece : block.pieces()) {
             boundaries[piece.index()] = new PieceBoundaries(
@@ -269,7 +269,8 @@ final class BlockSweep {
         residual3.intoArray(lags, lane + 7 * LANE_COUNT);
     }
 
-    private void filterBackward(double[] signals, int lane, int stepCount) {
+    /** Applies the inverse MA filter to one vector of lanes of {@code signals}, backward from zero outputs after {@code stepCount} steps. */
+    static void filterBackward(double[] maWeights, double[] signals, int lane, int stepCount) {
         DoubleVector ma1 = DoubleVector.broadcast(SPECIES, -maWeights[0]);
         DoubleVector ma2 = DoubleVector.broadcast(SPECIES, -maWeights[1]);
         DoubleVector ma3 = DoubleVector.broadcast(SPECIES, -maWeights[2]);

@@ -108,7 +108,7 @@ final class GapScores {
         }
         Arrays.fill(residuals, stepCount * LANE_COUNT, (stepCount + size) * LANE_COUNT, 0);
         for (int lane = 0; lane < LANE_COUNT; lane += SPECIES.length()) {
-            filterBackward(lane, stepCount);
+            BlockSweep.filterBackward(maWeights, residuals, lane, stepCount);
         }
     }
 
@@ -151,23 +151,6 @@ final class GapScores {
         residual2.intoArray(state, lane + LANE_COUNT);
         residual3.intoArray(state, lane + 2 * LANE_COUNT);
         squares.intoArray(laneSquares, lane);
-    }
-
-    private void filterBackward(int lane, int stepCount) {
-        DoubleVector ma1 = DoubleVector.broadcast(SPECIES, -maWeights[0]);
-        DoubleVector ma2 = DoubleVector.broadcast(SPECIES, -maWeights[1]);
-        DoubleVector ma3 = DoubleVector.broadcast(SPECIES, -maWeights[2]);
-        DoubleVector output1 = DoubleVector.zero(SPECIES);
-        DoubleVector output2 = output1;
-        DoubleVector output3 = output1;
-        for (int index = (stepCount - 1) * LANE_COUNT + lane; index >= 0; index -= LANE_COUNT) {
-            DoubleVector output = ma1.fma(
-                    output1, ma2.fma(output2, ma3.fma(output3, DoubleVector.fromArray(SPECIES, residuals, index))));
-            output.intoArray(residuals, index);
-            output3 = output2;
-            output2 = output1;
-            output1 = output;
-        }
     }
 
     private void writeBlockScores(GapWindow window, Section steps, int lane, double[] scores) {
