@@ -174,7 +174,8 @@ the time was spread over all its steps. A small table now stays on the driver of
 
 **Restart, 1.5 s.** One run took 1.55 s. In the other, the mean worker computed for 1.1 s in a pass that takes 0.5 s warm. No worker had finished its warm-up, nine had not even compiled the kernels, and second copies were still being built.
 
-**One machine, 2.5 s.** The workers compute for 90 s, or 2.8 s on 32 cores, and a warm search alone takes 23 s of that. The first 0.8 s precede the sort, which takes 2.9 s, and 1.3 s follow it. On 3e8 rows, a worker's samples were
+**One machine, 2.5 s.** Four runs took 9.0, 5.8, 5.1 and 5.8 s, the middle two under a profiler, and release 0.5.2 took 7.0 s there. That was before the direct builds and the linking of classes, which
+were not timed on it. In the fastest, the workers compute for 90 s, or 2.8 s on 32 cores, and a warm search alone takes 23 s of that. The first 0.8 s precede the sort, which takes 2.9 s, and 1.3 s follow it. On 3e8 rows, a worker's samples were
 30% compilers, 16% the first level and the pass, 7% builds, 8% slicing, 4% writing and 3% concatenation. No single step is left whose removal would halve it.
 
 ### Still not built
