@@ -43,6 +43,10 @@ Each step, for 3e8 rows of 1e5 meters in one file, on 32 idle cores with one coo
 | Before, on 3e7 rows | 2.3e6 | 2,200 |
 | Frames, workers' key check, and parts found in parallel, with a faster parser of rows | 1.1e7 to 1.6e7 | 1,250 |
 | Parts read by column | not resolved: the host was busy | 850 to 980 |
+| Lower compilation thresholds, and no hashing of a frame's ids on the workers | 1.3e7 to 2.2e7 | not measured |
+
+The goal is missed: after the first load, a file by meter reaches 2.1e7 to 2.2e7 and one by time 1.75e7. Both include the client's start and its two passes before the first row is sent, and
+the workers take their processor time from the same cores. The last two changes were timed only together. A client with a machine of its own was not measured.
 
 **Parts.** A thread cannot know whether a line feed in the middle of a file is quoted. So each assumes that it is not, and reports whether its part ends outside quotes, which proves the
 next part's start. If one does not, the file is cut by one thread, as before.

@@ -75,7 +75,7 @@ Wrong guesses:
 A run after those changes, with searches beside it, is not comparable: its processors waited 1,640 s for their host, and it was stopped at its timeout. It took 6.0 to 8.1 s to clean,
 2.1 to 3.7 s for feeders, 4.9 to 6.1 s for days, 3.1 to 5.4 s for weather and 16.3 to 20.5 s for duplicates.
 
-The final code has no timing on 32 idle cores. On four cores of a heavily loaded machine, `--rows 1e7 --workers 1 --runs 2 --search-rows 1e6` gave these seconds, with equal checksums. Only
+That code had no timing on 32 idle cores. On four cores of a heavily loaded machine, `--rows 1e7 --workers 1 --runs 2 --search-rows 1e6` gave these seconds, with equal checksums. Only
 arimadb had searches beside it, whose p95 rose from 0.41 s to 0.86 s.
 
 | | arimadb | DuckDB | PostgreSQL 15 |
@@ -86,7 +86,13 @@ arimadb had searches beside it, whose p95 rose from 0.41 s to 0.86 s.
 | Join weather | 0.57 to 1.54 | 0.27 to 0.33 | 6.2 to 6.3 |
 | Remove duplicates | 1.18 to 2.01 | 1.91 to 2.25 | 11.6 to 11.9 |
 
+## Meters to feeders
+
+[Later figures](../docs/performance.md#preparing-data) leave only this step above twice DuckDB's time, at 2.9 times. On a similar table of 3e8 rows and 32 cores it took 2.5 s at first, 0.65 s in the fifth
+run and 0.48 s after thirty. Of those, 0.1 s remain with a filter that leaves one time, and 0.24 s without the join. The worker's profile is flat: decoding, runs of keys, the join and the sum.
+Lower [compilation thresholds](parallel-loads.md#the-client) were the only change for it, and their gain was not timed apart. A loop that joins and sums in one pass, without vectors between the operators, is not built.
+
 ## Not built
 
 Joins of two large tables, ordered-set aggregates, windows without PARTITION BY, and the final sort run in DuckDB, which now spills to disk. Rows for a table with a
-series column pass through the coordinator, which owns the dictionary and checks the keys. An exchange by time range would let most duplicates be removed without moving them.
+series column passed through the coordinator until [parallel loads](parallel-loads.md). An exchange by time range would let most duplicates be removed without moving them.
