@@ -10,8 +10,8 @@ import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.model.draw.BreakShift;
-import io.arimadb.model.draw.DrawnGaps;
 import io.arimadb.model.draw.GapSampler;
+import io.arimadb.model.gaps.DrawnLengths;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GridSelection;
 import io.arimadb.model.gaps.GridStatistics;
@@ -126,7 +126,7 @@ final class DrawPlanner {
         List<Integer> brokenParts = IntStream.range(0, parts.size())
                 .filter(i -> scans.get(i).filledCount() < scans.get(i).missingCount()
                         || (fill.getPeriod() > 1
-                                && DrawnGaps.canShift(fill, scans.get(i).missingCount())))
+                                && DrawnLengths.canShift(fill, scans.get(i).missingCount())))
                 .boxed()
                 .toList();
         List<ChunkItemResult> results = dispatcher.readItems(
@@ -145,7 +145,7 @@ final class DrawPlanner {
             results.get(i).getBreakEndsList().forEach(end -> ends.add(firstIndex + end));
         }
         IntStream.range(1, parts.size())
-                .filter(i -> DrawnGaps.canShift(fill, countMissingBefore(i)))
+                .filter(i -> DrawnLengths.canShift(fill, countMissingBefore(i)))
                 .forEach(i -> ends.add(boundaries[i]));
         return ends.stream().sorted().toList();
     }

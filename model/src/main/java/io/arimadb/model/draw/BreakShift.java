@@ -3,6 +3,7 @@ package io.arimadb.model.draw;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Doubles;
+import io.arimadb.model.gaps.DrawnLengths;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GapLayout;
 import io.arimadb.model.readings.KeyRuns;
@@ -42,10 +43,11 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         private Break(Readings readings, int endIndex, List<Integer> outageEnds, TimeGrid grid, GapFill fill) {
             lastKey = readings.keys()[endIndex - 1];
             nextKey = readings.keys()[endIndex];
-            isShortened = DrawnGaps.isBreak(fill, grid.countMissing(lastKey, nextKey));
+            isShortened = DrawnLengths.isBreak(fill, grid.countMissing(lastKey, nextKey));
             IntPredicate endsSide =
-                    i -> outageEnds.contains(i) || DrawnGaps.isBreak(fill, countMissing(readings, i, grid));
-            IntPredicate endsAdjacentSide = endsSide.or(i -> DrawnGaps.canShift(fill, countMissing(readings, i, grid)));
+                    i -> outageEnds.contains(i) || DrawnLengths.isBreak(fill, countMissing(readings, i, grid));
+            IntPredicate endsAdjacentSide =
+                    endsSide.or(i -> DrawnLengths.canShift(fill, countMissing(readings, i, grid)));
             sides = Sides.describe(readings, endIndex, endsSide, grid, fill);
             adjacentSides =
                     fill.getPeriod() == 1 ? sides : Sides.describe(readings, endIndex, endsAdjacentSide, grid, fill);
@@ -76,8 +78,9 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
         private static int findOuterEnd(Readings readings, int endIndex, int direction, TimeGrid grid, GapFill fill) {
             return IntStream.range(1, BreakSide.MIN_USABLE_COUNT)
                     .map(distance -> endIndex + direction * distance)
-                    .takeWhile(i ->
-                            i > 0 && i < readings.count() && !DrawnGaps.canShift(fill, countMissing(readings, i, grid)))
+                    .takeWhile(i -> i > 0
+                            && i < readings.count()
+                            && !DrawnLengths.canShift(fill, countMissing(readings, i, grid)))
                     .filter(i -> countMissing(readings, i, grid) > fill.maxGapLength() / 4)
                     .reduce(endIndex, (_, further) -> further);
         }
@@ -108,7 +111,7 @@ public record BreakShift(long lastKey, List<Double> levels, double slope) {
     public static List<Integer> findBreakEnds(KeyRuns keys, TimeGrid grid, GapFill fill) {
         List<Integer> endIndexes = new ArrayList<>();
         GapLayout.visitGaps(keys, grid, null, (endIndex, missingCount) -> {
-            if (DrawnGaps.canShift(fill, missingCount)) {
+            if (DrawnLengths.canShift(fill, missingCount)) {
                 endIndexes.add(endIndex);
             }
         });

@@ -2,6 +2,7 @@ package io.arimadb.model.draw;
 
 import com.google.common.math.PairedStatsAccumulator;
 import com.google.common.math.StatsAccumulator;
+import io.arimadb.model.gaps.DrawnLengths;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.TimeGrid;
@@ -93,7 +94,7 @@ record BreakSide(
 
     /** Returns how many readings on each side of a break {@link #describe} reads. */
     static int getWideCount(GapFill fill) {
-        return Math.max(MIN_WIDE_COUNT, DrawnGaps.getBreakLength(fill));
+        return Math.max(MIN_WIDE_COUNT, DrawnLengths.getBreakLength(fill));
     }
 
     /** Reads from {@code nearestIndex} in {@code direction}, which is 1 or -1, up to a gap whose end index matches {@code endsSide}. */
@@ -113,7 +114,7 @@ record BreakSide(
             int phase = Math.floorMod(index, fill.getPeriod());
             double offset = (double) (index - grid.getIndex(keys[nearestIndex]));
             wide.get(phase).add(offset, readings.values()[i]);
-            if (count++ >= DrawnGaps.getBreakLength(fill)) {
+            if (count++ >= DrawnLengths.getBreakLength(fill)) {
                 continue;
             }
             if (near.get(phase).count() > 0) {
@@ -142,7 +143,7 @@ record BreakSide(
                 Trend.of(near),
                 Trend.of(wide),
                 Variation.of(steps),
-                count >= Math.max(MIN_USABLE_COUNT, DrawnGaps.getBreakLength(fill) * 3 / 4),
+                count >= Math.max(MIN_USABLE_COUNT, DrawnLengths.getBreakLength(fill) * 3 / 4),
                 count >= MIN_USABLE_COUNT,
                 count < Math.max(MIN_USABLE_COUNT, fill.maxGapLength() * 3 / 16));
     }

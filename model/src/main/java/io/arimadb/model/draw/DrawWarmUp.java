@@ -1,5 +1,6 @@
 package io.arimadb.model.draw;
 
+import io.arimadb.model.gaps.DrawnLengths;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GapLayout;
 import io.arimadb.model.gaps.GridSelection;
@@ -24,7 +25,7 @@ public final class DrawWarmUp {
     /** Draws isolated readings and whole days of a series with level shifts. Each round starts with {@code idleWait}. */
     public static void runRounds(KernelWarmUp.IdleWait idleWait) throws InterruptedException {
         TimeGrid grid = new TimeGrid(TimeGrid.Kind.FIXED, 1, 0, 0, 0, "");
-        GapFill fill = DrawnGaps.createFill(Seasons.NONE, Long.MAX_VALUE);
+        GapFill fill = DrawnLengths.createFill(Seasons.NONE, Long.MAX_VALUE);
         SplittableRandom random = new SplittableRandom(0);
         double[] series = random.doubles(ROW_COUNT).toArray();
         Arrays.setAll(series, row -> series[row] + row / FEEDER_LENGTH % 2 * 10);

@@ -7,6 +7,7 @@ import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
+import io.arimadb.model.gaps.DrawnLengths;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GapLayout;
 import io.arimadb.model.gaps.Seasons;
@@ -256,7 +257,7 @@ public final class GapSampler {
         }
         Set<Long> breakSeeds = new HashSet<>();
         GapLayout.visitGaps(layout.getKeys(), grid, previous, (endIndex, missingCount) -> {
-            if (DrawnGaps.canShift(fill, missingCount)) {
+            if (DrawnLengths.canShift(fill, missingCount)) {
                 breakSeeds.add(seeds[layout.countFilledBefore(endIndex) - 1]);
             }
         });

@@ -3,7 +3,6 @@ package io.arimadb.model.gaps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Order;
-import io.arimadb.model.draw.DrawnGaps;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.Readings;
@@ -86,7 +85,7 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
 
     /** Completes the result of {@link #of} for a series of {@code readingCount} readings. */
     public GapFill withReadingCount(long readingCount) {
-        return kind == Kind.DRAW ? DrawnGaps.createFill(seasons, readingCount) : this;
+        return kind == Kind.DRAW ? DrawnLengths.createFill(seasons, readingCount) : this;
     }
 
     /** Requires {@link Kind#MASK}. */
@@ -112,7 +111,7 @@ public record GapFill(Kind kind, Seasons seasons, int maxGapLength, boolean hasS
                 yield maxLength - Math.floorMod(maxLength - missingCount, period);
             }
             case MASK -> getRule().getRowCount(missingCount);
-            case DRAW -> DrawnGaps.getLength(this, missingCount);
+            case DRAW -> DrawnLengths.getLength(this, missingCount);
         };
         return Math.min(missingCount, limit);
     }

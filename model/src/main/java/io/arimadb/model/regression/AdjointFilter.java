@@ -1,13 +1,13 @@
 package io.arimadb.model.regression;
 
-import static io.arimadb.model.likelihood.solver.VectorLoops.addMultiple;
+import static io.arimadb.model.likelihood.VectorLoops.addMultiple;
 
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.likelihood.ExpandedModel;
-import io.arimadb.model.likelihood.solver.VectorLoops;
+import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.series.ChunkValues;
 import java.util.Arrays;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.arimadb.model.regression;
 
 import io.arimadb.common.Blocking;
 import io.arimadb.model.Order;
-import io.arimadb.model.likelihood.solver.VectorLoops;
+import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.SeriesRows;

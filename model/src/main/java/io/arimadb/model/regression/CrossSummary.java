@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.hash.HashCode;
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.Order;
-import io.arimadb.model.likelihood.solver.VectorLoops;
+import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
 import java.util.List;

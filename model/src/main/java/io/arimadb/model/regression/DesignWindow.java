@@ -1,11 +1,11 @@
 package io.arimadb.model.regression;
 
-import static io.arimadb.model.likelihood.solver.VectorLoops.addMultiple;
+import static io.arimadb.model.likelihood.VectorLoops.addMultiple;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.common.Blocking;
 import io.arimadb.model.Transform;
-import io.arimadb.model.likelihood.solver.VectorLoops;
+import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.series.SeriesRows;
 import java.util.Arrays;
 import java.util.List;

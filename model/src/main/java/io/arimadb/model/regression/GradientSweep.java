@@ -1,11 +1,11 @@
 package io.arimadb.model.regression;
 
-import static io.arimadb.model.likelihood.solver.VectorLoops.addMultiple;
+import static io.arimadb.model.likelihood.VectorLoops.addMultiple;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
-import io.arimadb.model.likelihood.solver.VectorLoops;
+import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.TaskInput;

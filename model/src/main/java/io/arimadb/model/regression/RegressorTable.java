@@ -8,7 +8,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.model.grid.GridInference;
 import io.arimadb.model.grid.GridOptions;
 import io.arimadb.model.grid.KeySample;
-import io.arimadb.model.likelihood.solver.VectorLoops;
+import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.ReadingStatistics;

@@ -9,6 +9,7 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.TestSeries;
 import io.arimadb.model.estimator.Estimator;
+import io.arimadb.model.gaps.DrawnLengths;
 import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.gaps.Seasons;
 import io.arimadb.model.generator.SeriesGenerator;
@@ -624,7 +625,11 @@ class GapSamplerTest {
                         Arrays.stream(rows).mapToDouble(values).toArray(),
                         rows.length),
                 new RowOptions(
-                        0, Long.MAX_VALUE, OnDuplicate.ERROR, OnGap.DRAW, DrawnGaps.createFill(seasons, rows.length)),
+                        0,
+                        Long.MAX_VALUE,
+                        OnDuplicate.ERROR,
+                        OnGap.DRAW,
+                        DrawnLengths.createFill(seasons, rows.length)),
                 Long::toString);
     }
 }

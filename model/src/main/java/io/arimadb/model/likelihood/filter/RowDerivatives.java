@@ -3,9 +3,9 @@ package io.arimadb.model.likelihood.filter;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.likelihood.filter.WindowLayout.Block;
 import io.arimadb.model.likelihood.filter.WindowLayout.Piece;
-import io.arimadb.model.likelihood.solver.VectorLoops;
 import io.arimadb.model.series.ChunkVector;
 import org.apache.commons.numbers.core.DD;
 

@@ -1,6 +1,8 @@
 package io.arimadb.model.likelihood.solver;
 
 import com.google.common.primitives.Ints;
+import io.arimadb.model.likelihood.Range;
+import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.likelihood.solver.StagePlan.Block;
 import java.util.Arrays;
 

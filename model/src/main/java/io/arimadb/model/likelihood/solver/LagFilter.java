@@ -1,5 +1,7 @@
 package io.arimadb.model.likelihood.solver;
 
+import io.arimadb.model.likelihood.Range;
+import io.arimadb.model.likelihood.VectorLoops;
 import java.util.stream.IntStream;
 
 /**

@@ -1,5 +1,7 @@
 package io.arimadb.model.likelihood.solver;
 
+import io.arimadb.model.likelihood.Range;
+import io.arimadb.model.likelihood.VectorLoops;
 import java.nio.DoubleBuffer;
 
 /** A mutable view of a matrix in {@code data}. Methods that work on whole rows require a {@code columnStride} of 1. */

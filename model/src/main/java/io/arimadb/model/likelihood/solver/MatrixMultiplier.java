@@ -1,5 +1,6 @@
 package io.arimadb.model.likelihood.solver;
 
+import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.series.ChunkValues;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;

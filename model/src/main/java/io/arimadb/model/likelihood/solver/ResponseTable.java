@@ -1,5 +1,7 @@
 package io.arimadb.model.likelihood.solver;
 
+import io.arimadb.model.likelihood.Range;
+import io.arimadb.model.likelihood.VectorLoops;
 import java.util.Arrays;
 
 /** The residuals that follow an input at row 0, and the derivative of the log determinant by them. Both are 0 at negative rows. */

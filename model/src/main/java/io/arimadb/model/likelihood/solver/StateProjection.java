@@ -1,5 +1,6 @@
 package io.arimadb.model.likelihood.solver;
 
+import io.arimadb.model.likelihood.VectorLoops;
 import java.util.Arrays;
 import java.util.Random;
 

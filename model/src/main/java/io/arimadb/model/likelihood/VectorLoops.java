@@ -1,4 +1,4 @@
-package io.arimadb.model.likelihood.solver;
+package io.arimadb.model.likelihood;
 
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
@@ -34,7 +34,7 @@ public final class VectorLoops {
     }
 
     /** Adds {@code weights[u] * source[sourceIndex + k + u]} to {@code target[k]}, for every {@code k} and {@code u}. */
-    void addCorrelation(Range target, Range weights, double[] source, int sourceIndex) {
+    public void addCorrelation(Range target, Range weights, double[] source, int sourceIndex) {
         if (target.length() >= STRIP_LENGTH) {
             addCorrelationTiles(target, weights, source, sourceIndex);
             return;
@@ -46,7 +46,7 @@ public final class VectorLoops {
     }
 
     /** Adds {@code left[k] * right[u]} to {@code target[targetIndex + k + u]}, for every {@code k} and {@code u}. */
-    static void addConvolution(double[] target, int targetIndex, Range left, Range right) {
+    public static void addConvolution(double[] target, int targetIndex, Range left, Range right) {
         Range shorter = left.length() < right.length() ? left : right;
         Range longer = left.length() < right.length() ? right : left;
         int count = shorter.length();
