@@ -83,5 +83,15 @@ workers of a lost zone do not count. The limit is 8, not the 3 of a coordinator'
 Question for real machines: how long does a call take on workers that compile the estimator on their only core, and does the coordinator keep up with their rows?
 Four one-core workers had 1,000 series each, as on the reference cluster. [The figures](../docs/performance.md#tables-of-many-series) are in the manual.
 
-The first plain call took 18 s more than the second. In one process, the first 1,000 searches cost 10 s of C2, 2 s of C1 and 5 s of slow code. The coordinator used 1.1 ms a series, of which about a quarter
+The first plain call took 14 to 17 s more than the second. In one process, the first 1,000 searches cost 10 s of C2, 2 s of C1 and 5 s of slow code. The coordinator used 1.1 ms a series, of which about a quarter
 was the rows and their messages, and the rest compilation, collection and background work. That quarter would be 25 core-seconds for 100,000 series, 5 of them on the session's thread.
+
+| Goal that is missed | What limits it, by sampled processor time |
+|---|---|
+| Plain, in a worker's first two calls | The compiler, which still took 8% of the fourth call. In that call the spectral runs were 24%, the exact runs 14%, the final passes 15%, and reading and messages about 14% |
+| Plain with gaps: 40 ms against 30 | 23% was still the compiler in the fourth call of 250 series, 39% the likelihood's 87 passes, of which two fifths are for Hessians from differences, and 13% the starts |
+| Daily: 40 against 30 | In one process: 34% is about 57 exact Hessians on the rows, 13% the spectral runs, 9% the final passes and 9% the forecast state |
+| Weekly: 128 against 60 | 39% is about 140 exact Hessians, 26% the Kalman filter of the best model's forecast state, in compensated arithmetic, and 14% the spectral runs |
+| 50 times statsforecast, on real demand with plain orders: 35 times | The exact exploration, which runs where the spectrum is not confirmed, doubles the exact evaluations |
+
+The weekly goal needs fewer exact evaluations: the approximation omits the start of a slow seasonal root, so a run takes five or six. A correction for that term is not built.

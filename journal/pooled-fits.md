@@ -27,7 +27,7 @@ The likelihood is unchanged: 24 fits of 3e6 rows moved by at most 1e-12, and the
 | Twelve plain orders, warm | Before | After | Concatenated |
 |---|---|---|---|
 | 6e7 rows, core-seconds of three workers on a busy machine | 22 to 26 | 2.8 to 4.1 | 0.9 to 1.6 |
-| 1.2e8 rows on four one-core machines, seconds | | 1.6 to 2.3 | 0.30 to 0.38 |
+| 1.2e8 rows on four one-core machines, seconds | | 1.6 to 2.3 | 0.30 to 0.46 |
 
 **The goal of 1 s for 3e7 rows a core is missed.** The start is the minimum of the filled series, whose joins look like level shifts. So an order takes 2 or 3 evaluations, and one with
 an MA root of 0.998 took 6: 30 evaluations in 6 scans, against 12 in one. In a worker's profile the kernels were 26%, decoding and differencing the chunk for each scan and sweep 23%,
