@@ -31,8 +31,9 @@ The difference in SSE alone did not separate the cases: with a limit of 3%, 16 l
 that survey's orders, most of which are misspecified on purpose, and 2 to 5% of the usual searches on load. No fit ended above a nested order. `bench survey --cases 120 --seed 3100000 --min-rows 4000
 --max-rows 70000` found no difference between chunked and sequential fits above 1.4e-12.
 
-A nested order without the seasonal MA term is no longer fitted if its approximation is above the order's exact sum. Comparing the two approximations instead lost 190 units
-in 3 of 96 weekly fits, because the first rows weigh differently in the two.
+A nested order without the seasonal MA term is no longer fitted if its approximation is 2% above the order's exact sum. Comparing the two approximations instead lost 190 units
+in 3 of 96 weekly fits, because the first rows weigh differently in the two. A margin of 20 units instead of 2% left one of 1,200 surveyed fits
+0.3 units below its nested order: `bench survey --cases 1 --kinds LEVEL_SHIFTS --seed 3200011 --min-rows 9325 --max-rows 9325 --orders '(1,1,1)(1,0,0..1)[48]'`.
 
 The runs first used the optimizer of the fits, whose double-double steps took three times as long as the evaluations. A plain trust-region method in doubles replaced it, and takes other paths: 13 losses
 and 8 gains. Runs are now cheap, so three starts at slow MA roots and two at canceling seasonal roots were added. That left 4 losses and 13 gains on these series, and 6 and 8 in

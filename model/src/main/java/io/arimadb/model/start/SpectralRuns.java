@@ -34,9 +34,6 @@ final class SpectralRuns {
     /** The first rows of a slow seasonal MA root add about a tenth to the sum of squares. */
     private static final double MAX_CONFIRMED_DIFFERENCE = 0.2;
 
-    /** In units of log-likelihood. The omitted terms usually raise a sum of squares, so the approximation is nearly a lower bound. */
-    private static final double MIN_CLEAR_LOSS = 20;
-
     private final FitOptions options;
     private final Map<Order, Memo<Runs>> runs = new ConcurrentHashMap<>();
 
@@ -74,11 +71,10 @@ final class SpectralRuns {
 
     /** Returns whether {@code nested} is so far above {@code order}, whose best run is {@code exact}, that it need not be fitted. */
     boolean isClearlyWorse(ChunkedSeries series, Order order, End exact, Order nested) {
-        double loss = Start.computeGain(
-                requireNonNull(findRuns(series, order).nestedSums.get(nested)),
-                Math.max(findBestEnd(series, order).sumOfSquares(), exact.sumOfSquares()),
-                series.getRowCount());
-        return loss > MIN_CLEAR_LOSS && isConfirmedBy(series, order, exact);
+        // The omitted terms usually raise a sum of squares, so the approximation is nearly a lower bound.
+        double reference = Math.max(findBestEnd(series, order).sumOfSquares(), exact.sumOfSquares());
+        return requireNonNull(findRuns(series, order).nestedSums.get(nested)) > (1 + MARGIN) * reference
+                && isConfirmedBy(series, order, exact);
     }
 
     private Sample findBestEnd(ChunkedSeries series, Order order) {
