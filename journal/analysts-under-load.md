@@ -56,6 +56,19 @@ One run with the changes above, and with that release's faster passes and batch 
 Those orders are also the tail of the first window, at 5 to 9 s, probably while the workers compile the compensated kernel. Two things were not tried. A limit above 96 fits for a table would use the idle time and share more of each scan.
 Concurrent searches of one snapshot could share the fits of equal orders, but with eight random searches that is at most 45% of them, and much less while the table is written.
 
+## On one machine
+
+| Idle 32 cores | With every short search on a replica, three runs | Now, two runs |
+|---|---|---|
+| The first burst, p95 | 4.5 to 5.2 s | 2.7 to 4.0 s |
+| With a worker and the leader killed, p95 | 1.3 to 1.8 s | 1.0 to 1.1 s |
+| 64 clients: the first step / after about 16 s, searches a second | 133 to 147 / 311 to 335 | 42 / 321 to 354 |
+
+**The first step got worse.** The benchmark's 40 untimed searches used to warm the workers up. Now the leader runs them, and the first searches that overflow wait up to 7 s for a worker's compiler.
+The goal of 500 a second is missed. The rate was still rising when the runs ended. Compiled, a search takes about 25 ms on a busy machine, half of it the end state, and 11 ms on the three coordinators.
+
+One commit takes 8.5 to 9.3 ms, against a goal of 8. In a wall-clock profile, the block's three replicas and the record each had 45% of it. Creating the file was half of the processor time of a worker's write.
+
 ## The end state
 
 `Forecaster.computeEndState` was 45% of a worker's samples at 265 short searches a second. [An earlier attempt](drivers.md#the-end-state) with the Vector API had gained nothing, since the loop was bound by its two loads and two stores for each step.

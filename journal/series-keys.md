@@ -114,3 +114,12 @@ An UPDATE of two readings of each of 1e6 series now commits at its first attempt
 On 100 workers, the first upsert of a day of 1e5 series took 44 s and the second 4.1 s. The first began just before the clustering of the new table's 864 blocks was committed, and its coordinator computed throughout.
 Every block spanned two partitions, and so all keys of each of 48 batches, which it was sent. On one machine such a probe cost 1.2 ms, which would be 50 s for all. Such blocks now return their few keys in the batch's range.
 With 170 blocks and 20,000 series, a first upsert fell from 5.0 to 2.9 s. The 100 workers were not timed again.
+
+## What limits the corrections
+
+| Goal | [Result](../docs/performance.md#correcting-many-series) | Wall-clock profile of the session, on a busy machine |
+|---|---|---|
+| A day of 1e5 series in 5 s | 4.1 to 6.1 s once compiled | Its steps follow each other on one thread: probes 29%, reading the source 20%, merging the spooled rows 17%, editing 16%, the commit 8%. Overlapping them was not built |
+| One series' month in 0.1 s | 0.08 to 0.38 s, falling as the code is compiled | Writing the block 34%, selecting the rows through a fragment and a query process 29%, the record 21%, the probe 12% |
+
+Small commits to a table with a primary key reach 2,100 to 2,200 a second from 64 clients, against 2,700 to 2,800 without one.
