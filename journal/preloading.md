@@ -34,3 +34,10 @@ the first warm search does. It keeps no start.
 The first 20 warm searches then took 0.70 s at the median and up to 1.9 s, against 0.53 and 0.96 s for the next 40. In the early ones, up to 266 chunks waited over 30 ms, probably for the
 compiler: the synthetic warm-up has neither a request nor the Hessian that one order needed. The balancer was also moving chunks as it learned the speeds. So a driver's first preload now
 runs one evaluation of each order whose start is a minimum, twelve at a time. It takes no step, so a hard order cannot run unasked for long.
+
+## A preload of an outdated snapshot
+
+On a loaded machine, a test once counted one chunk too many after a correction. A preload reads the table, and acquires its chunks later, once for the fits and once for the summaries. If a write commits
+in between, maintenance drops the changed chunk, and the preload builds its old version again. A sleep of 3 s at that point reproduced it: 20,512 rows were built instead of 20,256.
+
+The preload now checks, once it holds the chunks and before it builds any, that no row has changed, and otherwise starts again. After three such attempts it continues, so that continuous writes cannot starve it.

@@ -11,7 +11,7 @@ messages and the slowest machines, and afterwards whether the changes hold there
 ## Method
 
 Temporary timers logged each stage, request and chunk. Each start of the cluster loaded the same feeder table, searched it cold, waited 30 s, and ran the same 60 lists
-of twelve random orders at psql. **Each start had other hosts**: Zen 4 in the first and Zen 5 later, which has twice the multiply-add rate. So the totals of different starts do not measure the changes.
+of twelve random orders at psql. **Each start had other hosts**: Zen 4 in the first and third, and Zen 5 in the second, which has twice the multiply-add rate. So the totals of different starts measure the changes only roughly.
 The 240 models of the 20 lists that were compared had the same bits in all starts.
 
 | Floor | Zen 3, AVX2 | Zen 4 | Zen 5 |
@@ -47,12 +47,12 @@ None changes a bit.
 | Change | Evidence, and its own gain |
 |---|---|
 | The [preload](preloading.md#the-statistics-of-all-common-orders) computes what all common orders read | The first two warm searches had taken 1.6 and 3.2 s. None of 70 now waited for a statistic |
-| It also runs their first passes | Not timed on the cluster |
-| A scan waits for the summaries that other fits of its search need | After a correction, the scan had delayed the update of a summary, and the late fits ran a second pass: 1.4 and 1.6 s in two of three searches, against 0.9 s warm. It is now one pass: 0.62 to 0.74 s, against 0.53 s |
+| It also runs their first passes | The slowest of the first 20 searches fell from 2.7 to 1.4 times the slowest of the same lists later. Their median stayed 30% above the later one, with many chunks that took 30 ms longer |
+| A scan waits for the summaries that other fits of its search need | After a correction, the scan had delayed the update of a summary, and the late fits ran a second pass: 1.4 and 1.6 s in two of three searches, against 0.9 s warm. It is now one pass: 0.62 to 0.74 s, against 0.53 s. If an order needs the third level, whose update took 0.7 to 1 s on Zen 4, the whole scan now follows that |
 | A scan waits up to five times as long while other searches occupy the workers | Under 400 searches a minute, reading the rows took 46% of the loops' time, against 21% in one pass. Not timed afterwards |
-| A scan of several chunks waits 8 ms longer, and a preload 0.5 s after a search | A search of 2e7 rows ran 3 or 4 passes instead of 5 to 8, and no canceled preload. Its time did not change measurably |
+| A scan of several chunks waits 8 ms longer | A search of 2e7 rows ran 3 or 4 passes instead of 5 to 8. Its time did not change measurably |
 | A small table [joins a compiled driver](drivers.md#a-second-table-on-an-idle-cluster) | Not timed on an idle machine |
-| First requests read histories from the workers' second copies | The driver had sent 6.8 MB for a search. Not timed on the cluster |
+| First requests read histories from the workers' second copies | The driver sent 5.8 MB for a search instead of 6.8, and its last request 18 ms after the pass began instead of 27, on other hosts |
 | On AVX2, the loops read the input's lags from the tile, and fewer are split | Below |
 
 **AVX2.** The main loop subtracted the mean, even one of 0, and kept the centered lags in registers. With 16 of them, that forced splits, or spilled a filter's state. These are ns for a step of 8 lanes on one Zen 3 core:
@@ -77,6 +77,7 @@ store and reload then bound the loop.
 | Recovering the AR derivatives from lagged products, by the Bezout identity of `phi` and `theta` | On paper: it saves a filter of `q` terms, and needs `q` more products |
 | A pass that computes only SSE, in 5 of 12 multiply-adds | Not built: the rows would no longer show that the Newton step is negligible |
 | A first pass for the orders whose starts are ready | On paper: it gains 50 ms, and a second read and set of messages cost as much |
+| Starting a preload 0.5 s after a search | No measurable gain, and it made [a race](preloading.md#a-preload-of-an-outdated-snapshot) likelier. Reverted |
 | Hedging a late continuation at once | The last reply came 8 ms after the one before at the median, and the last five within 28 ms |
 
 **Other ways to share the end of a pass.** The chunk times of 34 passes on Zen 4 were replayed offline, scaled to a median of 5 ms, with 3 ms a message. The mean worker needed 295 ms, and the real passes took 468 ms on that scale.
@@ -91,10 +92,10 @@ So [preemption](preemption.md) is already as good as these within a group. Copie
 
 ## Result
 
-| Reference cluster, seconds at psql | Before, Zen 4 | Zen 5, before the preload's passes and the held histories |
-|---|---|---|
-| The first 20 warm searches: p50 / p95 / maximum | 1.03 / 1.64 / 3.17 | 0.70 / 0.93 / 1.89 |
-| The same lists as searches 41 to 60 | 0.88 / 1.18 / 1.18 | 0.53 / 0.69 / 0.71 |
+| Reference cluster, seconds at psql | Before, Zen 4 | After, Zen 4 | Zen 5, without the preload's passes and the held histories |
+|---|---|---|---|
+| The first 20 warm searches: p50 / p95 / maximum | 1.03 / 1.64 / 3.17 | 0.98 / 1.35 / 1.37 | 0.70 / 0.93 / 1.89 |
+| The same lists as searches 41 to 60 | 0.88 / 1.18 / 1.18 | 0.75 / 0.98 / 1.01 | 0.53 / 0.69 / 0.71 |
 
 | 32 Zen 3 cores, three alternating runs, seconds | Before | After |
 |---|---|---|

@@ -1,11 +1,11 @@
 package io.arimadb.coordinator.fit;
 
-import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
 import io.arimadb.common.Blocking;
+import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -48,10 +49,6 @@ import org.slf4j.LoggerFactory;
 final class SeriesPreloader implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SeriesPreloader.class);
     private static final Duration INTERVAL = Duration.ofMillis(100);
-
-    /** Searches often follow each other at once, and a preload that one cancels has slowed its start for nothing. */
-    private static final Duration MIN_IDLE_DURATION = Duration.ofMillis(500);
-
     private static final Duration MAX_SEARCH_AGE = Duration.ofDays(7);
     private static final int MAX_SEARCH_COUNT = 1000;
     private static final int MAX_PLAIN_ORDER_COUNT = 12;
@@ -60,6 +57,9 @@ final class SeriesPreloader implements AutoCloseable {
     /** A search builds fewer chunks than this at once, on different workers. */
     private static final int MIN_CHUNK_COUNT = 16;
 
+    /** A table that is written continuously is preloaded at an outdated version after this many attempts. */
+    private static final int MAX_OUTDATED_COUNT = 3;
+
     private final Catalog catalog;
     private final SeriesSource seriesSource;
     private final Duration waitTimeout;
@@ -67,7 +67,7 @@ final class SeriesPreloader implements AutoCloseable {
     private final Supplier<Set<Long>> drivenTableIds;
     private final BackgroundLoop loop;
     private final Map<ColumnId, Long> preloadedVersions = new HashMap<>();
-    private final Stopwatch idleTime = Stopwatch.createStarted();
+    private int outdatedCount;
 
     /** The length of the last series on which all common orders ran. A much longer one reaches other workers. */
     private volatile long warmedUpRowCount;
@@ -107,10 +107,7 @@ final class SeriesPreloader implements AutoCloseable {
         CatalogState state = catalog.getLocalState();
         Set<Long> tableIds = drivenTableIds.get();
         preloadedVersions.keySet().removeIf(id -> !tableIds.contains(id.tableId));
-        if (hasLongSearch(state)) {
-            idleTime.reset().start();
-        }
-        if (tableIds.isEmpty() || idleTime.elapsed().compareTo(MIN_IDLE_DURATION) < 0) {
+        if (tableIds.isEmpty() || hasLongSearch(state)) {
             return;
         }
         Map<ColumnId, Search> searches = findLatestSearches(state);
@@ -162,20 +159,48 @@ final class SeriesPreloader implements AutoCloseable {
                 >= MIN_CHUNK_COUNT;
     }
 
-    /** A failure counts as a preload, so that it is not repeated. A cancellation does not. */
+    /** A failure counts as a preload, so that it is not repeated. A cancellation or an outdated snapshot does not. */
     private void preloadSeries(Search search) throws InterruptedException {
         long tableId = search.definition().getTableId();
         // An open transaction keeps the table's blocks through a concurrent compaction or DROP.
         long transactionId = LoggedTransactions.begin(catalog, CatalogCommands.beginTransaction(List.of(tableId)));
         try {
             Optional<TableSnapshot> table = findTable(catalog.getLocalState(), search);
-            if (table.isPresent() && runUntilLongSearch(() -> repeatFits(search, table.get()))) {
+            AtomicBoolean isOutdated = new AtomicBoolean();
+            boolean hasEnded =
+                    table.isPresent() && runUntilLongSearch(() -> repeatFits(search, table.get(), isOutdated));
+            outdatedCount = isOutdated.get() ? outdatedCount + 1 : 0;
+            if (hasEnded && !isOutdated.get()) {
                 preloadedVersions.put(ColumnId.ofSearch(search), table.get().version());
                 Metrics.counter("arimadb.preloads").increment();
             }
         } finally {
             LoggedTransactions.abortInBackground(catalog, transactionId);
         }
+    }
+
+    /**
+     * Returns a listener that stops the opening of a series, and sets {@code isOutdated}, if rows have changed since {@code table}. Maintenance
+     * may have dropped their old chunks, which would be built again for no search. Once a series has acquired its chunks, they stay.
+     */
+    private Consumer<SeriesPhase> createCheck(TableSnapshot table, AtomicBoolean isOutdated) {
+        // A wait for memory reports its phase again.
+        AtomicBoolean isPending = new AtomicBoolean(outdatedCount < MAX_OUTDATED_COUNT);
+        return phase -> {
+            if (phase == SeriesPhase.Step.REDISTRIBUTING && isPending.getAndSet(false) && hasChangedRows(table)) {
+                isOutdated.set(true);
+                throw new ArimadbException(
+                        ErrorCode.QUERY_CANCELED, "the rows have changed since version " + table.version());
+            }
+        };
+    }
+
+    private boolean hasChangedRows(TableSnapshot table) {
+        return catalog.getLocalState().getTables().stream()
+                .anyMatch(current -> current.id() == table.id()
+                        && !current.getRangesChangedSince(table.version())
+                                .ranges()
+                                .isEmpty());
     }
 
     /** Returns whether {@code action} ran to its end. */
@@ -185,7 +210,6 @@ final class SeriesPreloader implements AutoCloseable {
         try {
             while (!thread.join(INTERVAL.dividedBy(5))) {
                 if (hasLongSearch(catalog.getLocalState())) {
-                    idleTime.reset().start();
                     return false;
                 }
             }
@@ -197,7 +221,7 @@ final class SeriesPreloader implements AutoCloseable {
     }
 
     /** Repeats fits that completed in few passes: up to twelve plain orders, or else one seasonal order. */
-    private void repeatFits(Search search, TableSnapshot table) {
+    private void repeatFits(Search search, TableSnapshot table, AtomicBoolean isOutdated) {
         SearchRequest request = SearchDefinitions.toRequest(search.definition());
         List<Long> cheapIds = search.outcomesByFitId().values().stream()
                 .filter(outcome -> outcome.getErrorCode().isEmpty()
@@ -210,8 +234,13 @@ final class SeriesPreloader implements AutoCloseable {
                 .toList();
         List<Long> fitIds = plainIds.isEmpty() ? cheapIds.stream().limit(1).toList() : plainIds;
         RunningFit.groupBySeries(search, fitIds).forEach((key, fits) -> {
-            Function<Consumer<SeriesPhase>, TableSeries> seriesOpener = phaseListener -> seriesSource.open(
-                    SearchDefinitions.toSeriesRequest(request, table, key, waitTimeout, phaseListener));
+            Function<Consumer<SeriesPhase>, TableSeries> seriesOpener =
+                    phaseListener -> seriesSource.open(SearchDefinitions.toSeriesRequest(
+                            request,
+                            table,
+                            key,
+                            waitTimeout,
+                            createCheck(table, isOutdated).andThen(phaseListener)));
             new FitGroup(fits, request.createFitter(), _ -> {}).runFits(seriesOpener);
             if (!plainIds.isEmpty()) {
                 prepareCommonOrders(() -> seriesOpener.apply(_ -> {}), request.fitOptions());
