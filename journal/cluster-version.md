@@ -46,4 +46,4 @@ forward with each new version. A recovery from a log before the raise lowers the
 
 A search copies an `EstimatorVersion` from the cluster version when it is submitted, and keeps it in its stored definition, so a replay after a raise gives the same bits.
 `arima_fit_each` does so when it starts. The estimator reads it from `FitOptions`. Only a driver has those options: a chunk task whose arithmetic changes needs a
-field of its own, which is then part of its cache key too. `arimadb fit --sequential` always uses the latest version.
+field of its own, which is then part of its cache key too. `arimadb fit --sequential` asks the cluster for its version: with the latest one, about one fit in 300 ended at another minimum than a cluster of version 1.

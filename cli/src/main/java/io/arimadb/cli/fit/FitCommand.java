@@ -79,9 +79,13 @@ public final class FitCommand implements Callable<Integer> {
                             client,
                             schema,
                             search.toSequentialRequest(
-                                    new UserIdentity(
-                                            client.connection().getMetaData().getUserName(), 0),
-                                    schema))
+                                            new UserIdentity(
+                                                    client.connection()
+                                                            .getMetaData()
+                                                            .getUserName(),
+                                                    0),
+                                            schema)
+                                    .withClusterVersion(client.getClusterVersion()))
                     : Searches.runSearch(client, search.toSqlArguments(schema));
             System.out.println(json ? fits.toJson() : Searches.formatRanking(fits));
             SearchMessages.describeSearch(fits.rows().stream()

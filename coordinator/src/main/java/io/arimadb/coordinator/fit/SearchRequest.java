@@ -102,7 +102,7 @@ public record SearchRequest(
     }
 
     /** Pins the latest estimator version that all nodes of a cluster of {@code version} have. */
-    SearchRequest withClusterVersion(ClusterVersion version) {
+    public SearchRequest withClusterVersion(ClusterVersion version) {
         checkSupported(version);
         return new SearchRequest(
                 owner,

@@ -2,14 +2,19 @@ package io.arimadb.testing.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.cli.cluster.LaunchSettings;
+import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.TestLaunchSettings;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +47,25 @@ class SequentialStartTest {
 
             assertThat(sequential).hasSize(3);
             assertThat(fitCoefficients(cluster, "")).isEqualTo(sequential);
+        }
+    }
+
+    @Test
+    void sequentialFitUsesTheEstimatorOfTheClusterVersion() throws IOException, SQLException {
+        LaunchSettings settings = new TestLaunchSettings() {
+            @Override
+            public List<String> getJavaOptions(NodeSpec node) {
+                return List.of("-Darimadb.maxClusterVersion=1");
+            }
+        };
+        try (ProcessCluster cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, null, null), settings);
+                Connection connection = cluster.connect();
+                Statement statement = connection.createStatement()) {
+            // The second estimator explores the starts of this length on a periodogram.
+            statement.execute(
+                    "SELECT * FROM arima_generate('sequential_start', 100000, ar => ARRAY[0.5, -0.3], d => 1, ma => ARRAY[0.4, 0.2])");
+
+            assertThat(fitCoefficients(cluster, " --sequential")).hasSize(3).isEqualTo(fitCoefficients(cluster, ""));
         }
     }
 
