@@ -47,8 +47,12 @@ public abstract class AbstractCatalog implements Catalog {
         this.coordinatorId = coordinatorId;
     }
 
-    /** Appends {@code record} at least once, and returns when the local state includes it. */
-    protected abstract void appendRecord(CatalogRecord record);
+    /**
+     * Appends {@code record} at least once, and returns a local state that has its outcome. A later state can lack it, since the removal of a
+     * coordinator drops its outcomes.
+     */
+    @CanIgnoreReturnValue
+    protected abstract CatalogState appendRecord(CatalogRecord record);
 
     /** Returns when this coordinator may append records, or throws. */
     protected void waitUntilJoined() {}
@@ -153,8 +157,9 @@ public abstract class AbstractCatalog implements Catalog {
     }
 
     private long executeRecord(CatalogRecord record, @Nullable LongConsumer lateResultHandler) {
+        CatalogState applied;
         try {
-            appendRecord(record);
+            applied = appendRecord(record);
         } catch (RuntimeException e) {
             if (lateResultHandler != null
                     && e instanceof ArimadbException failure
@@ -165,7 +170,7 @@ public abstract class AbstractCatalog implements Catalog {
             }
             throw e;
         }
-        CommandOutcome outcome = takeOutcome(record);
+        CommandOutcome outcome = takeOutcome(applied, record);
         if (!outcome.getErrorCode().isEmpty()) {
             throw new ArimadbException(ErrorCode.valueOf(outcome.getErrorCode()), outcome.getErrorMessage());
         }
@@ -174,23 +179,25 @@ public abstract class AbstractCatalog implements Catalog {
 
     /** The sequence stays pending meanwhile, so the state keeps its outcome and applies no duplicate. */
     private void resolveOutcome(CatalogRecord record, LongConsumer resultHandler) {
-        while (CatalogStateMachine.findOutcome(state, record).isEmpty()) {
+        CatalogState applied = state;
+        while (CatalogStateMachine.findOutcome(applied, record).isEmpty()) {
             try {
-                appendRecord(record);
+                applied = appendRecord(record);
             } catch (ArimadbException e) {
                 LOGGER.debug("The outcome of command {} is still unknown: {}", record.getSequence(), e.getMessage());
                 Blocking.sleep(Duration.ofSeconds(1));
+                applied = state;
             }
         }
-        CommandOutcome outcome = takeOutcome(record);
+        CommandOutcome outcome = takeOutcome(applied, record);
         if (outcome.getErrorCode().isEmpty()) {
             resultHandler.accept(outcome.getResult());
         }
     }
 
-    private CommandOutcome takeOutcome(CatalogRecord record) {
+    private CommandOutcome takeOutcome(CatalogState applied, CatalogRecord record) {
         try {
-            return CatalogStateMachine.findOutcome(state, record).orElseThrow();
+            return CatalogStateMachine.findOutcome(applied, record).orElseThrow();
         } finally {
             pendingSequences.remove(record.getSequence());
         }

@@ -99,9 +99,10 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
     }
 
     @Override
-    protected synchronized void appendRecord(CatalogRecord record) {
+    protected synchronized CatalogState appendRecord(CatalogRecord record) {
         records.add(record);
         publishState(CatalogStateMachine.applyRecord(getLocalState(), record, epoch.get(), records.size()));
+        return getLocalState();
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.time.Duration;
 import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,9 +39,18 @@ class UnknownBeginTest {
                         .containsExactly(otherId));
     }
 
+    @Test
+    void commandHasItsResultIfItsCoordinatorIsRemovedBeforeItReturns() {
+        TimeoutCatalog catalog = new TimeoutCatalog(true);
+        catalog.dropsSession = true;
+
+        assertThat(catalog.execute(CatalogCommands.beginTransaction())).isEqualTo(1);
+    }
+
     private static final class TimeoutCatalog extends AbstractCatalog {
         private final boolean appliesFailedRecord;
         private boolean failsNextRecord;
+        private boolean dropsSession;
         private CatalogRecord failedRecord = CatalogRecord.getDefaultInstance();
 
         TimeoutCatalog(boolean appliesFailedRecord) {
@@ -51,7 +61,7 @@ class UnknownBeginTest {
         }
 
         @Override
-        protected synchronized void appendRecord(CatalogRecord record) {
+        protected synchronized CatalogState appendRecord(CatalogRecord record) {
             if (!failsNextRecord || appliesFailedRecord) {
                 publishState(CatalogStateMachine.applyRecord(read(), record, 1, read().getLogIndex() + 1));
             }
@@ -60,6 +70,14 @@ class UnknownBeginTest {
                 failedRecord = record;
                 throw new ArimadbException(ErrorCode.OUTCOME_UNKNOWN, "timeout");
             }
+            CatalogState applied = read();
+            if (dropsSession) {
+                StateBuilder next = new StateBuilder(applied);
+                next.logIndex++;
+                next.sessions = next.sessions.minus(getCoordinatorId());
+                publishState(new CatalogState(next));
+            }
+            return applied;
         }
 
         @Override

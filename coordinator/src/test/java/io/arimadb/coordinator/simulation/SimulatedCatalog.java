@@ -55,13 +55,14 @@ final class SimulatedCatalog extends AbstractCatalog {
     }
 
     @Override
-    protected void appendRecord(CatalogRecord record) {
+    protected CatalogState appendRecord(CatalogRecord record) {
         CatalogRecord seeded = record.toBuilder()
                 .setNonce(random.nextLong() | 1)
                 .setTimeMicros(0)
                 .build();
         publishState(CatalogStateMachine.applyRecord(
                 getLocalState(), seeded, epoch, getLocalState().getLogIndex() + 1));
+        return getLocalState();
     }
 
     @Override

@@ -274,7 +274,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     @Override
-    protected void appendRecord(CatalogRecord record) {
+    protected CatalogState appendRecord(CatalogRecord record) {
         if (record.getSerializedSize() > RaftSettings.MAX_RECORD_BYTES) {
             throw new ArimadbException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -301,6 +301,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         } else if (CommitConfirmation.isRequired(record)) {
             confirmCommit(record, applied.resultNow());
         }
+        return applied.resultNow();
     }
 
     /** An administrator must be able to log in, list the workers and decommission those that keep the survey incomplete. */
