@@ -187,8 +187,10 @@ public final class LikelihoodIteration {
             int maxStepCount,
             @Nullable Result earlier) {
         NewtonOptimizer.Result end = NewtonOptimizer.minimize(objective, transform, start, maxStepCount);
+        // A step that consists of rounding errors can be negligible by chance, so the higher precision must continue.
+        boolean isMaximum = end.converged() && (precision == maxPrecision || !objective.hasNoisyLastStep());
         return new Result(
-                end.converged() ? Outcome.MAXIMUM : objective.isStalled() ? Outcome.RIDGE : Outcome.FAILED,
+                isMaximum ? Outcome.MAXIMUM : objective.isStalled() ? Outcome.RIDGE : Outcome.FAILED,
                 end.point(),
                 end.coefficients(),
                 objective.getSums(),

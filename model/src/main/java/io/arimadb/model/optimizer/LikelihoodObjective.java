@@ -51,6 +51,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     private final HessianSource filledSeries;
     private @Nullable Sample latest;
     private @Nullable Sample accepted;
+    private @Nullable Step lastStep;
 
     /** Where the differences gave the current Hessian; null if it is an approximation. */
     private double @Nullable [] hessianPoint;
@@ -114,6 +115,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
 
     @Override
     public @Nullable Quadratic reviseExpansion(Step step, boolean isNegligible) {
+        lastStep = step;
         LocalModel model = step.model();
         double length = step.getLength();
         relativeError = precision == Precision.COMPENSATED
@@ -169,6 +171,13 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     /** Returns whether the last steps, with the Hessian of the rows, gained nothing measurable. */
     boolean isStalled() {
         return stalledStepCount > MAX_STALLED_STEP_COUNT;
+    }
+
+    /** Returns whether the gradient's rounding errors can exceed the tolerance of the step at which the run has converged. */
+    boolean hasNoisyLastStep() {
+        return version.isAtLeast(EstimatorVersion.SECOND)
+                && getSums().precision() == Precision.DOUBLE
+                && !createRoundingCheck().isCancellationNegligible(requireNonNull(lastStep));
     }
 
     double getStartValue() {

@@ -85,6 +85,16 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
                         <= NewtonOptimizer.getStepTolerance(coefficients[i], transform.getScale(i)));
     }
 
+    /** The part of {@link #test} that tests whether the digits that the AR filters cancel move each coefficient by at most its tolerance. */
+    boolean isCancellationNegligible(Step step) {
+        double sumError = ROUNDING_ERROR * computeCancellation(step.model());
+        double[] sensitivities = computeSensitivity(step).coefficients;
+        double[] coefficients = transform.toCoefficients(step.model().getPoint());
+        return IntStream.range(0, coefficients.length)
+                .allMatch(i -> sumError * sensitivities[i]
+                        <= NewtonOptimizer.getStepTolerance(coefficients[i], transform.getScale(i)));
+    }
+
     /** Returns whether {@code distance} standard errors, in any direction that {@code step} may take, move each coefficient by at most its tolerance. */
     boolean isDistanceNegligible(Step step, double distance) {
         double[] coefficients = transform.toCoefficients(step.model().getPoint());

@@ -1,0 +1,26 @@
+# A likelihood fit converged on a step that was negligible by chance
+
+Found by `arimadb check --seed 70422`, in 1 of 5,846 models.
+
+**Symptom.** A `(2,0,1)` fit of an integrated series with gaps, from zero coefficients, differed from the sequential fit by 1.2e-6 in `ar2`. The
+mean was at its bound.
+
+**Cause.** Such a mean is a million times the residuals. The AR filter cancels six digits, and the gradient multiplies the error by the centered
+values, so Newton steps in doubles were noise of up to 1e-6. Most runs stalled and continued in compensated arithmetic, but a run converged if one
+step happened to be within the tolerance. `confirm` then had three steps with a Hessian that was as noisy (one curvature was 1.68 instead of 0.94).
+Only the start was tested for this cancellation, and a start from zero has none.
+
+**Fix.** From estimator version 2, a run in doubles ends at a maximum only if the cancellation's error, propagated to each coefficient, is within the
+step tolerance (`RoundingCheck.isCancellationNegligible`). Otherwise compensated arithmetic continues, with a new Hessian. Seasonal orders have no
+compensated form, and are unchanged.
+
+The largest relative differences between 165 unseeded chunks and the sequential fit, in 1,000 series of 16,500 rows with 10 gaps each:
+
+| Series | Mean at its bound | Before | After |
+|---|---|---|---|
+| The checker's process | 40 | 2.3e-7, 1.2e-7, 1.1e-7 | 9.5e-8, 9.5e-8, 9.3e-8 |
+| ARIMA(1,1,1) with `ar1` 0.05 and `ma1` 0.5 | 38 | 6.2e-6, 3.5e-6, 8.9e-8 | 8.9e-8, 8.6e-8, 6.8e-8 |
+
+The step tolerance is 1e-7. The checker's own rows were not replayed.
+
+**Test.** `MeanAtBoundTest`, with the two series that exceeded 1e-6.
