@@ -51,7 +51,7 @@ None changes a bit.
 | A scan waits for the summaries that other fits of its search need | After a correction, the scan had delayed the update of a summary, and the late fits ran a second pass: 1.4 and 1.6 s in two of three searches, against 0.9 s warm. It is now one pass: 0.62 to 0.74 s, against 0.53 s. If an order needs the third level, whose update took 0.7 to 1 s on Zen 4, the whole scan now follows that |
 | A scan waits up to five times as long while other searches occupy the workers | Under 400 searches a minute, reading the rows took 46% of the loops' time, against 21% in one pass. Not timed afterwards |
 | A scan of several chunks waits 8 ms longer | A search of 2e7 rows ran 3 or 4 passes instead of 5 to 8. Its time did not change measurably |
-| A small table [joins a compiled driver](drivers.md#a-second-table-on-an-idle-cluster) | Not timed on an idle machine |
+| A small table [joins a compiled driver](drivers.md#a-second-table-on-an-idle-cluster) | With the other changes of the release, after searches of 3e8 rows: 0.22 to 0.25 s warm and 0.39 to 0.49 s cold, in three runs. After 1e9 rows they had been 0.27 to 0.32 and 0.86 to 1.04 s. The release with one driver takes 0.21 to 0.22 and 0.40 to 0.45 s |
 | First requests read histories from the workers' second copies | The driver sent 5.8 MB for a search instead of 6.8, and its last request 18 ms after the pass began instead of 27, on other hosts |
 | On AVX2, the loops read the input's lags from the tile, and fewer are split | Below |
 
