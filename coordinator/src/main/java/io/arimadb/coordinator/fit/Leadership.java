@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.fit;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BackgroundLoop;
@@ -82,7 +83,9 @@ final class Leadership implements AutoCloseable {
         assigner = new SearchAssigner(
                 catalog.getCoordinatorId(),
                 epoch,
-                localDriver.getRoutes(),
+                // A removed coordinator has no monitor, so a search that was assigned to it would never be queued
+                // again.
+                Maps.filterValues(localDriver.getRoutes(), driverId -> driverId < wakeupsByDriverId.size()),
                 localDriver.getShortSearches(),
                 System::nanoTime,
                 driverId -> wakeupsByDriverId.get(driverId).release());
