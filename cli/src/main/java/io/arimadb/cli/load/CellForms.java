@@ -73,7 +73,9 @@ final class CellForms {
             return true;
         });
         parts.forEach(part -> forms.appendPart(Blocking.await(part)));
-        forms.removeFooter();
+        if (!options.isLookup) {
+            forms.removeFooter();
+        }
         forms.flushTail(0);
         return forms;
     }

@@ -19,8 +19,10 @@ final class ColumnMapping {
 
     /** Returns, for each column of the table, the index of the file's column or {@link #ABSENT}. */
     static List<Integer> mapColumns(SourceFile file, TableSchema schema) {
-        List<String> tableNames = schema.columns().stream().map(Column::name).toList();
-        List<Integer> sources = new ArrayList<>(Collections.nCopies(tableNames.size(), ABSENT));
+        List<String> tableNames =
+                schema.getNamedColumns().stream().map(Column::name).toList();
+        List<Integer> sources =
+                new ArrayList<>(Collections.nCopies(schema.columns().size(), ABSENT));
         String timeColumn = file.layout().getTimeColumn();
         if (timeColumn != null) {
             int tableIndex = ColumnNames.findIndex(tableNames, timeColumn);
@@ -43,7 +45,7 @@ final class ColumnMapping {
                 ignoredNames.add(name);
             }
         }
-        List<String> absentNames = IntStream.range(0, sources.size())
+        List<String> absentNames = IntStream.range(0, tableNames.size())
                 .filter(index -> sources.get(index) == ABSENT)
                 .mapToObj(tableNames::get)
                 .toList();

@@ -40,7 +40,7 @@ final class CopyStream {
     private final TableSchema schema;
     private final CopyIn copy;
 
-    /** False for a cluster whose version has only PostgreSQL's formats. */
+    /** False for a cluster whose version has only PostgreSQL's formats, and for a lookup table, whose hidden key a client cannot send. */
     private final boolean isColumnar;
 
     private final Queue<Future<List<byte[]>>> pendingFrames = new ArrayDeque<>();
@@ -50,7 +50,7 @@ final class CopyStream {
 
     CopyStream(Client client, String table, TableSchema schema) throws SQLException {
         this.schema = schema;
-        isColumnar = client.getClusterVersion().isAtLeast(ClusterVersion.SECOND);
+        isColumnar = schema.hasTimeColumn() && client.getClusterVersion().isAtLeast(ClusterVersion.SECOND);
         copy = client.getCopyManager()
                 .copyIn("COPY %s FROM STDIN (FORMAT %s)"
                         .formatted(quoteIdentifier(table), isColumnar ? "columnar" : "binary"));
@@ -101,10 +101,11 @@ final class CopyStream {
 
     private List<byte[]> encodeBinary(List<RowBatch> frameParts) {
         ByteArrayDataOutput output = ByteStreams.newDataOutput();
+        int columnCount = schema.getNamedColumns().size();
         for (RowBatch rows : frameParts) {
             for (int row = 0; row < rows.getRowCount(); row++) {
-                output.writeShort(rows.getColumnCount());
-                for (int index = 0; index < rows.getColumnCount(); index++) {
+                output.writeShort(columnCount);
+                for (int index = 0; index < columnCount; index++) {
                     ColumnVector column = rows.getColumn(index);
                     Object value = ColumnTypes.getValue(column, row);
                     byte[] bytes = value == null

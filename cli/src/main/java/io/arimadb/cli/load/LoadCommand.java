@@ -29,6 +29,8 @@ import picocli.CommandLine.Parameters;
 /** {@code arimadb load}. */
 @Command(name = "load", description = "Loads CSV, gzipped CSV, .xlsx and Parquet files in one transaction.")
 public final class LoadCommand implements Callable<Integer> {
+    private static final int MAX_UPSERT_ATTEMPT_COUNT = 4;
+
     @Parameters(arity = "1..*", paramLabel = "FILE", description = "The files to load.")
     List<Path> paths;
 
@@ -61,10 +63,7 @@ public final class LoadCommand implements Callable<Integer> {
         try (Client client = connectionOptions.connect()) {
             table = client.resolveTableName(table);
             Optional<TableSchema> existingSchema = client.findSchema(table);
-            if (!existingSchema.map(TableSchema::hasTimeColumn).orElse(true)) {
-                throw new InvalidInputException(
-                        "table \"%s\" has no time column; fill a lookup table with psql's \\copy", table);
-            }
+            options.resolveLookup(existingSchema.orElse(null));
             List<SourceFile> files = openFiles(existingSchema.orElse(null));
             TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(
                     files.getFirst(), Lists.transform(replaceOptions.seriesColumns, files.getFirst()::getColumnIndex)));
@@ -74,26 +73,11 @@ public final class LoadCommand implements Callable<Integer> {
                     .toList();
 
             TableLoader loader = new TableLoader(client, table, schema);
-            List<String> report = new ArrayList<>();
             client.connection().setAutoCommit(false);
-            if (existingSchema.isEmpty()) {
-                report.add(loader.createTable());
-            }
-            TableLoader.Totals totals = existingSchema.isPresent() && replaceOptions.isEnabled()
-                    ? new Replacement(loader, replaceOptions, encoders).replaceRows(report::add)
-                    : appendRows(loader, encoders);
-            // From the COPY on, the commit fails if the table is dropped.
-            if (existingSchema.isPresent() && !client.findSchema(table).equals(existingSchema)) {
-                throw new InvalidInputException(
-                        "table \"%s\" was replaced during the load, so nothing was loaded; run the command again",
-                        table);
-            }
-            try {
-                client.connection().commit();
-            } catch (SQLException e) {
-                throw Client.describeOutcome(
-                        e, "the rows were stored; to repeat the load without storing them twice, pass --replace");
-            }
+            List<String> report = new ArrayList<>();
+            TableLoader.Totals totals = existingSchema.isPresent() && replaceOptions.isUpsert(schema)
+                    ? commitUpsert(loader, encoders)
+                    : commitRows(loader, encoders, existingSchema.isEmpty(), report::add);
             report.forEach(System.out::println);
             System.out.printf(
                     "Loaded %s rows%s into %s in %s.%n",
@@ -105,6 +89,55 @@ public final class LoadCommand implements Callable<Integer> {
         return 0;
     }
 
+    /** An upsert does not depend on the stored rows, so it is repeated if another transaction has committed one of its keys first. */
+    private TableLoader.Totals commitUpsert(TableLoader loader, List<RowEncoder> encoders)
+            throws IOException, SQLException, InterruptedException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return commitRows(loader, encoders, /* createsTable= */ false, _ -> {});
+            } catch (SQLException e) {
+                if (attempt == MAX_UPSERT_ATTEMPT_COUNT
+                        || !ErrorCode.SERIALIZATION_FAILURE.getSqlState().equals(e.getSQLState())) {
+                    throw e;
+                }
+                loader.client().connection().rollback();
+                checkSchema(loader);
+                System.err.println("repeating the load: " + e.getMessage());
+            }
+        }
+    }
+
+    /** Runs one transaction. {@code reporter} receives the lines to print if it commits. */
+    private TableLoader.Totals commitRows(
+            TableLoader loader, List<RowEncoder> encoders, boolean createsTable, Consumer<String> reporter)
+            throws IOException, SQLException, InterruptedException {
+        if (createsTable) {
+            reporter.accept(loader.createTable());
+        }
+        TableLoader.Totals totals = !createsTable && replaceOptions.isEnabled()
+                ? new Replacement(loader, replaceOptions, encoders).replaceRows(reporter)
+                : appendRows(loader, encoders);
+        // From the COPY on, the commit fails if the table is dropped.
+        if (!createsTable) {
+            checkSchema(loader);
+        }
+        try {
+            loader.client().connection().commit();
+        } catch (SQLException e) {
+            throw Client.describeOutcome(
+                    e, "the rows were stored; to repeat the load without storing them twice, pass --replace");
+        }
+        return totals;
+    }
+
+    private static void checkSchema(TableLoader loader) throws SQLException {
+        if (!loader.client().findSchema(loader.table()).equals(Optional.of(loader.schema()))) {
+            throw new InvalidInputException(
+                    "table \"%s\" was replaced during the load, so nothing was loaded; run the command again",
+                    loader.table());
+        }
+    }
+
     private static TableLoader.Totals appendRows(TableLoader loader, List<RowEncoder> encoders)
             throws IOException, SQLException, InterruptedException {
         try {
@@ -113,7 +146,10 @@ public final class LoadCommand implements Callable<Integer> {
             if (ErrorCode.UNIQUE_VIOLATION.getSqlState().equals(e.getSQLState())) {
                 throw new SQLException(
                         e.getMessage()
-                                + "\nTo overwrite stored rows, pass --replace. If the files repeat an hour in autumn, load them with --time-zone into a timestamptz column.",
+                                + "\nTo overwrite stored rows, pass --replace."
+                                + (loader.schema().hasTimeColumn()
+                                        ? " If the files repeat an hour in autumn, load them with --time-zone into a timestamptz column."
+                                        : ""),
                         e.getSQLState(),
                         e);
             }

@@ -9,6 +9,7 @@ import io.arimadb.cli.load.text.DateOrder;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.TableSchema;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -54,6 +55,12 @@ final class LoadOptions {
                     "Default: the table's, or for a new table the timestamp, date or integer column (refused if ambiguous).")
     @Nullable
     String timeColumn;
+
+    @Option(
+            names = "--lookup",
+            description =
+                    "Creates a table without a time column, such as the meters' feeders. The first line has the column names.")
+    boolean isLookup;
 
     @Option(
             names = "--date-columns",
@@ -231,6 +238,26 @@ final class LoadOptions {
                         .count()
                 > 1) {
             throw new InvalidInputException("--period-column, --time-of-day-column and --unpivot cannot be combined");
+        }
+    }
+
+    /** Makes these the options of a lookup table, if {@code existingSchema} is one or {@code --lookup} is given. */
+    void resolveLookup(@Nullable TableSchema existingSchema) {
+        if (existingSchema != null) {
+            if (isLookup && existingSchema.hasTimeColumn()) {
+                throw new InvalidInputException(
+                        "--lookup is given, but the table has the time column \"%s\"",
+                        existingSchema.getTimeColumn().name());
+            }
+            isLookup = !existingSchema.hasTimeColumn();
+        }
+        if (isLookup) {
+            if (timeColumn != null || !dateColumns.isEmpty() || getSecondTimeColumn() != null) {
+                throw new InvalidInputException(
+                        "a lookup table has no time column, so omit --time-column, --date-columns, --time-of-day-column, --period-column and --unpivot");
+            }
+            // Detection needs numbers or times, which a lookup file may lack.
+            file.disableHeaderDetection();
         }
     }
 

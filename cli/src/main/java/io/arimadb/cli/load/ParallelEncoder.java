@@ -106,7 +106,9 @@ final class ParallelEncoder {
 
     private static void checkRepeatedTimes(
             List<RowEncoder> encoders, Function<RowEncoder, KeySample> sampleFunction, OptionalLong duplicateKey) {
-
+        if (!encoders.getFirst().getSchema().hasTimeColumn()) {
+            return;
+        }
         Set<List<String>> checkedColumns = new HashSet<>();
         boolean hasReportedRepeats = false;
         for (RowEncoder encoder : encoders) {

@@ -29,11 +29,15 @@ final class ReplaceOptions {
             split = ",",
             paramLabel = "COLUMN",
             description =
-                    "The columns that identify a series. A new table stores them as text, and a single one forms its primary key with the time.")
+                    "The columns that identify a series. A new table stores them as text, and a single one forms its primary key, with the time if it has one.")
     List<String> seriesColumns = new ArrayList<>();
 
     boolean isEnabled() {
         return replacesMatchingRows || replacesTimes || replacesRange;
+    }
+
+    boolean isUpsert(TableSchema schema) {
+        return isEnabled() && schema.hasPrimaryKey() && !replacesRange;
     }
 
     /** Returns the indexes in {@code schema} of the columns that identify a series: those of its key, or else --series-columns. */

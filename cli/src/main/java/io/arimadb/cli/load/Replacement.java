@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** A load that replaces stored rows. The server matches them with the files' rows. */
 final class Replacement {
@@ -45,6 +46,11 @@ final class Replacement {
         this.options = options;
         this.encoders = encoders;
         schema = loader.schema();
+        if (!schema.hasTimeColumn() && (!schema.hasPrimaryKey() || options.replacesTimes || options.replacesRange)) {
+            throw new InvalidInputException(
+                    "table \"%s\" has no time column, so only --replace replaces its rows, and only by a primary key; otherwise TRUNCATE it first",
+                    loader.table());
+        }
         seriesColumns = options.findSeriesColumns(loader.table(), schema);
         absentColumns = selectColumns(column -> encoders.stream().anyMatch(encoder -> lacksColumn(encoder, column)));
         if (seriesColumns.stream().anyMatch(absentColumns::contains)) {
@@ -68,10 +74,13 @@ final class Replacement {
             reporter.accept(deleteRows(formatExtents()));
             return loader.copyRows(encoders);
         }
-        if (schema.hasPrimaryKey() && !options.replacesRange) {
+        if (options.isUpsert(schema)) {
             String conflictClause = formatConflictClause();
             TableLoader.Totals totals = stagedRows.copyRows(encoders, this::addExtent);
-            if (totals.rowCount() == 0 || hasStoredRowsInSpan() || !stagedRows.tryAppendRows()) {
+            if (totals.rowCount() == 0
+                    || !schema.hasTimeColumn()
+                    || hasStoredRowsInSpan()
+                    || !stagedRows.tryAppendRows()) {
                 stagedRows.moveRows(conflictClause);
             }
             return totals;
@@ -255,7 +264,10 @@ final class Replacement {
     }
 
     private List<Integer> selectColumns(Predicate<Integer> isSelected) {
-        return schema.listColumnIndexes().stream().filter(isSelected).toList();
+        return IntStream.range(0, schema.getNamedColumns().size())
+                .boxed()
+                .filter(isSelected)
+                .toList();
     }
 
     private static boolean lacksColumn(RowEncoder encoder, int column) {

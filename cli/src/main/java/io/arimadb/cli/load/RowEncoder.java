@@ -36,7 +36,7 @@ final class RowEncoder {
     private final List<Field> fields = new ArrayList<>();
     private final Field keyField;
     private final int periodColumn;
-    /** Null if the times are integers. */
+    /** Null if the times are integers, and for a lookup table. */
     private final @Nullable KeyParser keyParser;
 
     private final @Nullable SubtotalRangeCheck subtotalCheck;
@@ -273,6 +273,9 @@ final class RowEncoder {
     }
 
     private Consumer<Row> createKeyReader(KeyParser.Receiver receiver) {
+        if (!schema.hasTimeColumn()) {
+            return row -> receiver.acceptKey(row, 0);
+        }
         Consumer<Row> parser = keyParser != null
                 ? keyParser.createPartParser(receiver)
                 : row -> receiver.acceptKey(row, converter.parseIntegerKey(row, keyField));
@@ -317,6 +320,9 @@ final class RowEncoder {
     }
 
     private Footer.Kind classifyInvalidRow(Row fileRow) {
+        if (!schema.hasTimeColumn()) {
+            return Footer.Kind.DATA;
+        }
         List<Row> rows = new ArrayList<>();
         file.layout().convertRow(fileRow, rows::add);
         if (fileRow.isNote() && rows.stream().noneMatch(this::hasTimeAndReading)) {
@@ -364,7 +370,7 @@ final class RowEncoder {
     }
 
     private void checkIsNoExcludedHeader(Row row) {
-        if (file.layout().isExcludedHeader(row)) {
+        if (schema.hasTimeColumn() && file.layout().isExcludedHeader(row)) {
             throw file.createCellError(
                     row,
                     file.layout().getFileColumnNames().getFirst(),

@@ -79,16 +79,7 @@ final class SchemaInference {
     }
 
     private TableSchema createSchema() {
-        String timeColumn = file.layout().getTimeColumn();
-        int timeIndex = timeColumn != null ? file.getColumnIndex(timeColumn) : chooseTimeColumn();
-        if (timeColumn == null
-                && file.options().getSecondTimeColumn() == null
-                && types.get(timeIndex).isTemporal()) {
-            CandidateTimeCheck.checkTimeColumn(file, types, timeIndex);
-        }
-        if (!givenTypes.containsKey(timeIndex)) {
-            types.set(timeIndex, inferTimeType(timeIndex));
-        }
+        int timeIndex = file.options().isLookup ? types.size() : resolveTimeColumn();
         if (file.options().timeZone != null) {
             Collections.replaceAll(types, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ);
         }
@@ -107,8 +98,25 @@ final class SchemaInference {
                     seriesColumns.getFirst(),
                     "the table gets no primary key, which needs a single series column of text or integers");
         }
-        return new TableSchema(
-                columns, timeIndex, hasKey ? new PrimaryKey(seriesColumns.getFirst(), TimeResolution.SECOND) : null);
+        PrimaryKey key = hasKey ? new PrimaryKey(seriesColumns.getFirst(), TimeResolution.SECOND) : null;
+        return file.options().isLookup
+                ? TableSchema.createLookup(columns, key)
+                : new TableSchema(columns, timeIndex, key);
+    }
+
+    /** Returns the index of the time column, and sets its type. */
+    private int resolveTimeColumn() {
+        String timeColumn = file.layout().getTimeColumn();
+        int timeIndex = timeColumn != null ? file.getColumnIndex(timeColumn) : chooseTimeColumn();
+        if (timeColumn == null
+                && file.options().getSecondTimeColumn() == null
+                && types.get(timeIndex).isTemporal()) {
+            CandidateTimeCheck.checkTimeColumn(file, types, timeIndex);
+        }
+        if (!givenTypes.containsKey(timeIndex)) {
+            types.set(timeIndex, inferTimeType(timeIndex));
+        }
+        return timeIndex;
     }
 
     private ColumnType inferTimeType(int column) {
@@ -184,10 +192,11 @@ final class SchemaInference {
     private int guessTimeColumn() {
         int column = findColumn(index -> index == 0 && isInteger(index) && !isConstant(index), this::isIncreasing)
                 .orElseThrow(() -> new InvalidInputException(
-                        "%s: found no column of timestamps, dates or integer times among %s; name it with --time-column, or the columns of its parts with --date-columns",
+                        "%s: found no column of timestamps, dates or integer times among %s; name it with --time-column, or the columns of its parts with --date-columns; for a table without times, pass --lookup",
                         file.input().getPath(), file.columnNames()));
         file.printNotice(
-                column, "using these integers as times; to choose other columns, pass --time-column or --date-columns");
+                column,
+                "using these integers as times; to choose other columns, pass --time-column or --date-columns; for a table without times, --lookup");
         return column;
     }
 

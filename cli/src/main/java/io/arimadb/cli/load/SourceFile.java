@@ -62,10 +62,13 @@ record SourceFile(
         input.getNotices().forEach(noticeConsumer);
         List<String> tableNames = existingSchema == null
                 ? List.of()
-                : existingSchema.columns().stream().map(Column::name).toList();
+                : existingSchema.getNamedColumns().stream().map(Column::name).toList();
         List<String> names = FileColumnNames.chooseNames(input, givenNames, tableNames, noticeConsumer);
         List<String> dateColumns = options.dateColumns;
-        if (dateColumns.isEmpty() && options.timeColumn == null && !hasTimeColumn(input, names, existingSchema)) {
+        if (!options.isLookup
+                && dateColumns.isEmpty()
+                && options.timeColumn == null
+                && !hasTimeColumn(input, names, existingSchema)) {
             dateColumns = RowLayout.findDateColumns(names, input.getSample());
             if (!dateColumns.isEmpty()) {
                 noticeConsumer.accept(
@@ -79,7 +82,7 @@ record SourceFile(
                 input,
                 version,
                 layout,
-                readSample(input, layout),
+                readSample(input, layout, /* mayHaveFooter= */ !options.isLookup),
                 CellForms.scanFile(input, layout, options),
                 new HashMap<>(),
                 options,
@@ -215,10 +218,10 @@ record SourceFile(
                                 && DateFormats.findCompactType(cell).isPresent()));
     }
 
-    private static List<Row> readSample(InputFile input, RowLayout layout) {
+    private static List<Row> readSample(InputFile input, RowLayout layout, boolean mayHaveFooter) {
         List<Row> rows = new ArrayList<>(input.getSample());
         int minRowCount = Math.max(1, rows.size() - Footer.MAX_ROW_COUNT);
-        while (rows.size() > minRowCount && rows.getLast().isNote()) {
+        while (mayHaveFooter && rows.size() > minRowCount && rows.getLast().isNote()) {
             rows.removeLast();
         }
         List<Row> sample = new ArrayList<>();

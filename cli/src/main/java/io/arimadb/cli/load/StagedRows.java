@@ -66,7 +66,13 @@ final class StagedRows {
                 .executeUpdate("INSERT INTO %s %s %s"
                         .formatted(
                                 quoteIdentifier(target.table()),
-                                formatSelect(target.schema().listColumnIndexes()),
+                                formatSelect(target.schema()
+                                        .listColumnIndexes()
+                                        .subList(
+                                                0,
+                                                target.schema()
+                                                        .getNamedColumns()
+                                                        .size())),
                                 conflictClause));
         target.client().executeUpdate("DROP TABLE " + quoteIdentifier(stage.table()));
     }

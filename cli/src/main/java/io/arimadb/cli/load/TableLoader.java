@@ -22,7 +22,7 @@ record TableLoader(Client client, String table, TableSchema schema) {
 
     /** Returns the statement that it ran. */
     String createTable() throws SQLException {
-        String columns = schema.columns().stream()
+        String columns = schema.getNamedColumns().stream()
                 .map(column ->
                         quoteIdentifier(column.name()) + " " + column.type().getSqlName())
                 .collect(joining(", "));

@@ -39,6 +39,7 @@ record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
         LoadOptions options = new LoadOptions();
         Main.createCommandLine(options).parseArgs(arguments);
         options.validate();
+        options.resolveLookup(existingSchema);
         Set<String> notices = new LinkedHashSet<>();
         SourceFile file = SourceFile.open(path, options, List.of(), existingSchema, notices::add);
         TableSchema schema = existingSchema == null ? SchemaInference.inferSchema(file, seriesColumns) : existingSchema;
@@ -100,7 +101,7 @@ record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
 
     private void formatRows(RowBatch batch) {
         for (int row = 0; row < batch.getRowCount(); row++) {
-            String[] texts = new String[batch.getColumnCount()];
+            String[] texts = new String[schema.getNamedColumns().size()];
             for (int index = 0; index < texts.length; index++) {
                 Object value = ColumnTypes.getValue(batch.getColumn(index), row);
                 texts[index] = value == null

@@ -64,6 +64,19 @@ class LoadCommandTest {
     }
 
     @Test
+    void lookupTableIsCreatedAndUpserted() throws Exception {
+        loadFiles("--table load_lookup --lookup --series-columns meter", "meter,feeder\nM-1,north\nM-2,north\n")
+                .checkSuccess();
+        loadFiles("--table load_lookup --replace", "feeder,meter\nsouth,M-2\neast,M-3\n")
+                .checkSuccess();
+        try (Client client = new Client(cluster.connect())) {
+            assertThat(client.executeQuery("SELECT * FROM load_lookup ORDER BY meter")
+                            .getColumn("feeder", String.class))
+                    .containsExactly("north", "south", "east");
+        }
+    }
+
+    @Test
     void partialTimeCommitsNothing() throws Exception {
         String content = "Date,Hour,v\n2024-01-31,1,5\n2024-01-31,2,6\n";
         Programs.Result result = loadFiles("--table load_periods", content);

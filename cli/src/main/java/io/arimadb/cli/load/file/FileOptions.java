@@ -1,6 +1,7 @@
 package io.arimadb.cli.load.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
@@ -43,4 +44,9 @@ public final class FileOptions {
             description = "The worksheet to load (default: the only one with a table).")
     @Nullable
     String sheet;
+
+    /** Takes the first line for the header, unless {@code --header-line} is given. */
+    public void disableHeaderDetection() {
+        headerLine = requireNonNullElse(headerLine, 1);
+    }
 }
