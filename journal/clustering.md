@@ -29,6 +29,18 @@ A rebuilt chunk needs the rows of every block that is not folded yet, about 16 o
 | Write each transaction as one block for each replica group | Not built: 333 blocks a transaction on 1,000 workers |
 | Cache the slices of each later block, before tombstones | Chosen. The key is a block id, so nothing is ever invalidated |
 
+## Write amplification
+
+Each of `ClusteringPlanner`'s thresholds bounds the rows that a rewrite costs. The row counts are for the default `--chunk-rows`.
+
+| A range is rewritten when | Rows written for each row that was changed |
+|---|---|
+| A sixteenth of its rows are outside its base block, and they are at least 65,536 or keep a block of that size alive | At most 16 |
+| An eighth of its base block's times are deleted | At most 8 |
+| Its base block and later ones within it have a third as many deleted rows as it has rows | At most 3 |
+| It has more than 16 later tombstones, and more than one for each 4,096 rows | About 80 for corrections of 48 rows |
+| More than 32 later blocks of 65,536 rows overlap it | At most the table's rows for each 2 million written |
+
 ## Rebalancing
 
 Moving a range by clustering it again costs a sort that a copy would not, but adds no mechanism, and is rare.

@@ -8,9 +8,12 @@ import java.time.Duration;
  * uniformly busy does not make itself busier.
  */
 final class HedgePolicy {
+    /** Added to the delay if the hedge must first fetch rows from other workers. */
     private static final long TRANSFER_ALLOWANCE_NANOS = Duration.ofMillis(300).toNanos();
 
     private static final long MINIMUM_DELAY_NANOS = Duration.ofMillis(60).toNanos();
+
+    /** The delay while no finished attempt is available for comparison, before the allowance for each row. */
     private static final long UNCOMPARED_DELAY_NANOS = Duration.ofMillis(400).toNanos();
     private static final long UNCOMPARED_NANOS_PER_ROW = 50;
     /** Allows for a block that is read from a slow disk. */

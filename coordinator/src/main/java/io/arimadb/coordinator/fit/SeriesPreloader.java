@@ -51,6 +51,8 @@ final class SeriesPreloader implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofMillis(100);
     private static final Duration MAX_SEARCH_AGE = Duration.ofDays(7);
     private static final int MAX_SEARCH_COUNT = 1000;
+
+    /** A preload repeats at most this many plain orders of the latest search, or one seasonal order. */
     private static final int MAX_PLAIN_ORDER_COUNT = 12;
     private static final int MAX_PASS_COUNT = 4;
 

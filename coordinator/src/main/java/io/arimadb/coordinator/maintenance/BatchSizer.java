@@ -23,6 +23,7 @@ final class BatchSizer {
     /** Later, a batch for each core takes this part of the share that no running batch covers. */
     private static final int LATER_SHARE_DIVISOR = 2;
 
+    /** From this cluster size, running batches are repeated on idle workers once three quarters of the workers are idle. */
     private static final int MIN_SPECULATING_WORKER_COUNT = 8;
 
     private final long totalBytes;

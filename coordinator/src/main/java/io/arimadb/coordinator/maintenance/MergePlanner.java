@@ -27,9 +27,12 @@ record MergePlanner(
         Collection<BlockEntry> mergeableBlocks,
         boolean countsTombstones,
         Map<BlockId, Long> deletedRowCounts) {
+    /** A merge needs this many blocks, each filled to at most the inverse of this count. */
     static final int MIN_MERGED_BLOCK_COUNT = 8;
     private static final int MAX_MERGED_BLOCK_COUNT = 256;
     private static final int GROUPS_PER_WORKER = 2;
+
+    /** A block of which this fraction is deleted is rewritten without the deleted rows. */
     private static final double MIN_DELETED_FRACTION = 0.25;
 
     /** Tombstones are cheap, so they justify a rewrite only in numbers that grow with the size of the block. */

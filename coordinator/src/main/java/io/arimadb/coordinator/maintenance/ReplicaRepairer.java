@@ -35,6 +35,7 @@ final class ReplicaRepairer {
     /** Each target receives one large block or a few small ones at a time, so this limits the concurrent copies of the cluster. */
     private static final int MAX_TARGET_COUNT = 32;
 
+    /** A worker receives one block at a time, or up to this many under-replicated blocks within {@link #MAX_CONCURRENT_BYTES}. */
     private static final int MAX_CONCURRENT_COPY_COUNT = 8;
     private static final long MAX_CONCURRENT_BYTES = 4 << 20;
 

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * again. Not thread-safe.
  */
 final class RangeRewriter implements AutoCloseable {
+    /** Up to at least this many runs, a statement gets one tombstone for each run. */
     private static final int MIN_EXACT_RUN_COUNT = 2048;
     /**
      * A rewrite that spans several series conflicts with the readings that keep arriving for them. So a table of many series
@@ -53,6 +54,7 @@ final class RangeRewriter implements AutoCloseable {
     /** With this many more tombstones than exact ones, a statement rewrites longer gaps too, so that its commit fits in a record. */
     private static final int MANY_TOMBSTONES_COUNT = 1 << 15;
 
+    /** Once a statement has very many tombstones, larger gaps are rewritten too, while one block still holds the gaps of this many runs. */
     private static final int MIN_REWRITTEN_RUN_COUNT = 32;
     /** A worker fetches the sources that it lacks whole. The coordinator copies the rows of larger ones instead. */
     private static final long MAX_SOURCE_BYTES = BlockEncoder.TARGET_BYTE_SIZE;

@@ -22,7 +22,10 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
     /** A bound on the relative rounding error of adding the terms of a sum over the rows. */
     private static final double SUMMATION_ERROR = 256 * ROUNDING_ERROR;
 
+    /** A fit switches to compensated arithmetic if rounding could change the curvature by more than this fraction. */
     private static final double MAX_CURVATURE_ERROR = 0.05;
+
+    /** The tolerated error of a long step, relative to its length. Near a minimum, the step tolerance applies instead. */
     private static final double MAX_RELATIVE_STEP_ERROR = 1e-4;
 
     /** The radius falls below this only after steps whose effect on the SSE was noise, or in a very narrow valley. */

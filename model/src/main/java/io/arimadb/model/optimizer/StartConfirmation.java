@@ -12,6 +12,7 @@ public record StartConfirmation(ParameterTransform transform, double expectedSum
     /** Two errors that exceed ten times the step tolerance rarely cancel to within this fraction of it. */
     private static final double MAX_TOLERANCE_FRACTION = 0.1;
 
+    /** The rows must give the other method's sum of squares to this relative difference. */
     private static final double MAX_RELATIVE_SUM_DIFFERENCE = 1e-9;
 
     /** Rounding errors in doubles gave steps below 1e-7, and starts that were not minima gave steps above 1e-4. */

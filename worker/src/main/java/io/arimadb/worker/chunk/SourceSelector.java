@@ -25,6 +25,8 @@ import java.util.Map;
  */
 final class SourceSelector {
     private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(500);
+
+    /** A call that takes this multiple of the typical latency is repeated on another replica. */
     private static final int HEDGE_LATENCY_FACTOR = 5;
 
     /** A source is slow at this multiple of the typical latency. Each change of source can cost a TLS handshake. */

@@ -30,6 +30,7 @@ final class BoundaryIteration {
     /** A mismatch that further rounds do not reduce has been up to this multiple of the estimated rounding error. */
     private static final double MISMATCH_PER_ROUNDING_ERROR = 100;
 
+    /** Rounds continue only while each reduces the mismatch by this factor. */
     private static final double MIN_REDUCTION = 10;
     private static final int MAX_ROUND_COUNT = 6;
 

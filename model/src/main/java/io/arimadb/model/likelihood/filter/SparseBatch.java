@@ -38,6 +38,8 @@ final class SparseBatch {
     private static final int MAX_BUDGET_ROW_COUNT = 1 << 20;
 
     // Beyond these limits the row filter is about as fast, and needs less memory.
+
+    /** The reserved memory assumes at most one missing row in this many. The row filter takes a chunk that exceeds the reservation. */
     private static final int MIN_ROWS_PER_MISSING_ROW = 12;
     private static final int MIN_ROWS_PER_RANGE = 4096;
     private static final int MAX_TAPE_LENGTH_PER_ROW = 1;

@@ -22,6 +22,8 @@ record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsSta
     private static final double MAX_MISMATCH = 1e-8;
     private static final int MAX_SEED_ROWS = 1 << 21;
     private static final int MAX_SEED_CHUNKS = 4;
+
+    /** If the bound on a seeded task's memory exceeds this, a further pass measures what its actual stages need. */
     private static final long MAX_UNMEASURED_BYTES = 128 << 20;
 
     /** Gaps slow the decay, so a seed that failed is repeated with this many times the rows. */

@@ -13,7 +13,11 @@ record RoundingErrors(double logDeterminant, double sseGradient) {
     static final RoundingErrors NONE = new RoundingErrors(0, 0);
 
     private static final double UNIT_ROUNDOFF = Math.ulp(0.5);
+
+    /** Exceeded by a long run of missing readings under three differences, for example. */
     private static final double MAX_LOG_DETERMINANT_ERROR_PER_RESIDUAL = 1e-12;
+
+    /** Exceeded if the fill is thousands of residuals away from the missing readings, for example. */
     private static final double MAX_RELATIVE_SSE_GRADIENT_ERROR = 1e-9;
 
     /** {@code diagonal} is that of the matrix from which {@code estimate} was computed. */
