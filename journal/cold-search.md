@@ -5,7 +5,7 @@ This supersedes the batch sizes of [the exchange](exchange.md), and the relay th
 ## Problem
 
 On one machine, a worker spends 2.5 s on its 3e7 feeder rows in a cold search, and 3.6 s at full precision. The reference cluster took 17
-and 41 s, and 6.2 s at 30 s after a restart. The goals were 5, 12 and 1.5 s. **All three were missed on 100 workers**, by 1.9 s, by more than 7 s and by 0.5 s, and again in [a second round](#second-round).
+and 41 s, and 6.2 s at 30 s after a restart. The goals were 5, 12 and 1.5 s. **All three were missed on 100 workers**, by 1.9 s, by more than 7 s and by 0.5 s, and again in [a second attempt](#second-attempt).
 
 ## Questions for clusters
 
@@ -119,7 +119,7 @@ first part were the TLS handshake and the planning of the process's first statem
 | Direct writes of sorted blocks | Up to 0.4 s at full precision, but only with the previous idea, and not on every file system |
 | Hedging a slow batch sooner | A worker that loses a hedge is avoided, and its sorted blocks have no other replica yet. The search would sort them again |
 
-## Second round
+## Second attempt
 
 ### Questions for clusters
 
@@ -144,7 +144,7 @@ the feeders gave the same one shuffled and in time order.
 | The whole search | 8.4 | 15.6 | 2.3 |
 | The whole search in the earlier runs | 9.1, 8.0 | 18.0 | 1.5 |
 
-Some machines of the last run lacked AVX-512. The feeders took longer than the first round's 6.9 s in all three runs. Java and the tunnel both took 1.3 times as long as then, so I
+Some machines of the last run lacked AVX-512. The feeders took longer than the first attempt's 6.9 s in all three runs. Java and the tunnel both took 1.3 times as long as then, so I
 attribute that to the machines, but the two versions never ran on the same ones.
 
 ### Changes
@@ -152,7 +152,7 @@ attribute that to the machines, but the two versions never ran on the same ones.
 | Change | Its own effect |
 |---|---|
 | Idle workers repeat the last batches, and the overtaken worker is not avoided | Before, the workers were 90% busy for 4 s, and then over half idle for 1.7 s. On other machines the sort then took 4.3 and 5.0 s instead of 5.7, and the mean worker was idle for 0.4 s of the latter instead of 1.4 |
-| Readers report their sources' latencies, and the leader divides each block's readers by them | Two of 96 machines were idle for under 1 s at full precision, against six that were saturated in the first round. The search first ran to its end, in 18.0 s. It was not run without |
+| Readers report their sources' latencies, and the leader divides each block's readers by them | Two of 96 machines were idle for under 1 s at full precision, against six that were saturated in the first attempt. The search first ran to its end, in 18.0 s. It was not run without |
 | A load in time order reads its histories in one call a worker | 126 calls, where each of 5,029 chunks took its own. That search took 3.7 s, against 9.4 s in release 0.4.0, with all other changes since |
 | A coordinator plans a search's statement and runs a TLS handshake in memory after its start, and links its driver's classes | After a restart, the pass began after 0.46 and 0.62 s instead of 1.0 |
 | A block remembers the gaps that a fetch found in it | Choosing the blocks fell from 5.4% to 3.0% of a worker's samples, on tables of 5e8 and 3e8 rows. It matters most for [many series](series-copies.md) |
@@ -160,7 +160,7 @@ attribute that to the machines, but the two versions never ran on the same ones.
 | The ranges are placed once, not before and after the compaction's record | 40 of 170 ms for 5,000 ranges on four workers. On 100, the time from the count to the first batch was 0.58 s before and 0.48 s after |
 | A chunk is decoded straight from its local blocks | Not timed alone. The copies that it saves were about 3% of a worker's samples |
 
-I had assumed that speculation needed no new rule, since the scheduler hedges. But a worker that loses a hedge is avoided, and its sorted blocks have no other replica, so the first round had rejected it. An attempt can
+I had assumed that speculation needed no new rule, since the scheduler hedges. But a worker that loses a hedge is avoided, and its sorted blocks have no other replica, so the first attempt had rejected it. An attempt can
 now say that its hedge is speculative.
 
 The cold search of a 2e7-row table had gone from 0.5 to 1.0 s since release 0.5.2. The table was routed to a follower that had never driven a search: that took 3.1 s of processor time on the coordinators instead of 1.3, and

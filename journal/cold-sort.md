@@ -2,7 +2,7 @@
 
 ## Problem
 
-After [the first round](exchange.md), the sort was still 11 to 16 s of a cold search on the reference cluster. Rows that were loaded in time order
+After [the first attempt](exchange.md), the sort was still 11 to 16 s of a cold search on the reference cluster. Rows that were loaded in time order
 went through the same exchange.
 
 ## Method
@@ -122,7 +122,7 @@ The last column also has the changes to compilation, summaries and passes that w
 | In time order: search | 8.2 | 5.3 |
 | Full precision: sort | 8.6, without the builds | 9.9, 9.9 |
 
-The goals of 6 s, 3 s and 7 s are missed. Full precision was not profiled again; in the first round the tunnel and the writes were its floor.
+The goals of 6 s, 3 s and 7 s are missed. Full precision was not profiled again; in the first attempt the tunnel and the writes were its floor.
 1e9 rows on 10 workers were not run again.
 
 Four more tables were searched while, for about the first two, one worker was paused for 2.5 s in every 5.5 and another was killed every 11 s. They took

@@ -89,7 +89,7 @@ After a load it took under 0.1 s.
 
 ## Not built in that round
 
-The first two were built later; see [the second round](cold-sort.md).
+The first two were built later; see [the second attempt](cold-sort.md).
 
 - **A bulk path beside gRPC.** BoringSSL and the socket calls were a fifth of the event loop, and the rest was spread over hundreds of
   methods that run for each call. Waiting and compilation were larger, so they came first.

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class ContentionProbe {
     /** A worker that answers the probe within this time is sharing its processor, and its hedge delay is extended. */
     private static final long TIMEOUT_NANOS = Duration.ofMillis(150).toNanos();
+
     private static final int DELAY_FACTOR = 3;
     private static final long ADDED_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 

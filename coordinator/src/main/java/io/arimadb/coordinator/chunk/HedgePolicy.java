@@ -15,6 +15,7 @@ final class HedgePolicy {
 
     /** The delay while no finished attempt is available for comparison, before the allowance for each row. */
     private static final long UNCOMPARED_DELAY_NANOS = Duration.ofMillis(400).toNanos();
+
     private static final long UNCOMPARED_NANOS_PER_ROW = 50;
     /** Allows for a block that is read from a slow disk. */
     private static final long LOCAL_BUILD_NANOS_PER_ROW = 200;

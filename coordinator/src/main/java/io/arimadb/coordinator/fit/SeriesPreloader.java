@@ -54,6 +54,7 @@ final class SeriesPreloader implements AutoCloseable {
 
     /** A preload repeats at most this many plain orders of the latest search, or one seasonal order. */
     private static final int MAX_PLAIN_ORDER_COUNT = 12;
+
     private static final int MAX_PASS_COUNT = 4;
 
     /** A search builds fewer chunks than this at once, on different workers. */

@@ -29,6 +29,7 @@ record MergePlanner(
         Map<BlockId, Long> deletedRowCounts) {
     /** A merge needs this many blocks, each filled to at most the inverse of this count. */
     static final int MIN_MERGED_BLOCK_COUNT = 8;
+
     private static final int MAX_MERGED_BLOCK_COUNT = 256;
     private static final int GROUPS_PER_WORKER = 2;
 

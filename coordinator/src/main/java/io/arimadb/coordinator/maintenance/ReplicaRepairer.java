@@ -37,6 +37,7 @@ final class ReplicaRepairer {
 
     /** A worker receives one block at a time, or up to this many under-replicated blocks within {@link #MAX_CONCURRENT_BYTES}. */
     private static final int MAX_CONCURRENT_COPY_COUNT = 8;
+
     private static final long MAX_CONCURRENT_BYTES = 4 << 20;
 
     private static final int MAX_CHANGES_PER_RECORD = 10_000;

@@ -12,6 +12,7 @@ import org.apache.commons.numbers.core.DD;
 final class StallCheck implements Predicate<Step> {
     /** A run on the bound ends as a ridge after this many steps that gain at most {@link #MIN_LIKELIHOOD_GAIN} in all. */
     private static final int STEP_COUNT = 40;
+
     static final double MIN_LIKELIHOOD_GAIN = 1e-6;
 
     /** On a cycle without noise, SSE and an eigenvalue of the lags' products are below these shares of the values' sum of squares. */

@@ -32,6 +32,7 @@ final class BoundaryIteration {
 
     /** Rounds continue only while each reduces the mismatch by this factor. */
     private static final double MIN_REDUCTION = 10;
+
     private static final int MAX_ROUND_COUNT = 6;
 
     private final Precision precision;

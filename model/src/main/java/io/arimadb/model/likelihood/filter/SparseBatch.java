@@ -41,6 +41,7 @@ final class SparseBatch {
 
     /** The reserved memory assumes at most one missing row in this many. The row filter takes a chunk that exceeds the reservation. */
     private static final int MIN_ROWS_PER_MISSING_ROW = 12;
+
     private static final int MIN_ROWS_PER_RANGE = 4096;
     private static final int MAX_TAPE_LENGTH_PER_ROW = 1;
 
