@@ -14,3 +14,12 @@ The property is 0 by default. It also delays the reaction to a worker that is do
 
 With it, the test no longer shows that the default delays spare healthy workers. `ColdSearchScenarioTest.defaultHedgeDelaysRepeatNoWorkOfHealthyWorkers`
 requires the same exact counts with those delays, in virtual time.
+
+## Placement in the in-process tests
+
+`SeriesClusteringTest` failed once in a full run, with replicas on spares. My guess was a slow fsync, since a replica that ends 0.5 s after another is replaced.
+Delaying random fsyncs by 0.6 to 1.5 s did not reproduce it. Repeating the test in one JVM did, in 31 of 60 runs: once compiled, it ends within a heartbeat interval
+of the cluster's start, while the earlier workers still lack the addresses of the later ones, and so cannot copy their blocks.
+
+`InProcessCluster` now waits until every worker has every address. It also sets the minimum hedge delay until its test pauses a worker. No assertion changed.
+A real cluster has the same second after a worker joins, and repair moves those replicas. Pushing each address at once would cost half a million messages when 1,000 workers start.

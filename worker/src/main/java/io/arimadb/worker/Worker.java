@@ -56,6 +56,7 @@ public final class Worker implements AutoCloseable {
     private final SeriesService seriesService;
     private final FragmentService fragmentService;
     private final RpcChannels channels;
+    private final WorkerDirectory peers;
     private final RpcServer server;
     private final WorkerMembership membership;
     private final WorkerWarmUp warmUp;
@@ -77,7 +78,7 @@ public final class Worker implements AutoCloseable {
         directories.forEach(Worker::deleteSpillFiles);
         chunkStore = new ChunkStore(config.memoryBudgetBytes());
         channels = new RpcChannels(config.tls());
-        WorkerDirectory peers = new WorkerDirectory(channels);
+        peers = new WorkerDirectory(channels);
         membership = new WorkerMembership(
                 config.dataDirectory(),
                 config.advertisedAddress(),
@@ -161,6 +162,11 @@ public final class Worker implements AutoCloseable {
 
     public boolean isJoined() {
         return membership.isJoined();
+    }
+
+    /** Returns whether this worker has the address of {@code workerId}, which arrives with its first heartbeat after that worker joined. */
+    public boolean hasPeerAddress(int workerId) {
+        return peers.getAddresses().containsKey(workerId);
     }
 
     public boolean isDecommissioned() {

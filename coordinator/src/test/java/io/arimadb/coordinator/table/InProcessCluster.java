@@ -22,6 +22,7 @@ import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BlockIdList;
 import io.arimadb.rpc.proto.CopyBlockRequest;
 import io.arimadb.rpc.proto.ListBlocksRequest;
+import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.storage.BlockId;
 import io.arimadb.worker.Worker;
 import io.arimadb.worker.WorkerConfig;
@@ -34,7 +35,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 
-/** One coordinator on an in-memory catalog, with real workers in this JVM. Worker ids count from 1. */
+/**
+ * One coordinator on an in-memory catalog, with real workers in this JVM. Worker ids count from 1.
+ *
+ * <p>No call is hedged until a worker is paused. Otherwise one slow fsync would move a replica to a spare.
+ */
 public final class InProcessCluster implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -63,6 +68,7 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     public InProcessCluster(Path directory, int workerCount, InMemoryCatalog catalog) throws IOException {
+        System.setProperty(Scheduler.MIN_HEDGE_DELAY_PROPERTY, Long.toString(TIMEOUT.toSeconds()));
         this.directory = directory;
         this.catalog = catalog;
         membership = new HeartbeatMembership(catalog);
@@ -72,8 +78,9 @@ public final class InProcessCluster implements AutoCloseable {
         server =
                 RpcServer.start(HOST, 0, null, List.of(new MembershipService(catalog, membership, client.directory())));
         for (int i = 0; i < workerCount; i++) {
-            addWorker();
+            startNewWorker();
         }
+        waitForPeerAddresses();
     }
 
     public Transaction begin() {
@@ -89,8 +96,22 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     public void addWorker() throws IOException {
+        startNewWorker();
+        waitForPeerAddresses();
+    }
+
+    private void startNewWorker() throws IOException {
         links.add(new PausableLink(0));
         startWorker(links.size());
+    }
+
+    /** A worker that lacks a source's address cannot copy its block, and a spare would get that replica. */
+    private void waitForPeerAddresses() {
+        waitUntil(() -> runningWorkers.values().stream()
+                .allMatch(worker -> worker.isDecommissioned()
+                        || runningWorkers.keySet().stream()
+                                .filter(membership::isLive)
+                                .allMatch(worker::hasPeerAddress)));
     }
 
     /** Takes effect at the worker's next start. */
@@ -130,6 +151,7 @@ public final class InProcessCluster implements AutoCloseable {
 
     /** Delays all calls to a worker. Its heartbeats continue, so it stays live. */
     public void setPaused(int workerId, boolean isPaused) {
+        System.clearProperty(Scheduler.MIN_HEDGE_DELAY_PROPERTY);
         links.get(workerId - 1).setPaused(isPaused);
     }
 
@@ -162,6 +184,7 @@ public final class InProcessCluster implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        System.clearProperty(Scheduler.MIN_HEDGE_DELAY_PROPERTY);
         catalog.close();
         tables.close();
         runningWorkers.values().forEach(Worker::close);

@@ -36,13 +36,6 @@ import org.slf4j.LoggerFactory;
 final class JobRun implements JobState {
     private static final Logger LOGGER = LoggerFactory.getLogger(JobRun.class);
 
-    /**
-     * Lets a test count a search's work exactly on a loaded machine. It is 0 by default, since every stopped or slow
-     * worker would otherwise delay each job this long (journal/exact-work-counts.md).
-     */
-    private static final long MIN_HEDGE_DELAY_NANOS =
-            Duration.ofSeconds(Long.getLong("arimadb.minHedgeDelaySeconds", 0)).toNanos();
-
     /** A check visits every running attempt, so the attempts that end within this time share one. */
     private static final long MIN_CHECK_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -67,6 +60,8 @@ final class JobRun implements JobState {
     private final Timer assignmentTimer = new Timer(this::assignTasks);
     private final Timer stragglerTimer = new Timer(this::hedgeStragglers);
     private final Timer stallTimer = new Timer(this::checkActivity);
+    private final long minHedgeDelayNanos = Duration.ofSeconds(Long.getLong(Scheduler.MIN_HEDGE_DELAY_PROPERTY, 0))
+            .toNanos();
 
     /** All tasks below this index are done. */
     private int doneIndexCount;
@@ -330,7 +325,7 @@ final class JobRun implements JobState {
 
         long getNanosUntilHedge() {
             long elapsedNanos = getElapsedNanos();
-            return Math.max(attempt.getHedgeDelayNanos(elapsedNanos), MIN_HEDGE_DELAY_NANOS) - elapsedNanos;
+            return Math.max(attempt.getHedgeDelayNanos(elapsedNanos), minHedgeDelayNanos) - elapsedNanos;
         }
 
         void startProbe() {

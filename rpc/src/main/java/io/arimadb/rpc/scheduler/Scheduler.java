@@ -29,6 +29,13 @@ import java.util.stream.Collectors;
  * <p>Time, randomness and threads come from the arguments alone, so a simulation replays a run from its seed.
  */
 public final class Scheduler {
+    /**
+     * The system property with the seconds before which no attempt of a new job is hedged. It lets a test check a
+     * placement or count work exactly on a loaded machine. It is 0 by default, since every stopped or slow worker would
+     * otherwise delay each job this long (journal/exact-work-counts.md).
+     */
+    public static final String MIN_HEDGE_DELAY_PROPERTY = "arimadb.minHedgeDelaySeconds";
+
     private final Clock clock;
     private final RandomGenerator random;
     private final Executor executor;
