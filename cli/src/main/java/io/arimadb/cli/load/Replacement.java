@@ -76,13 +76,8 @@ final class Replacement {
         }
         if (options.isUpsert(schema)) {
             String conflictClause = formatConflictClause();
-            TableLoader.Totals totals = stagedRows.copyRows(encoders, this::addExtent);
-            if (totals.rowCount() == 0
-                    || !schema.hasTimeColumn()
-                    || hasStoredRowsInSpan()
-                    || !stagedRows.tryAppendRows()) {
-                stagedRows.moveRows(conflictClause);
-            }
+            TableLoader.Totals totals = stagedRows.copyRows(encoders, (_, _) -> {});
+            stagedRows.moveRows(conflictClause);
             return totals;
         }
         // The commit then fails instead of deleting rows that were written after the checks.
@@ -93,14 +88,6 @@ final class Replacement {
         }
         stagedRows.moveRows("");
         return totals;
-    }
-
-    private boolean hasStoredRowsInSpan() throws SQLException {
-        return !loader.client()
-                .executeQuery(
-                        "SELECT 1 FROM %s t WHERE %s LIMIT 1".formatted(quoteIdentifier(loader.table()), formatSpan()))
-                .rows()
-                .isEmpty();
     }
 
     /** --replace keeps the stored values of the columns that the files lack. */

@@ -4,7 +4,6 @@ import static io.arimadb.expression.token.SqlQuoting.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
 import io.arimadb.cli.load.file.InputFile;
-import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
@@ -13,7 +12,6 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,21 +73,6 @@ final class StagedRows {
                                                         .size())),
                                 conflictClause));
         target.client().executeUpdate("DROP TABLE " + quoteIdentifier(stage.table()));
-    }
-
-    /** As {@link #moveRows} without a clause, which the workers run and an upsert does not. Returns false, with nothing changed, for a duplicate key. */
-    boolean tryAppendRows() throws SQLException {
-        Savepoint savepoint = target.client().connection().setSavepoint();
-        try {
-            moveRows("");
-            return true;
-        } catch (SQLException e) {
-            if (!ErrorCode.UNIQUE_VIOLATION.getSqlState().equals(e.getSQLState())) {
-                throw e;
-            }
-            target.client().connection().rollback(savepoint);
-            return false;
-        }
     }
 
     String formatSelect(List<Integer> columns) {

@@ -62,29 +62,52 @@ record DuplicateKeySearch(
 
     @Override
     public boolean checkBlocks(TableBlocks addedBlocks, TableBlocks storedBlocks) {
-        List<KeyBounds> bounds = IntStream.range(0, addedBlocks.getBlockCount())
+        List<KeyBounds> bounds = listBounds(addedBlocks);
+        if (!isWorthwhile(bounds, addedBlocks, storedBlocks)) {
+            return false;
+        }
+        List<KeyInput.Part> storedParts = listStoredParts(bounds, storedBlocks);
+        findRepeatedKey(bounds, addedBlocks, findKey(storedParts, List.of()).isPresent() ? storedParts : List.of())
+                .ifPresent(key -> {
+                    throw encoder.createViolation(key);
+                });
+        return true;
+    }
+
+    /** Returns true only if no key occurs twice. It returns false for any stored row within the added blocks' bounds, as a conflict is then likely. */
+    boolean proveUniqueness(TableBlocks addedBlocks, TableBlocks storedBlocks) {
+        List<KeyBounds> bounds = listBounds(addedBlocks);
+        return isWorthwhile(bounds, addedBlocks, storedBlocks)
+                && findKey(listStoredParts(bounds, storedBlocks), List.of()).isEmpty()
+                && findRepeatedKey(bounds, addedBlocks, List.of()).isEmpty();
+    }
+
+    private List<KeyBounds> listBounds(TableBlocks addedBlocks) {
+        return IntStream.range(0, addedBlocks.getBlockCount())
                 .mapToObj(index ->
                         boundsByBlock.getOrDefault(addedBlocks.getBlock(index).id(), KeyBounds.ALL))
                 .toList();
-        if (bounds.contains(KeyBounds.ALL)
-                || storedBlocks.getStoredRowCount() > MAX_STORED_ROWS_PER_ADDED_ROW * addedBlocks.getStoredRowCount()) {
-            return false;
-        }
+    }
+
+    private static boolean isWorthwhile(List<KeyBounds> bounds, TableBlocks addedBlocks, TableBlocks storedBlocks) {
+        return !bounds.contains(KeyBounds.ALL)
+                && storedBlocks.getStoredRowCount() <= MAX_STORED_ROWS_PER_ADDED_ROW * addedBlocks.getStoredRowCount();
+    }
+
+    private List<KeyInput.Part> listStoredParts(List<KeyBounds> bounds, TableBlocks storedBlocks) {
         List<ColumnFilter> filters = createFilters(bounds);
-        List<KeyInput.Part> parts = new ArrayList<>();
-        IntStream.range(0, storedBlocks.getBlockCount())
-                .forEach(index -> parts.add(new KeyInput.Part(storedBlocks, index, filters)));
-        boolean meetsStoredRows = findKey(parts, List.of()).isPresent();
-        if (!meetsStoredRows) {
-            parts.clear();
-        }
+        return IntStream.range(0, storedBlocks.getBlockCount())
+                .mapToObj(index -> new KeyInput.Part(storedBlocks, index, filters))
+                .toList();
+    }
+
+    private OptionalLong findRepeatedKey(
+            List<KeyBounds> bounds, TableBlocks addedBlocks, List<KeyInput.Part> storedParts) {
+        List<KeyInput.Part> parts = new ArrayList<>(storedParts);
         IntStream.range(0, bounds.size())
-                .filter(index -> meetsStoredRows || overlapsAnother(bounds, index))
+                .filter(index -> !storedParts.isEmpty() || overlapsAnother(bounds, index))
                 .forEach(index -> parts.add(new KeyInput.Part(addedBlocks, index, List.of())));
-        findKey(parts, REPEATED_KEYS).ifPresent(key -> {
-            throw encoder.createViolation(key);
-        });
-        return true;
+        return findKey(parts, REPEATED_KEYS);
     }
 
     private static boolean overlapsAnother(List<KeyBounds> bounds, int index) {

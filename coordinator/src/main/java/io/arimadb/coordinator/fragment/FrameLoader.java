@@ -60,7 +60,7 @@ public final class FrameLoader implements AutoCloseable {
             Function<String, MemoryBudget.Reservation> reservationFactory) {
         this.schema = schema;
         this.reservationFactory = reservationFactory;
-        table = new TableAppender(transaction, tableName, schema, reservationFactory);
+        table = new TableAppender(transaction, tableName, schema, /* upsert= */ null, reservationFactory);
         statement = new FragmentStatement(transaction.getBlockClient(), List.of());
     }
 

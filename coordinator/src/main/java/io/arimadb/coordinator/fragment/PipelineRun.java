@@ -7,6 +7,7 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.table.BlockClient;
 import io.arimadb.coordinator.table.TableBlocks;
 import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.plan.Operator;
 import io.arimadb.expression.plan.Operator.Aggregation;
@@ -117,9 +118,14 @@ public final class PipelineRun implements AutoCloseable {
                 reservationFactory.apply("reading the workers' rows"));
     }
 
-    /** Appends the result, which has the columns of {@code schema}, to a table, and checks its keys. Returns the number of rows. */
-    public long writeRows(Pipeline pipeline, Transaction transaction, String tableName, TableSchema schema) {
-        TableAppender table = new TableAppender(transaction, tableName, schema, reservationFactory);
+    /** Appends the result, which has the columns of {@code schema}, to a table and checks its keys, or adds it to {@code upsert}. Returns the number of rows. */
+    public long writeRows(
+            Pipeline pipeline,
+            Transaction transaction,
+            String tableName,
+            TableSchema schema,
+            @Nullable UpsertEditor upsert) {
+        TableAppender table = new TableAppender(transaction, tableName, schema, upsert, reservationFactory);
         FragmentOutput output = new BlockOutputs(table, table.createEmptySeries(), table::addResult);
         new Fragment(statement, createTemplate(pipeline.splitFragments().getLast()), getLastInput(pipeline), output)
                 .runTasks();

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.copy.ColumnarDecoder;
 import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.block.BlockMessages;
@@ -33,19 +34,25 @@ final class TableAppender {
     private final String tableName;
     private final TableSchema schema;
     private final Function<String, MemoryBudget.Reservation> reservationFactory;
+    private final @Nullable UpsertEditor upsert;
     private final BlockOutput template;
     private final Map<BlockId, KeyBounds> boundsByBlock = new HashMap<>();
     private long rowCount;
 
-    /** @param reservationFactory opens a reservation of the statement's user for a purpose */
+    /**
+     * @param upsert receives the blocks instead of the transaction, unless it is null
+     * @param reservationFactory opens a reservation of the statement's user for a purpose
+     */
     TableAppender(
             Transaction transaction,
             String tableName,
             TableSchema schema,
+            @Nullable UpsertEditor upsert,
             Function<String, MemoryBudget.Reservation> reservationFactory) {
         this.transaction = transaction;
         this.tableName = tableName;
         this.schema = schema;
+        this.upsert = upsert;
         this.reservationFactory = reservationFactory;
         BlockOutput.Builder message = BlockOutput.newBuilder()
                 .setKeyColumnIndex(schema.timeColumnIndex())
@@ -99,11 +106,17 @@ final class TableAppender {
             throw new IllegalStateException("a worker has refused the valid time " + result.getInvalidTime());
         }
         if (result.hasDuplicateKey()) {
-            throw transaction.createKeyEncoder(tableName).createViolation(result.getDuplicateKey());
+            throw upsert == null
+                    ? transaction.createKeyEncoder(tableName).createViolation(result.getDuplicateKey())
+                    : upsert.createRepeatedKeyError(result.getDuplicateKey());
         }
         for (int index = 0; index < result.getBlocksCount(); index++) {
             WrittenBlock block = result.getBlocks(index);
-            transaction.addBlock(tableName, block);
+            if (upsert == null) {
+                transaction.addBlock(tableName, block);
+            } else {
+                upsert.addBlock(block);
+            }
             rowCount += block.getRowCount();
             if (template.getChecksKeys()) {
                 boundsByBlock.put(
@@ -113,14 +126,15 @@ final class TableAppender {
         }
     }
 
-    /** Checks the primary key, and returns the number of rows. */
+    /** Checks the primary key, or lets the upsert do so. Returns the number of rows. */
     long finishStatement() {
-        transaction.checkKeys(
-                tableName,
-                template.getChecksKeys()
-                        ? new DuplicateKeySearch(
-                                transaction.createKeyEncoder(tableName), boundsByBlock, reservationFactory)
-                        : (_, _) -> false);
+        DuplicateKeySearch search =
+                new DuplicateKeySearch(transaction.createKeyEncoder(tableName), boundsByBlock, reservationFactory);
+        if (upsert == null) {
+            transaction.checkKeys(tableName, template.getChecksKeys() ? search : (_, _) -> false);
+        } else {
+            upsert.setUniquenessTest(search::proveUniqueness);
+        }
         return rowCount;
     }
 }

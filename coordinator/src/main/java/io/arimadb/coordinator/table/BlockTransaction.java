@@ -206,7 +206,7 @@ final class BlockTransaction implements Transaction {
     }
 
     @Override
-    public synchronized RowEditor startUpsert(String tableName, @Nullable ConflictAction action) {
+    public synchronized UpsertEditor startUpsert(String tableName, @Nullable ConflictAction action) {
         var _ = getPendingRows(tableName, action == null ? Privilege.INSERT : Privilege.DELETE);
         uniqueKeys.markUpsert();
         return new UpsertEditor(new EditTarget(tableName, Privilege.INSERT), action);

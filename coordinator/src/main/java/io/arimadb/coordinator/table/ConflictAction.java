@@ -8,6 +8,11 @@ public interface ConflictAction {
     /** Returns the columns of the existing rows that {@link #updateRows} needs. */
     List<Integer> getExistingColumnIndexes();
 
+    /** Returns whether {@link #updateRows} always returns all proposed rows as they are. */
+    default boolean replacesWholeRows() {
+        return false;
+    }
+
     /** {@code existing} and {@code proposed} have a row for each key. {@code proposed} has all columns of the table. */
     Updates updateRows(RowBatch existing, RowBatch proposed);
 

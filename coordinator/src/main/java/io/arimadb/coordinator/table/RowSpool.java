@@ -48,6 +48,10 @@ final class RowSpool implements AutoCloseable {
         rows.append(batch);
     }
 
+    void addBlocks(List<WrittenBlock> writtenBlocks) {
+        blocks.addAll(writtenBlocks);
+    }
+
     /** Returns the ascending keys of all rows, if there are any and all are in memory. */
     Optional<long[]> findKeysInMemory() {
         rows.awaitWrites();

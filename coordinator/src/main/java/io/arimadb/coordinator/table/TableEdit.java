@@ -1,6 +1,9 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.collect.Lists;
+import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
+import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.KeyCodec;
@@ -79,6 +82,18 @@ final class TableEdit implements AutoCloseable {
         hasUncheckedKeys |= !Arrays.equals(
                 stored.getColumn(table.schema().timeColumnIndex()).getLongs(), 0, count, freeKeys.getLongs(), 0, count);
         newRows.append(stored);
+    }
+
+    /** Adds blocks of the table whose keys are distinct, and unused or deleted. */
+    void addNewBlocks(List<WrittenBlock> blocks) {
+        newRows.addBlocks(blocks);
+        countChangedRows(blocks.stream().mapToLong(WrittenBlock::getRowCount).sum());
+    }
+
+    /** Returns the table's blocks that may have a key of {@code added}. */
+    TableBlocks listOverlappingBlocks(TableReader added) {
+        return view.listBlocks(
+                table.name(), new KeyRangeSet(Lists.transform(added.listBlocks(), BlockEntry::keyRange)));
     }
 
     /** Deletes the rows of all series in {@code times}. Partitions that it encloses are not read, so their blocks may be lost. */

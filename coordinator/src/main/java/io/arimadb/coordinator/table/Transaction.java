@@ -100,7 +100,7 @@ public interface Transaction extends AutoCloseable {
      *
      * @param action null for DO NOTHING
      */
-    RowEditor startUpsert(String tableName, @Nullable ConflictAction action);
+    UpsertEditor startUpsert(String tableName, @Nullable ConflictAction action);
 
     /** As {@link #deleteRanges}, for the rows of all series whose time lies in one of the disjoint {@code times}. */
     long deleteTimes(String tableName, List<TimeRange> times);

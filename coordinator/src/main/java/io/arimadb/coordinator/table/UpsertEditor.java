@@ -7,18 +7,26 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.block.BlockCursor;
 import io.arimadb.storage.block.BlockEncoder;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** INSERT ... ON CONFLICT on a table with a primary key. A spooled row ends with its position in the statement. */
-final class UpsertEditor extends SpooledEditor {
+/**
+ * INSERT ... ON CONFLICT on a table with a primary key. It takes either rows, or blocks that workers have written. A spooled row ends with its
+ * position in the statement. The rows of blocks have no positions, so there a repeated key is a {@code CARDINALITY_VIOLATION} even for DO NOTHING.
+ */
+public final class UpsertEditor extends SpooledEditor {
     private static final int MAX_EXISTING_BYTES = BlockEncoder.TARGET_BYTE_SIZE;
 
     private final TableSchema schema;
@@ -26,6 +34,8 @@ final class UpsertEditor extends SpooledEditor {
     /** Null for DO NOTHING. */
     private final @Nullable ConflictAction action;
 
+    private final List<WrittenBlock> blocks = new ArrayList<>();
+    private BiPredicate<TableBlocks, TableBlocks> uniquenessTest = (_, _) -> false;
     private long rowCount;
 
     UpsertEditor(Target target, @Nullable ConflictAction action) {
@@ -48,9 +58,69 @@ final class UpsertEditor extends SpooledEditor {
         spoolRows(rows.selectColumns(schema.getKeyColumnIndexes()), rows.appendColumns(RowBatch.ofLongs(positions)));
     }
 
+    /** Adds a block of proposed rows, which a worker has written to a target from {@link Transaction#reserveBlocks}. */
+    public void addBlock(WrittenBlock block) {
+        blocks.add(block);
+        target.getContext()
+                .tables()
+                .getRegistrar()
+                .addBlock(target.getEncoder().table().name(), block);
+    }
+
+    /** {@code test} gets the added and the stored blocks, and returns true only if no key occurs twice in them. */
+    public void setUniquenessTest(BiPredicate<TableBlocks, TableBlocks> test) {
+        uniquenessTest = test;
+    }
+
+    public ArimadbException createRepeatedKeyError(long key) {
+        return new ArimadbException(
+                ErrorCode.CARDINALITY_VIOLATION,
+                "ON CONFLICT DO UPDATE command cannot affect row a second time: key %s is repeated"
+                        .formatted(KeyEncoder.formatKey(target.getEncoder().table(), key)));
+    }
+
+    @Override
+    public long applyChanges() {
+        return blocks.isEmpty() ? super.applyChanges() : target.applyEdit(Optional.empty(), this::editBlocks);
+    }
+
+    /** The blocks join the table as they are, unless a conflict keeps a part of a stored row. */
+    private void editBlocks(TableEdit edit) {
+        WriteContext context = target.getContext();
+        TableReader proposed = context.openBlocks(target.getEncoder().table(), blocks);
+        if (uniquenessTest.test(
+                new TableBlocks(proposed, /* isEmpty= */ false), edit.listOverlappingBlocks(proposed))) {
+            edit.addNewBlocks(blocks);
+        } else if (action != null && action.replacesWholeRows()) {
+            context.readKeys(proposed, List.of(), keys -> {
+                checkDistinct(keys);
+                edit.getRewriter().deleteRuns(edit.probeKeys(keys).findRuns(_ -> true));
+            });
+            edit.addNewBlocks(blocks);
+        } else {
+            List<Integer> columnIndexes = Lists.asList(
+                    BlockCursor.KEY_COLUMN, schema.listColumnIndexes().toArray(Integer[]::new));
+            context.readBatches(
+                    context.scanRows(proposed, columnIndexes, List.of(), ScanRequest.RowOrder.ASCENDING), rows -> {
+                        checkDistinct(rows.getColumn(0).copyLongs());
+                        editDistinctRows(edit, rows);
+                    });
+        }
+    }
+
+    private void checkDistinct(long[] sortedKeys) {
+        UniqueKeys.findRepeatedKey(sortedKeys).ifPresent(key -> {
+            throw createRepeatedKeyError(key);
+        });
+    }
+
     @Override
     void editRows(TableEdit edit, RowBatch spooledRows) {
-        RowBatch rows = removeRepeatedKeys(spooledRows);
+        editDistinctRows(edit, removeRepeatedKeys(spooledRows));
+    }
+
+    /** {@code rows} start with their keys, which ascend, and the columns of the table. */
+    private void editDistinctRows(TableEdit edit, RowBatch rows) {
         KeyCounts counts = edit.probeKeys(rows.getColumn(0).copyLongs());
         RowBatch inserted = rows.selectRows(findRows(counts, false));
         edit.addNewRows(getTableColumns(inserted), inserted.getColumn(0));
@@ -107,11 +177,7 @@ final class UpsertEditor extends SpooledEditor {
             long key = rows.getLong(0, chosenRows[index]);
             for (int row = chosenRows[index] + 1; row < rows.getRowCount() && rows.getLong(0, row) == key; row++) {
                 if (action != null) {
-                    throw new ArimadbException(
-                            ErrorCode.CARDINALITY_VIOLATION,
-                            "ON CONFLICT DO UPDATE command cannot affect row a second time: key %s is repeated"
-                                    .formatted(KeyEncoder.formatKey(
-                                            target.getEncoder().table(), key)));
+                    throw createRepeatedKeyError(key);
                 }
                 chosenRows[index] = positions[row] < positions[chosenRows[index]] ? row : chosenRows[index];
             }
@@ -125,7 +191,7 @@ final class UpsertEditor extends SpooledEditor {
                 .toArray();
     }
 
-    private static RowBatch getTableColumns(RowBatch spooledRows) {
-        return spooledRows.sliceColumns(1, spooledRows.getColumnCount() - 1);
+    private RowBatch getTableColumns(RowBatch rows) {
+        return rows.sliceColumns(1, 1 + schema.columns().size());
     }
 }

@@ -34,6 +34,11 @@ record ColumnCopy(List<Integer> keptColumnIndexes) implements ConflictAction {
     }
 
     @Override
+    public boolean replacesWholeRows() {
+        return keptColumnIndexes.isEmpty();
+    }
+
+    @Override
     public Updates updateRows(RowBatch existing, RowBatch proposed) {
         RowBatch rows = proposed;
         for (int index = 0; index < keptColumnIndexes.size(); index++) {

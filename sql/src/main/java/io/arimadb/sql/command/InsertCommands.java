@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Privilege;
+import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
@@ -29,6 +30,16 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
     interface Destination {
         /** Runs {@code source}, which passes its rows to the given consumer and returns their count. Returns the count of the tag. */
         long writeRows(List<@Nullable Object> parameters, ToLongFunction<Consumer<RowBatch>> source);
+
+        /** Has the workers write the rows and returns the count of the tag, or returns empty and has had no effect. */
+        default OptionalLong writeOnWorkers(List<@Nullable Object> parameters, WorkerSource source) {
+            return source.writeBlocks(/* upsert= */ null);
+        }
+    }
+
+    /** A call of {@link PreparedQuery#insertOnWorkers}. */
+    interface WorkerSource {
+        OptionalLong writeBlocks(@Nullable UpsertEditor upsert);
     }
 
     public Plan planInsertValues(Statement.InsertValues insert, List<PgType> declaredTypes) {
@@ -72,17 +83,10 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
     }
 
     public Plan planInsertQuery(Statement.InsertQuery insert, List<PgType> declaredTypes) {
-        return planInsertQuery(
-                insert, declaredTypes, (_, source) -> appendRows(insert.tableName(), source), /* isAppend= */ true);
+        return planInsertQuery(insert, declaredTypes, (_, source) -> appendRows(insert.tableName(), source));
     }
 
     Plan planInsertQuery(Statement.InsertQuery insert, List<PgType> declaredTypes, Destination destination) {
-        return planInsertQuery(insert, declaredTypes, destination, /* isAppend= */ false);
-    }
-
-    /** @param isAppend whether {@code destination} only appends the rows, which the workers may then do instead */
-    private Plan planInsertQuery(
-            Statement.InsertQuery insert, List<PgType> declaredTypes, Destination destination, boolean isAppend) {
         PreparedQuery query = engine.prepare(insert.query().sql(), declaredTypes, context);
         return new Plan(query.getParameterTypes(), null, parameters -> {
             query.refreshPlan(context);
@@ -94,9 +98,9 @@ public record InsertCommands(QueryEngine engine, QueryContext context) {
                     Lists.transform(selection.getColumns(), ColumnTypes::getDeclaredType),
                     engine,
                     context);
-            OptionalLong rowCount = isAppend
-                    ? source.insertOnWorkers(insert.tableName(), selection, parameters, context)
-                    : OptionalLong.empty();
+            OptionalLong rowCount = destination.writeOnWorkers(
+                    parameters,
+                    upsert -> source.insertOnWorkers(insert.tableName(), selection, upsert, parameters, context));
             if (rowCount.isPresent()) {
                 return Result.ofTag(formatTag(rowCount.getAsLong()));
             }

@@ -65,7 +65,11 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
         OptionalLong rowCount = needsTimeType
                 ? OptionalLong.empty()
                 : query.insertOnWorkers(
-                        tableName, inserts.selectColumns(tableName, List.of(), columns.size()), parameters, context);
+                        tableName,
+                        inserts.selectColumns(tableName, List.of(), columns.size()),
+                        /* upsert= */ null,
+                        parameters,
+                        context);
         if (rowCount.isPresent()) {
             return "SELECT " + rowCount.getAsLong();
         }

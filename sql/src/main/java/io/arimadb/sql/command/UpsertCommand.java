@@ -5,7 +5,9 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.table.ConflictAction;
 import io.arimadb.coordinator.table.RowEditor;
+import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.statement.Statement;
@@ -13,6 +15,7 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -20,7 +23,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Plans and runs INSERT ... ON CONFLICT. Each instance plans one statement. */
-public final class UpsertCommand {
+public final class UpsertCommand implements InsertCommands.Destination {
     private final QueryEngine engine;
     private final QueryContext context;
     private final Statement.Upsert upsert;
@@ -38,8 +41,8 @@ public final class UpsertCommand {
     public Plan planUpsert(List<PgType> declaredTypes) {
         InsertCommands inserts = new InsertCommands(engine, context);
         Plan insert = upsert.insert() instanceof Statement.InsertValues values
-                ? inserts.planInsertValues(values, declaredTypes, this::writeRows)
-                : inserts.planInsertQuery((Statement.InsertQuery) upsert.insert(), declaredTypes, this::writeRows);
+                ? inserts.planInsertValues(values, declaredTypes, this)
+                : inserts.planInsertQuery((Statement.InsertQuery) upsert.insert(), declaredTypes, this);
         parameterTypes = insert.parameterTypes();
         // This reports the errors of the clause, and adds the types of its parameters.
         var _ = createAction(getSchema(), List.of());
@@ -50,7 +53,32 @@ public final class UpsertCommand {
                         .runOnOneSnapshot(() -> insert.action().apply(parameters)));
     }
 
-    private long writeRows(List<@Nullable Object> parameters, ToLongFunction<Consumer<RowBatch>> source) {
+    @Override
+    public OptionalLong writeOnWorkers(List<@Nullable Object> parameters, InsertCommands.WorkerSource source) {
+        TableSchema schema = getSchema();
+        if (!schema.hasPrimaryKey()) {
+            return source.writeBlocks(/* upsert= */ null);
+        }
+        if (!context.getTransaction().getClusterVersion().isAtLeast(ClusterVersion.SECOND)) {
+            return OptionalLong.empty();
+        }
+        ConflictAction action = createAction(schema, parameters);
+        try (UpsertEditor editor = context.getTransaction().startUpsert(tableName, action)) {
+            return source.writeBlocks(editor).isPresent()
+                    ? OptionalLong.of(editor.applyChanges())
+                    : OptionalLong.empty();
+        } catch (ArimadbException e) {
+            // DO NOTHING takes the first row of a repeated key, and only the coordinator sees the rows in the query's
+            // order.
+            if (action == null && e.getCode() == ErrorCode.CARDINALITY_VIOLATION) {
+                return OptionalLong.empty();
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public long writeRows(List<@Nullable Object> parameters, ToLongFunction<Consumer<RowBatch>> source) {
         TableSchema schema = getSchema();
         if (!schema.hasPrimaryKey()) {
             return source.applyAsLong(rows -> context.getTransaction().append(tableName, rows));

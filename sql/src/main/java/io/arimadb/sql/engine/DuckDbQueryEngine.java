@@ -8,6 +8,7 @@ import io.arimadb.common.KeyedSemaphore;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.Coordinator;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.type.PgType;
@@ -155,12 +156,17 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
         @Override
         public OptionalLong insertOnWorkers(
-                String tableName, ColumnSelection selection, List<@Nullable Object> parameters, QueryContext context) {
+                String tableName,
+                ColumnSelection selection,
+                @Nullable UpsertEditor upsert,
+                List<@Nullable Object> parameters,
+                QueryContext context) {
             if (!plan.canInsertOnWorkers(selection)) {
                 return OptionalLong.empty();
             }
             try (BoundPlan bound = takeSnapshot(parameters, context)) {
-                return bound.plan().insertOnWorkers(tableName, selection, parameters, bound.database(), bound.scope());
+                return bound.plan()
+                        .insertOnWorkers(tableName, selection, upsert, parameters, bound.database(), bound.scope());
             }
         }
 

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query;
 
+import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.type.PgType;
 import java.util.List;
@@ -34,9 +35,15 @@ public interface PreparedQuery {
     /**
      * Has the workers compute the result and append it to a table, and returns the number of rows. If they cannot, it returns
      * empty and has had no effect.
+     *
+     * @param upsert receives the blocks instead of the table, unless it is null. It requires cluster version 2
      */
     OptionalLong insertOnWorkers(
-            String tableName, ColumnSelection selection, List<@Nullable Object> parameters, QueryContext context);
+            String tableName,
+            ColumnSelection selection,
+            @Nullable UpsertEditor upsert,
+            List<@Nullable Object> parameters,
+            QueryContext context);
 
     /** Returns the lines of EXPLAIN. {@code tableName} and {@code selection} are null unless the result is appended to a table. */
     List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection, QueryContext context);

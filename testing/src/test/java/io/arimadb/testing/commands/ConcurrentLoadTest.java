@@ -80,6 +80,19 @@ class ConcurrentLoadTest {
         assertThat(readRows(table)).hasSize(4);
     }
 
+    @Test
+    void upsertIsRepeatedIfAnotherInsertsItsKey() throws Exception {
+        runUpdate("CREATE TABLE concurrent_load_keyed (ts bigint PRIMARY KEY, a integer, b integer)");
+        writeFile("ts,a,b\n4,10,20\n");
+        loadFile(
+                        "concurrent_load_keyed --replace",
+                        "COMMIT",
+                        false,
+                        () -> runUpdate("INSERT INTO concurrent_load_keyed VALUES (4, 1, 2), (5, 1, 2)"))
+                .checkSuccess();
+        assertThat(readRows("concurrent_load_keyed")).containsExactly("4 10 20", "5 1 2");
+    }
+
     private static void assertFailure(Programs.Result result, String expectedText) {
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(result.stderr()).contains(expectedText);

@@ -109,6 +109,45 @@ class DifferentialWriteTest {
         }
     }
 
+    /** The source has several blocks, so a key can repeat within a block or between two. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"meter, ts | 40", "ts | 1"})
+    void upsertsOnWorkersMatchPostgres(String key, int meterCount) throws SQLException {
+        String columns = "meter text, ts timestamp, kwh float8, note text";
+        servers.executeOnBoth(
+                "CREATE TABLE written (%1$s, PRIMARY KEY (%2$s)); CREATE TABLE fixes (%1$s)".formatted(columns, key));
+        for (String range : List.of("0, 1999", "2000, 3999", "3990, 3999")) {
+            servers.executeOnBoth(
+                    "INSERT INTO fixes SELECT 'm' || i %% %1$d, timestamp '1969-12-01' + i / %1$d * interval '1 day', i, '%2$s' FROM generate_series(%2$s) i"
+                            .formatted(meterCount, range));
+        }
+        servers.executeOnEach("SET min_fragment_rows = 0", "");
+        String select = "INSERT INTO written AS w SELECT meter, ts, kwh + %d, note FROM fixes WHERE %s ";
+        String replace =
+                "ON CONFLICT (%s) DO UPDATE SET meter = excluded.meter, kwh = excluded.kwh, note = excluded.note"
+                        .formatted(key);
+        String update = "ON CONFLICT (%s) DO UPDATE SET ".formatted(key);
+        for (String sql : List.of(
+                select.formatted(0, "kwh < 500") + replace,
+                select.formatted(1, "kwh BETWEEN 1500 AND 2500") + "ON CONFLICT DO NOTHING",
+                select.formatted(2, "kwh < 3000 AND kwh::int % 3 = 0") + replace,
+                select.formatted(3, "kwh < 3200 AND kwh::int % 7 < 5") + "ON CONFLICT DO NOTHING",
+                select.formatted(4, "kwh < 3400 AND kwh::int % 5 = 0") + update + "kwh = excluded.kwh",
+                select.formatted(5, "kwh < 3600") + update + "kwh = w.kwh + excluded.kwh WHERE w.kwh::int % 2 = 0",
+                select.formatted(6, "kwh < 0") + replace,
+                select.formatted(7, "kwh > 3900") + replace,
+                select.formatted(8, "true") + update + "kwh = 0",
+                "INSERT INTO written SELECT 'm0', '2100-01-01', kwh, note FROM fixes " + replace,
+                "INSERT INTO written SELECT 'm0', '2100-01-01', kwh, 'last' FROM fixes ORDER BY 3 DESC ON CONFLICT DO NOTHING",
+                select.formatted(9, "kwh > 3900") + "ORDER BY note DESC ON CONFLICT DO NOTHING",
+                "INSERT INTO written SELECT meter, ts + interval '3 days', kwh, note FROM written " + replace)) {
+            assertIdentical(servers.compareUpdate(sql));
+            assertIdentical(servers.compareQuery(ALL_ROWS));
+        }
+    }
+
     private static void assertIdentical(ServerPair.Comparison comparison) {
         assertThat(comparison.isIdentical()).withFailMessage("%s", comparison).isTrue();
     }

@@ -6,6 +6,7 @@ import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.fragment.PipelineRun;
 import io.arimadb.coordinator.fragment.ResultReader;
 import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.copy.RowAssembler;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that the workers compute from a table.
@@ -137,7 +139,8 @@ record FragmentSource(
     }
 
     /** Has the workers append the results to a table, and returns their count. Returns empty, without writing, if they cannot. */
-    OptionalLong insertRows(String tableName, ColumnSelection selection, Execution execution) {
+    OptionalLong insertRows(
+            String tableName, ColumnSelection selection, @Nullable UpsertEditor upsert, Execution execution) {
         Optional<Pipeline> pipeline = findInsertion(selection).map(found -> bindPipeline(found, execution));
         Optional<PipelineRun> run = pipeline.flatMap(_ -> execution.startPipeline(this));
         if (run.isEmpty()) {
@@ -146,7 +149,8 @@ record FragmentSource(
         Transaction transaction = execution.getScope().getTransaction();
         return OptionalLong.of(
                 writesOnWorkers(selection.schema(), transaction)
-                        ? run.get().writeRows(pipeline.orElseThrow(), transaction, tableName, selection.schema())
+                        ? run.get()
+                                .writeRows(pipeline.orElseThrow(), transaction, tableName, selection.schema(), upsert)
                         : appendRows(run.get().readRows(pipeline.orElseThrow()), transaction, tableName, selection));
     }
 

@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.plan;
 
 import com.google.common.collect.ImmutableMap;
+import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.bound.Value;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.type.PgType;
@@ -132,6 +133,7 @@ public final class QueryPlan {
     public OptionalLong insertOnWorkers(
             String tableName,
             ColumnSelection selection,
+            @Nullable UpsertEditor upsert,
             List<@Nullable Object> parameters,
             Database database,
             StatementScope scope) {
@@ -140,7 +142,7 @@ public final class QueryPlan {
         }
         try (Execution execution = createExecution(parameters, database, scope)) {
             execution.openSources();
-            return select.wholeQuery().orElseThrow().insertRows(tableName, selection, execution);
+            return select.wholeQuery().orElseThrow().insertRows(tableName, selection, upsert, execution);
         }
     }
 
