@@ -9,14 +9,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Properties;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.duckdb.DuckDBChunkedResult;
 import org.duckdb.DuckDBConnection;
-import org.duckdb.DuckDBDataChunkReader;
-import org.duckdb.DuckDBPreparedStatement;
 
-/** The in-memory DuckDB that detects CSV delimiters, and reads and writes Parquet. It takes a second to load, on first use. */
+/** The in-memory DuckDB that detects CSV delimiters, and writes Parquet. It takes a second to load, on first use. */
 public final class EmbeddedDuckDb {
     /** Processes the current row of a result. */
     interface RowHandler {
@@ -44,19 +40,6 @@ public final class EmbeddedDuckDb {
         }
     }
 
-    /** As {@link #runQuery}, for the result's vectors. */
-    static void readChunks(Path file, String sql, Consumer<DuckDBDataChunkReader> consumer) {
-        try (Connection connection = openConnection();
-                DuckDBPreparedStatement statement = (DuckDBPreparedStatement) connection.prepareStatement(sql);
-                DuckDBChunkedResult result = statement.query()) {
-            while (result.nextChunk()) {
-                consumer.accept(result.chunk());
-            }
-        } catch (SQLException e) {
-            throw new InvalidInputException("cannot read %s: %s", file, e.getMessage());
-        }
-    }
-
     /** Returns a literal that names exactly this file, although DuckDB expands glob patterns. */
     static String quotePath(Path file) {
         return "'"
@@ -69,8 +52,7 @@ public final class EmbeddedDuckDb {
         try {
             DuckDBConnection database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:", properties);
             try (Statement statement = database.createStatement()) {
-                // Each part of a file is a query of its own.
-                statement.execute("SET GLOBAL TimeZone = 'UTC'; SET GLOBAL parquet_metadata_cache = true");
+                statement.execute("SET GLOBAL TimeZone = 'UTC'");
             }
             return database;
         } catch (SQLException e) {

@@ -13,8 +13,6 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
-import org.duckdb.DuckDBDataChunkReader;
-import org.duckdb.DuckDBReadableVector;
 
 /** Rows of a Parquet file. A cell becomes text only for a message, a sample, or a conversion that has rules of its own. */
 final class ParquetCells implements CellTable {
@@ -22,34 +20,12 @@ final class ParquetCells implements CellTable {
     private final long firstRowNumber;
     private final IntPredicate numericColumns;
 
-    ParquetCells(List<ParquetColumn> fileColumns, long firstRowNumber) {
-        columns = fileColumns.stream()
-                .map(column -> new ColumnVector(column.getVectorType()))
-                .toList();
+    /** {@code columns} has the values of the {@link ParquetColumn#expression}s of {@code fileColumns}. */
+    ParquetCells(List<ParquetColumn> fileColumns, List<ColumnVector> columns, long firstRowNumber) {
+        this.columns = columns;
         numericColumns =
                 index -> index < fileColumns.size() && fileColumns.get(index).isNumeric();
         this.firstRowNumber = firstRowNumber;
-    }
-
-    /** {@code chunk} has the {@link ParquetColumn#expression}s. NaN is a missing value, as in CSV. */
-    void appendChunk(DuckDBDataChunkReader chunk) {
-        long rowCount = chunk.rowCount();
-        for (int index = 0; index < columns.size(); index++) {
-            DuckDBReadableVector source = chunk.vector(index);
-            ColumnVector column = columns.get(index);
-            ColumnType type = column.getType();
-            for (int row = 0; row < rowCount; row++) {
-                if (source.isNull(row)) {
-                    column.appendNull();
-                } else if (type.isStoredAsText()) {
-                    column.appendText(source.getString(row));
-                } else if (type.isFloatingPoint()) {
-                    appendDouble(source.getDouble(row), column);
-                } else {
-                    column.appendLong(source.getLong(row));
-                }
-            }
-        }
     }
 
     @Override
@@ -142,13 +118,5 @@ final class ParquetCells implements CellTable {
             }
         }
         return Optional.of(converted);
-    }
-
-    private static void appendDouble(double value, ColumnVector column) {
-        if (Double.isNaN(value)) {
-            column.appendNull();
-        } else {
-            column.appendDouble(value);
-        }
     }
 }

@@ -30,7 +30,8 @@ record ParquetColumn(@Nullable ColumnType type, boolean isNumeric, String expres
                 : findType(typeName);
         String template = switch (type) {
             case SMALLINT, INTEGER, BIGINT, BOOLEAN -> "%1$s::BIGINT";
-            case REAL, DOUBLE_PRECISION -> "%1$s::DOUBLE";
+            // NaN is a missing value, as in CSV.
+            case REAL, DOUBLE_PRECISION -> "nullif(%1$s::DOUBLE, 'NaN'::DOUBLE)";
             case DATE -> TIME.formatted("%1$s - DATE '1970-01-01'");
             case TIMESTAMP, TIMESTAMPTZ ->
                 TIME.formatted(

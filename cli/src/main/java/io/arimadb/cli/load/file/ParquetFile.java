@@ -2,21 +2,29 @@ package io.arimadb.cli.load.file;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.common.ArimadbException;
+import io.arimadb.sql.query.duckdb.FileDatabase;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.ColumnVector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** A Parquet file. DuckDB decodes it. */
 final class ParquetFile implements InputFile {
-    private static final long CELLS_PER_PART = 1 << 19;
+    private static final long MAX_CELLS_PER_PART = 1 << 19;
+    private static final Supplier<FileDatabase> DATABASE = Suppliers.memoize(FileDatabase::new);
     private static final String ROW_NUMBER_COLUMN = "file_row_number";
 
     private final Path path;
@@ -25,18 +33,35 @@ final class ParquetFile implements InputFile {
     private final List<ParquetColumn> columns = new ArrayList<>();
     private final List<Row> sample = new ArrayList<>();
     private final long byteCount;
-    private long rowCount;
+    private final long[] groupRowCounts;
+    private final long rowCount;
 
     ParquetFile(Path path) throws IOException {
         this.path = path;
         source = EmbeddedDuckDb.quotePath(path) + ", hive_partitioning = false";
         byteCount = Files.size(path);
-        EmbeddedDuckDb.runQuery(path, "DESCRIBE FROM read_parquet(" + source + ")", result -> {
-            columns.add(ParquetColumn.of(header.size() + 1, result.getString(2)));
-            header.add(result.getString(1));
-        });
-        EmbeddedDuckDb.runQuery(
-                path, "SELECT count(*) FROM read_parquet(" + source + ")", result -> rowCount = result.getLong(1));
+        List<ColumnVector> description =
+                readColumns("DESCRIBE FROM read_parquet(" + source + ")", List.of(ColumnType.TEXT, ColumnType.TEXT), 0);
+        for (int index = 0; index < description.getFirst().size(); index++) {
+            header.add(description.getFirst().getText(index));
+            columns.add(ParquetColumn.of(index + 1, description.getLast().getText(index)));
+        }
+        groupRowCounts = readColumns(
+                        "SELECT row_group_num_rows::BIGINT FROM parquet_metadata(%s) WHERE column_id = 0 ORDER BY row_group_id"
+                                .formatted(EmbeddedDuckDb.quotePath(path)),
+                        List.of(ColumnType.BIGINT),
+                        0)
+                .getFirst()
+                .copyLongs();
+        rowCount = Arrays.stream(groupRowCounts).sum();
+        long countedRowCount = readColumns(
+                        "SELECT count(*) FROM read_parquet(" + source + ")", List.of(ColumnType.BIGINT), 1)
+                .getFirst()
+                .getLongs()[0];
+        if (rowCount != countedRowCount) {
+            throw new InvalidInputException(
+                    "cannot read %s: it has %d rows, but its row groups have %d", path, countedRowCount, rowCount);
+        }
         new Part(0, Math.min(rowCount, SAMPLE_ROW_COUNT)).readRows(row -> sample.add(row.copyCells()));
     }
 
@@ -75,12 +100,31 @@ final class ParquetFile implements InputFile {
         return true;
     }
 
+    /** A part decodes its row groups from their start, so parts end where those do. Small groups share a part. */
     @Override
     public void visitParts(Predicate<FilePart> visitor) {
-        long partRowCount = Math.ceilDiv(CELLS_PER_PART, header.size());
+        long maxPartRowCount = Math.ceilDiv(MAX_CELLS_PER_PART, header.size());
         long start = 0;
-        while (start < rowCount && visitor.test(new Part(start, Math.min(rowCount, start + partRowCount)))) {
-            start += partRowCount;
+        for (int index = 0; index < groupRowCounts.length; ) {
+            long end = start + groupRowCounts[index++];
+            while (index < groupRowCounts.length && end + groupRowCounts[index] - start <= maxPartRowCount) {
+                end += groupRowCounts[index++];
+            }
+            for (long partCount = Math.ceilDiv(end - start, maxPartRowCount); partCount > 0; partCount--) {
+                long partEnd = start + (end - start) / partCount;
+                if (!visitor.test(new Part(start, partEnd))) {
+                    return;
+                }
+                start = partEnd;
+            }
+        }
+    }
+
+    private List<ColumnVector> readColumns(String sql, List<ColumnType> types, int expectedRowCount) {
+        try {
+            return DATABASE.get().readColumns(sql, types, expectedRowCount);
+        } catch (ArimadbException e) {
+            throw new InvalidInputException("cannot read %s: %s", path, e.getMessage());
         }
     }
 
@@ -118,11 +162,13 @@ final class ParquetFile implements InputFile {
                     ? "LIMIT %s OFFSET %s".formatted(endRow - startRow, startRow)
                     : "WHERE %1$s >= %2$s AND %1$s < %3$s".formatted(ROW_NUMBER_COLUMN, startRow, endRow);
             String expressions = columns.stream().map(ParquetColumn::expression).collect(joining(", "));
-            ParquetCells cells = new ParquetCells(columns, startRow + 1);
-            EmbeddedDuckDb.readChunks(
-                    path,
-                    "SELECT %s FROM read_parquet(%s) %s".formatted(expressions, source, selection),
-                    cells::appendChunk);
+            ParquetCells cells = new ParquetCells(
+                    columns,
+                    readColumns(
+                            "SELECT %s FROM read_parquet(%s) %s".formatted(expressions, source, selection),
+                            Lists.transform(columns, ParquetColumn::getVectorType),
+                            (int) (endRow - startRow)),
+                    startRow + 1);
             if (cells.getRowCount() != endRow - startRow) {
                 throw new InvalidInputException(
                         "cannot read %s: found %d of its rows %d to %d",

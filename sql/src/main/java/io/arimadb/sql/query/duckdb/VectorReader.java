@@ -16,6 +16,7 @@ import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.DateTimes;
 import io.arimadb.expression.type.PgInterval;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.storage.ColumnVector;
 import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -30,10 +31,12 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Copies a DuckDB vector to the Java values that {@link PgType} specifies. */
+/** Copies a DuckDB vector to the Java values that {@link PgType} specifies, or to a column. */
 final class VectorReader {
     /** A string of at most this many bytes is stored in the vector itself. */
     private static final int MAX_INLINE_STRING_BYTES = 12;
+
+    private static final int STRING_BYTES = 16;
 
     private VectorReader() {}
 
@@ -59,6 +62,45 @@ final class VectorReader {
             values.add(!isValid ? null : previous != null ? previous : readValue(data, offset, type, elements));
         }
         return values;
+    }
+
+    /** Appends a vector of VARCHAR to a column that is stored as text, one of DOUBLE to a floating-point column, or one of BIGINT to any other. */
+    static void appendVector(long vector, int rowCount, ColumnVector column) {
+        boolean isText = column.getType().isStoredAsText();
+        MemorySegment data = MemorySegment.ofAddress(NativeFunction.VECTOR_GET_DATA.call(vector))
+                .reinterpret((long) rowCount * (isText ? STRING_BYTES : Long.BYTES));
+        BitSet validity = readValidity(vector, rowCount);
+        long[] words = data.toArray(JAVA_LONG);
+        byte[] bytes = isText ? data.toArray(JAVA_BYTE) : new byte[0];
+        for (int start = 0; start < rowCount; ) {
+            int end = validity == null ? rowCount : Math.min(rowCount, validity.nextClearBit(start));
+            if (end == start) {
+                column.appendNull();
+                start++;
+            } else if (isText) {
+                column.appendTexts(readTexts(data, words, bytes, start, end), 0, end - start);
+                start = end;
+            } else {
+                column.appendLongs(words, start, end - start);
+                start = end;
+            }
+        }
+    }
+
+    /** {@code words} and {@code bytes} are copies of {@code data}. The rows from {@code start} to before {@code end} are not NULL. */
+    private static String[] readTexts(MemorySegment data, long[] words, byte[] bytes, int start, int end) {
+        String[] texts = new String[end - start];
+        for (int row = start; row < end; row++) {
+            int length = (int) words[2 * row];
+            if (row > start && words[2 * row] == words[2 * row - 2] && words[2 * row + 1] == words[2 * row - 1]) {
+                texts[row - start] = texts[row - start - 1];
+            } else if (length >= 0 && length <= MAX_INLINE_STRING_BYTES) {
+                texts[row - start] = new String(bytes, STRING_BYTES * row + Integer.BYTES, length, UTF_8);
+            } else {
+                texts[row - start] = new String(readBytes(data, (long) STRING_BYTES * row), UTF_8);
+            }
+        }
+        return texts;
     }
 
     private static boolean repeatsPreviousString(MemorySegment data, long offset) {
