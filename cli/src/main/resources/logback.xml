@@ -7,6 +7,7 @@
     </encoder>
   </appender>
   <logger name="io.arimadb" level="${ARIMADB_LOG_LEVEL:-INFO}"/>
+  <logger name="io.arimadb.rpc.CallLog" level="${ARIMADB_CALL_LOG_LEVEL:-INFO}"/>
   <!-- Ratis warns about every retry while a peer is down. -->
   <logger name="org.apache.ratis" level="${ARIMADB_LIBRARY_LOG_LEVEL:-ERROR}"/>
   <root level="${ARIMADB_LIBRARY_LOG_LEVEL:-WARN}">

@@ -59,6 +59,7 @@ public final class RpcServer implements AutoCloseable {
                     .intercept(CallerAddress::attachToCall)
                     .intercept(RpcProtocol::checkRequest)
                     .intercept(dispatcher)
+                    .intercept(CallLog::interceptCall)
                     .directExecutor()
                     .callExecutor(dispatcher)
                     .maxInboundMessageSize(Transport.MAX_MESSAGE_BYTES)

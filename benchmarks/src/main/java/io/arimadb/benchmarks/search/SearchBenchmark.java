@@ -223,9 +223,10 @@ public final class SearchBenchmark implements Callable<Integer> {
                 result.models());
         measurements.addTiming(caseName, result.seconds());
         System.out.printf(
-                "%-28s %8.3f s  %,15d bytes moved  passes %s  models %08x%n",
+                "%-28s %8.3f s  at %.3f  %,15d bytes moved  passes %s  models %08x%n",
                 caseName,
                 result.seconds(),
+                result.startTime().toEpochMilli() / 1e3,
                 result.bytesRedistributed(),
                 result.passCounts(),
                 result.models().toString().hashCode());

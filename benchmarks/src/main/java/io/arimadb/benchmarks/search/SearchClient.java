@@ -11,6 +11,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -34,6 +35,7 @@ public record SearchClient(Connection connection, String table, long keyStep) {
      * @param standardErrors for each model, those of its non-seasonal AR and MA coefficients
      */
     public record SearchResult(
+            Instant startTime,
             double seconds,
             List<ModelRow> models,
             List<List<Double>> standardErrors,
@@ -104,6 +106,7 @@ public record SearchClient(Connection connection, String table, long keyStep) {
         List<List<Double>> standardErrors = new ArrayList<>();
         long bytesRedistributed = 0;
         long snapshotVersion = 0;
+        Instant startTime = Instant.now();
         long startNanos = System.nanoTime();
         try (PreparedStatement statement = connection.prepareStatement("SELECT * FROM arima_fit(?, ?, ?%s)"
                 .formatted(onGap == OnGap.DEFAULT ? "" : ", on_gap => '" + onGap + "'"))) {
@@ -124,7 +127,8 @@ public record SearchClient(Connection connection, String table, long keyStep) {
                 passCounts.add(rows.getInt("pass_count"));
                 bytesRedistributed = Math.max(bytesRedistributed, rows.getLong("bytes_redistributed"));
             }
-            return new SearchResult(seconds, models, standardErrors, passCounts, bytesRedistributed, snapshotVersion);
+            return new SearchResult(
+                    startTime, seconds, models, standardErrors, passCounts, bytesRedistributed, snapshotVersion);
         }
     }
 
