@@ -72,6 +72,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Searches as worker tasks, and fits of many series](many-series-fits.md)
 - [Pooled fits](pooled-fits.md)
 - [Merged series on a cluster: owners and their copies](series-copies.md)
+- [A million series](million-series.md)
 
 ## Storage and replication
 

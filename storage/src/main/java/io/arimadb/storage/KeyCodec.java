@@ -106,6 +106,28 @@ public record KeyCodec(long timeStep, int offsetBitCount, int ordinalBitCount) {
                 .ranges();
     }
 
+    public boolean spansPartitions(KeyRange keys) {
+        return getPartition(keys.firstKey()) != getPartition(keys.lastKey());
+    }
+
+    /** Returns exactly the ordinals of the keys in {@code ranges}. */
+    public KeyRangeSet decodeOrdinals(List<KeyRange> ranges) {
+        List<KeyRange> ordinals = new ArrayList<>();
+        for (KeyRange keys : ranges) {
+            int firstOrdinal = decodeOrdinal(keys.firstKey());
+            int lastOrdinal = decodeOrdinal(keys.lastKey());
+            if (!spansPartitions(keys)) {
+                ordinals.add(new KeyRange(firstOrdinal, lastOrdinal));
+            } else if (getPartition(keys.firstKey()) + 1 == getPartition(keys.lastKey())) {
+                ordinals.add(new KeyRange(firstOrdinal, getMaxSeriesCount() - 1));
+                ordinals.add(new KeyRange(0, lastOrdinal));
+            } else {
+                return KeyRangeSet.of(new KeyRange(0, getMaxSeriesCount() - 1));
+            }
+        }
+        return new KeyRangeSet(ordinals);
+    }
+
     /** Returns the keys of the partitions that one of {@code ranges} encloses. */
     public KeyRangeSet findWholePartitions(List<TimeRange> ranges) {
         List<KeyRange> keys = new ArrayList<>();

@@ -3,9 +3,9 @@ package io.arimadb.coordinator.batch;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.catalog.SeriesBlockIndex;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.ChunkCluster;
-import io.arimadb.coordinator.chunk.ChunkDerivation;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.model.series.ChunkBoundaries;
@@ -20,10 +20,8 @@ import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeRange;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -95,20 +93,52 @@ public final class SeriesBatches {
     /** Runs {@code operation} on {@code ordinals}, and applies {@code mapper} to each task's results, in no particular order and from many threads. */
     public <T> Stream<T> mapSeries(
             Operation operation, List<Integer> ordinals, Function<List<SeriesResult>, T> mapper) {
-        List<List<Integer>> groups = new ArrayList<>(Lists.partition(ordinals, chooseBatchSize(operation)));
-        // Consecutive ordinals are in the same blocks, whose replicas would serve all running tasks.
-        Collections.shuffle(groups, new Random(0));
-        return mapBatches(
-                operation,
-                groups.iterator(),
-                false,
-                group -> mapper.apply(runBatch(
+        TableSnapshot table = operation.context.getSnapshot();
+        BatchQueue queue = new BatchQueue(
+                groupOrdinals(table, ordinals, chooseBatchSize(operation)),
+                group -> listHolders(table, group.get(group.size() / 2)),
+                listTaskSlots());
+        return mapBatches(operation, queue, false, batch -> {
+            try {
+                return mapper.apply(runBatch(
                         operation,
                         Lists.transform(
-                                group,
+                                batch.ordinals(),
                                 ordinal -> SeriesItem.newBuilder()
                                         .setOrdinal(ordinal)
-                                        .build()))));
+                                        .build()),
+                        batch.isLocal() ? batch.workerId() : Attempt.NO_WORKER));
+            } finally {
+                queue.releaseSlot(batch);
+            }
+        });
+    }
+
+    /** Returns the replicas of the {@linkplain SeriesBlockIndex#findMainBlock main block} of {@code ordinal}, or none. */
+    public List<Integer> listHolders(TableSnapshot table, int ordinal) {
+        return SeriesBlockIndex.of(table)
+                .findMainBlock(ordinal)
+                .map(block -> cluster.catalog().getLocalState().getReplicas(block.id()))
+                .orElse(List.of());
+    }
+
+    /** Returns consecutive groups of about {@code size} and at most 1.5 times as many, which end with a main block unless it is small. */
+    private static List<List<Integer>> groupOrdinals(TableSnapshot table, List<Integer> ordinals, int size) {
+        SeriesBlockIndex blocks = SeriesBlockIndex.of(table);
+        List<List<Integer>> groups = new ArrayList<>();
+        for (int startIndex = 0, endIndex; startIndex < ordinals.size(); startIndex = endIndex) {
+            long lastOrdinal = blocks.findMainBlock(ordinals.get(Math.min(startIndex + size / 2, ordinals.size() - 1)))
+                    .map(block -> blocks.getOrdinals(block).lastKey())
+                    .orElse(Long.MAX_VALUE);
+            int maxEndIndex = Math.min(startIndex + size + size / 2, ordinals.size());
+            endIndex = startIndex + 1;
+            while (endIndex <= maxEndIndex && endIndex < ordinals.size() && ordinals.get(endIndex) <= lastOrdinal) {
+                endIndex++;
+            }
+            endIndex = endIndex > maxEndIndex ? startIndex + size : endIndex;
+            groups.add(ordinals.subList(startIndex, endIndex));
+        }
+        return groups;
     }
 
     /** Waits for a result for each of {@code items}. Interruption cancels the task. */
@@ -125,7 +155,7 @@ public final class SeriesBatches {
         TableSchema schema = table.schema();
         List<KeyRange> keys = SeriesRanges.listRanges(
                 schema.getKeyCodec(),
-                ChunkDerivation.listExtents(table),
+                SeriesBlockIndex.of(table).getExtents(),
                 Lists.transform(items, SeriesItem::getOrdinal),
                 TimeRange.ALL);
         SeriesBatchRequest request = operation.template.toBuilder()
@@ -142,12 +172,19 @@ public final class SeriesBatches {
     }
 
     private int countTaskSlots() {
-        return TASKS_PER_CORE
-                * Math.max(
-                        1,
-                        cluster.getWorkers().getLiveWorkers().stream()
-                                .mapToInt(WorkerStatus::coreCount)
-                                .sum());
+        return Math.max(TASKS_PER_CORE, listTaskSlots().size());
+    }
+
+    /** Returns each live worker's id once for each task that it can run. Every worker comes before the second slot of any. */
+    private List<Integer> listTaskSlots() {
+        List<WorkerStatus> remaining = new ArrayList<>(cluster.getWorkers().getLiveWorkers());
+        List<Integer> workerIds = new ArrayList<>();
+        for (int slotCount = 1; !remaining.isEmpty(); slotCount++) {
+            remaining.forEach(worker -> workerIds.add(worker.id()));
+            int usedCount = slotCount;
+            remaining.removeIf(worker -> TASKS_PER_CORE * worker.coreCount() <= usedCount);
+        }
+        return workerIds;
     }
 
     public ChunkCluster getCluster() {

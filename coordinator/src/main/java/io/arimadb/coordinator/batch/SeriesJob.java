@@ -36,6 +36,9 @@ final class SeriesJob<R> implements Job {
     /** A hedge of an owner fetches all its series again, and so does the build of its chunks. */
     private static final long MAX_OWNER_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** Most tasks on a worker's own series end before their first probe. */
+    private static final long OWNER_PROBE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
     /** An owner that answers is probably waiting for a source, which it hedges itself. */
     private static final long MAX_OWNER_IDLE_NANOS = Duration.ofSeconds(20).toNanos();
 
@@ -171,7 +174,8 @@ final class SeriesJob<R> implements Job {
                 activityNanos = elapsedNanos;
             }
             answerNanos = probe.state() == Future.State.SUCCESS ? elapsedNanos : answerNanos;
-            if (probe.isDone() && elapsedNanos - probeNanos >= PROBE_INTERVAL_NANOS) {
+            long intervalNanos = getWorkerId() == ownerId ? OWNER_PROBE_INTERVAL_NANOS : PROBE_INTERVAL_NANOS;
+            if (probe.isDone() && elapsedNanos - probeNanos >= intervalNanos) {
                 probe = startActivityProbe().orElseThrow();
                 probeNanos = elapsedNanos;
             }

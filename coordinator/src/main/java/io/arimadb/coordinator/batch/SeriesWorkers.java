@@ -3,7 +3,6 @@ package io.arimadb.coordinator.batch;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Futures;
@@ -98,27 +97,21 @@ public final class SeriesWorkers {
         }
         TableSnapshot table = context.getSnapshot();
         BlockLayout layout = BlockLayout.of(table, cluster.catalog().getLocalState());
-        BlockSources sources = new BlockSources(cluster, layout, keys, workers);
-        Multiset<Integer> replicaIds = HashMultiset.create();
-        table.getBlocks().stream()
-                .filter(block -> table.canHaveRows(block, keys))
-                .forEach(block -> replicaIds.addAll(layout.replicaFinder().apply(block.id())));
-        return workers.getLiveWorkers().stream()
-                .filter(worker -> !runningIds.contains(worker.id()))
-                .min(Comparator.<WorkerStatus, Boolean>comparing(worker -> avoidedIds.contains(worker.id()))
-                        .thenComparing(worker -> !workers.isPreferred(worker.id()))
-                        .thenComparing(worker -> worker.id() != ownerId)
-                        .thenComparing(createLoadOrder(replicaIds)))
-                .map(worker -> {
-                    BlockSources.Selection selection = sources.selectForReader(worker.id(), keys);
-                    return RowSource.newBuilder()
-                            .setQueueKey(context.getQueueKey())
-                            .addAllRanges(Lists.transform(ranges, BlockMessages::toMessage))
-                            .addAllSources(selection.sources())
-                            .setTombstones(selection.tombstones())
-                            .setWorkerId(worker.id())
-                            .build();
-                });
+        BlockSources sources = new BlockSources(layout, keys, workers, workers);
+        Optional<Integer> workerId =
+                workers.isPreferred(ownerId) && !runningIds.contains(ownerId) && !avoidedIds.contains(ownerId)
+                        ? Optional.of(ownerId)
+                        : chooseWorker(workers, sources.countBlocksByWorker(), ownerId, runningIds, avoidedIds);
+        return workerId.map(id -> {
+            BlockSources.Selection selection = sources.selectForReader(id, keys);
+            return RowSource.newBuilder()
+                    .setQueueKey(context.getQueueKey())
+                    .addAllRanges(Lists.transform(ranges, BlockMessages::toMessage))
+                    .addAllSources(selection.sources())
+                    .setTombstones(selection.tombstones())
+                    .setWorkerId(id)
+                    .build();
+        });
     }
 
     <R> ListenableFuture<R> startTask(
@@ -137,6 +130,21 @@ public final class SeriesWorkers {
                         workerId, stub -> stub.withDeadlineAfter(PROBE_TIMEOUT).getActivity(request)),
                 ActivityResponse::getMarker,
                 MoreExecutors.directExecutor());
+    }
+
+    private Optional<Integer> chooseWorker(
+            WorkerSet workers,
+            Multiset<Integer> replicaIds,
+            int ownerId,
+            Set<Integer> runningIds,
+            Set<Integer> avoidedIds) {
+        return workers.getLiveWorkers().stream()
+                .filter(worker -> !runningIds.contains(worker.id()))
+                .min(Comparator.<WorkerStatus, Boolean>comparing(worker -> avoidedIds.contains(worker.id()))
+                        .thenComparing(worker -> !workers.isPreferred(worker.id()))
+                        .thenComparing(worker -> worker.id() != ownerId)
+                        .thenComparing(createLoadOrder(replicaIds)))
+                .map(WorkerStatus::id);
     }
 
     private <R> ListenableFuture<R> startCall(

@@ -13,6 +13,7 @@ import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
@@ -113,7 +114,8 @@ public final class CatalogMessages {
                 message.getRowCount(),
                 message.getByteCount(),
                 BlockMessages.fromMessage(message.getKeyRange()),
-                commitOrder);
+                commitOrder,
+                message.hasOrdinals() ? BlockMessages.fromMessage(message.getOrdinals()) : KeyRange.ALL);
     }
 
     static TableSchema toSchema(StoredSchema message) {

@@ -141,12 +141,12 @@ public final class TableCodec {
     }
 
     private static StoredTable.Block encodeBlock(BlockEntry block) {
-        return StoredTable.Block.newBuilder()
+        StoredTable.Block.Builder message = StoredTable.Block.newBuilder()
                 .setId(BlockMessages.toMessage(block.id()))
                 .setRowCount(block.rowCount())
                 .setByteCount(block.byteCount())
-                .setRange(encodeRange(block.keyRange(), block.commitOrder()))
-                .build();
+                .setRange(encodeRange(block.keyRange(), block.commitOrder()));
+        return (block.hasOrdinals() ? message.setOrdinals(BlockMessages.toMessage(block.ordinals())) : message).build();
     }
 
     private static BlockEntry decodeBlock(StoredTable.Block message) {
@@ -155,7 +155,8 @@ public final class TableCodec {
                 message.getRowCount(),
                 message.getByteCount(),
                 decodeRange(message.getRange()),
-                decodeOrder(message.getRange()));
+                decodeOrder(message.getRange()),
+                message.hasOrdinals() ? BlockMessages.fromMessage(message.getOrdinals()) : KeyRange.ALL);
     }
 
     private static StoredTable.OrderedRange encodeRange(KeyRange range, CommitOrder order) {

@@ -9,6 +9,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.KeyRangeMessage;
@@ -306,6 +307,7 @@ final class TableEditor {
 
     private TableSnapshot addBlocks(TableSnapshot table, List<WrittenBlock> blocks, CommitOrder order) {
         PSortedMap<BlockId, BlockEntry> manifest = table.blocksById();
+        boolean storesOrdinals = previous.getClusterVersion().isAtLeast(ClusterVersion.SECOND);
         for (WrittenBlock block : blocks) {
             if (!isPreview && next.workers.isAnyRemoved(block.getReplicaWorkerIdsList())) {
                 throw new ArimadbException(
@@ -313,7 +315,8 @@ final class TableEditor {
                         "one of workers %s was decommissioned during a write to table \"%s\""
                                 .formatted(block.getReplicaWorkerIdsList(), table.name()));
             }
-            BlockEntry entry = CatalogMessages.toBlockEntry(block, order);
+            BlockEntry entry = CatalogMessages.toBlockEntry(
+                    storesOrdinals ? block : block.toBuilder().clearOrdinals().build(), order);
             manifest = manifest.plus(entry.id(), entry);
             next.blocks = next.blocks.commitBlock(entry.id(), block.getReplicaWorkerIdsList());
         }

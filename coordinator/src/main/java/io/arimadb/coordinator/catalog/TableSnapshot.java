@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -14,6 +15,8 @@ import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstones;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
 import org.pcollections.TreePMap;
@@ -86,6 +89,14 @@ public record TableSnapshot(
     /** Estimates the fraction of a block's rows that are deleted, as if its keys were evenly spaced. */
     public double estimateDeletedFraction(BlockEntry block) {
         return tombstones.estimateDeletedFraction(block.keyRange(), block.commitOrder());
+    }
+
+    /** Returns a filter that passes every block that stores one of {@code keys}, deleted or not. */
+    public Predicate<BlockEntry> createBlockFilter(KeyRangeSet keys) {
+        Supplier<KeyRangeSet> ordinals =
+                Suppliers.memoize(() -> schema.getKeyCodec().decodeOrdinals(keys.ranges()));
+        return block -> keys.overlaps(block.keyRange())
+                && (!block.hasOrdinals() || ordinals.get().overlaps(block.ordinals()));
     }
 
     /** Returns whether {@code block} can have a visible row with one of {@code keys}. */

@@ -1,11 +1,14 @@
 package io.arimadb.coordinator.chunk;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.SeriesBlockIndex;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TombstoneSelector;
 import io.arimadb.rpc.block.BlockMessages;
@@ -30,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 public final class BlockSources {
     private static final int MAX_KEY_RANGE_COUNT = 16;
 
+    /** A relay doubles the bytes to save connections, and a reader of fewer sources has no more of those than it has relays. */
+    private static final int MIN_RELAYED_SOURCE_COUNT = 64;
+
+    private final BlockLayout layout;
     private final TableSnapshot snapshot;
     private final KeyRangeSet keys;
     private final WorkerSet workers;
@@ -63,14 +70,19 @@ public final class BlockSources {
      * @param preferences its preferred workers are tried first
      */
     public BlockSources(ChunkCluster cluster, BlockLayout layout, KeyRangeSet keys, WorkerSet preferences) {
+        this(layout, keys, cluster.getWorkers(), preferences);
+    }
+
+    /** {@code workers} has all live workers. */
+    public BlockSources(BlockLayout layout, KeyRangeSet keys, WorkerSet workers, WorkerSet preferences) {
         this.preferences = preferences;
+        this.layout = layout;
         this.snapshot = layout.table();
         this.keys = keys;
-        this.workers = cluster.getWorkers();
-
+        this.workers = workers;
         Map<List<Integer>, Group> groupsByAllReplicas = new HashMap<>();
-        for (BlockEntry block : snapshot.getBlocks()) {
-            if (snapshot.tombstones().isEmpty() ? keys.overlaps(block.keyRange()) : snapshot.canHaveRows(block, keys)) {
+        for (BlockEntry block : SeriesBlockIndex.listBlocks(snapshot, keys)) {
+            if (snapshot.tombstones().isEmpty() || snapshot.canHaveRows(block, keys)) {
                 groupsByAllReplicas
                         .computeIfAbsent(
                                 layout.replicaFinder().apply(block.id()), replicas -> getGroup(block, replicas))
@@ -82,6 +94,13 @@ public final class BlockSources {
     /** Returns the number of distinct replica sets, which bounds the calls of one fetch. */
     public int getSourceCount() {
         return blocksByReplicas.size();
+    }
+
+    /** Returns the id of each live worker once for each of the blocks that it stores. */
+    public Multiset<Integer> countBlocksByWorker() {
+        Multiset<Integer> workerIds = HashMultiset.create();
+        blocksByReplicas.forEach((replicas, group) -> replicas.forEach(id -> workerIds.add(id, group.blocks.size())));
+        return workerIds;
     }
 
     /** Returns selections of one source each, which share each group's blocks between its replicas. */
@@ -112,6 +131,15 @@ public final class BlockSources {
 
     /** As {@link #selectForReader(int, KeyRangeSet)}, where the replicas of a block share its readers in proportion to {@code weights}. */
     public Selection selectForReader(int readerId, KeyRangeSet ranges, IntToDoubleFunction weights) {
+        // The key range of a block that spans partitions overlaps those of all series, so only the index finds the few
+        // that are needed.
+        BlockSources candidates = snapshot.schema().hasSeriesColumn() && !ranges.equals(keys)
+                ? new BlockSources(layout, ranges, workers, preferences)
+                : this;
+        return candidates.selectFromGroups(readerId, ranges, weights);
+    }
+
+    private Selection selectFromGroups(int readerId, KeyRangeSet ranges, IntToDoubleFunction weights) {
         List<BlockSource> sources = new ArrayList<>();
         List<BlockEntry> selected = new ArrayList<>();
         // This runs for every batch of a sort, over all blocks of a load, which mostly has no tombstone.
@@ -163,6 +191,7 @@ public final class BlockSources {
         int sourceId = source.getWorkerIds(0);
         int relayId = Relays.findRowRelay(readerId, sourceId, workerCount);
         boolean usesRelay = workerCount >= Relays.TWO_STAGE_WORKER_COUNT
+                && getSourceCount() >= MIN_RELAYED_SOURCE_COUNT
                 && relayId != readerId
                 && relayId != sourceId
                 && preferences.isPreferred(relayId);

@@ -3,8 +3,6 @@ package io.arimadb.coordinator.chunk;
 import com.google.common.collect.RangeMap;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import io.arimadb.coordinator.catalog.BlockEntry;
-import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.proto.DerivedChunk;
 import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.KeyRange;
@@ -28,14 +26,6 @@ public record ChunkDerivation(DerivedChunk message, ByteString digest) {
         return new ChunkDerivation(
                 message,
                 ByteString.copyFrom(Hashing.sha256().hashBytes(identity).asBytes(), 0, 16));
-    }
-
-    /** Returns ranges of whole partitions that hold all blocks of {@code table}. */
-    public static List<KeyRange> listExtents(TableSnapshot table) {
-        return table.schema()
-                .getKeyCodec()
-                .coverPartitions(
-                        table.getBlocks().stream().map(BlockEntry::keyRange).toList());
     }
 
     /** Returns the storage keys that all of {@code derivations} read. */

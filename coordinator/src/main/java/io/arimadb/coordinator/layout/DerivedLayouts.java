@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.batch.SeriesBatches;
+import io.arimadb.coordinator.catalog.SeriesBlockIndex;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.ChunkDerivation;
@@ -123,7 +124,7 @@ final class DerivedLayouts {
 
     /** Returns the non-empty intervals of times. */
     private List<CountedInterval> planTimes(SeriesContext context, int[] ordinals, int chunkRows) {
-        List<KeyRange> extents = ChunkDerivation.listExtents(context.getSnapshot());
+        List<KeyRange> extents = SeriesBlockIndex.of(context.getSnapshot()).getExtents();
         long rowCount = countRows(context, extents, ordinals, List.of(KeyRange.ALL))[0];
         if (rowCount == 0) {
             return List.of();
@@ -184,6 +185,6 @@ final class DerivedLayouts {
     private static DerivedChunk.Builder createTemplate(TableSnapshot table) {
         return DerivedChunk.newBuilder()
                 .setKeyCodec(BlockMessages.toMessage(table.schema().getKeyCodec()))
-                .addAllExtents(Lists.transform(ChunkDerivation.listExtents(table), BlockMessages::toMessage));
+                .addAllExtents(Lists.transform(SeriesBlockIndex.of(table).getExtents(), BlockMessages::toMessage));
     }
 }

@@ -14,8 +14,8 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.batch.SeriesBatches;
+import io.arimadb.coordinator.catalog.SeriesBlockIndex;
 import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.coordinator.chunk.ChunkDerivation;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.model.Order;
@@ -190,7 +190,8 @@ final class SeriesExtents {
                 earlierIds,
                 rowCounts,
                 workerIds.isEmpty() ? List.of(SeriesOwners.NO_OWNER) : workerIds,
-                batches.getMaxChunkRowCount() / 2 + 1);
+                batches.getMaxChunkRowCount() / 2 + 1,
+                index -> batches.listHolders(table, ordinals[index]));
     }
 
     private static SeriesItem.Builder createItem(
@@ -210,7 +211,7 @@ final class SeriesExtents {
             List<@Nullable Extent> extents) {
         TableSnapshot table = operation.context().getSnapshot();
         KeyCodec codec = table.schema().getKeyCodec();
-        long partitionCount = ChunkDerivation.listExtents(table).stream()
+        long partitionCount = SeriesBlockIndex.of(table).getExtents().stream()
                 .mapToLong(keys -> codec.getPartition(keys.lastKey()) - codec.getPartition(keys.firstKey()) + 1)
                 .sum();
         int taskSize =

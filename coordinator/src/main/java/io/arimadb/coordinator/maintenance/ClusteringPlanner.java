@@ -2,6 +2,7 @@ package io.arimadb.coordinator.maintenance;
 
 import com.google.common.collect.Lists;
 import io.arimadb.coordinator.catalog.BlockEntry;
+import io.arimadb.coordinator.catalog.SeriesBlockIndex;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.BaseBlocks;
 import io.arimadb.coordinator.chunk.CountedInterval;
@@ -86,11 +87,15 @@ final class ClusteringPlanner {
         return Math.ceilDiv(blockRows, ADDED_ROW_DIVISOR);
     }
 
-    /** Returns whether the table is large enough to gain from clustering, and would not become too many tiny files. */
+    /**
+     * Returns whether the table is large enough to gain from clustering, and would not become too many tiny files. One that is ordered by series does not
+     * gain either: each of its series is already in one block, or in two.
+     */
     static boolean isEligible(TableSnapshot table, int chunkRows) {
         long rowCount = table.sumStoredRows();
         return rowCount >= getMinRowCount(chooseBlockRows(table, chunkRows))
-                && (chunkRows >= MIN_UNLIMITED_CHUNK_ROWS || rowCount <= (long) MAX_SMALL_BLOCK_COUNT * chunkRows);
+                && (chunkRows >= MIN_UNLIMITED_CHUNK_ROWS || rowCount <= (long) MAX_SMALL_BLOCK_COUNT * chunkRows)
+                && !SeriesBlockIndex.isOrderedBySeries(table, 1 - 1.0 / ADDED_ROW_DIVISOR);
     }
 
     /** Returns all ranges in key order, empty ones included. */

@@ -254,7 +254,7 @@ final class BlockTransaction implements Transaction {
         new TableGenerator(
                         client,
                         series,
-                        () -> reserveBlock(tableName),
+                        count -> reserveBlocks(tableName, count),
                         block -> tables.getRegistrar().addBlock(tableName, block))
                 .generateBlocks(progressListener)
                 .forEach(block -> addBlock(tableName, block));

@@ -17,8 +17,10 @@ import io.arimadb.storage.block.BlockCursor;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
@@ -46,7 +48,7 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
         for (BlockEntry block : reader.listBlocks()) {
             int index = counts.countKeysBelow(block.keyRange().firstKey());
             if (index < keys.length && block.keyRange().contains(keys[index])) {
-                if (!counts.tryCountGaps(smallBlocks.findKeys(block))) {
+                if (!counts.tryCountOtherSeries(block) && !counts.tryCountGaps(smallBlocks.findKeys(block))) {
                     probedBlocks.add(block);
                 }
             } else if (index < keys.length) {
@@ -143,6 +145,31 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
     private int countKeysInside(BlockEntry block) {
         return countKeysBelow(block.keyRange().lastKey())
                 - countKeysBelow(block.keyRange().firstKey());
+    }
+
+    /** Adds all rows of {@code block} to each gap in which it can have some, unless its series include that of one of {@link #keys}. */
+    private boolean tryCountOtherSeries(BlockEntry block) {
+        if (!block.hasOrdinals()) {
+            return false;
+        }
+        Set<Integer> gapIndexes = new HashSet<>();
+        long partition = codec.getPartition(block.keyRange().firstKey());
+        while (partition <= codec.getPartition(block.keyRange().lastKey())) {
+            KeyRange range =
+                    codec.getPartitionKeys(partition, (int) block.ordinals().firstKey(), (int)
+                            block.ordinals().lastKey());
+            int index = countKeysBelow(range.firstKey());
+            if (index == keys.length) {
+                break;
+            }
+            if (range.contains(keys[index])) {
+                return false;
+            }
+            gapIndexes.add(index);
+            partition = Math.max(partition + 1, codec.getPartition(keys[index]));
+        }
+        gapIndexes.forEach(index -> gapCounts[index] += block.rowCount());
+        return true;
     }
 
     /** Counts the rows of a block whose keys are known, unless it has one of {@link #keys}. Only a probe can tell whether that row is deleted. */

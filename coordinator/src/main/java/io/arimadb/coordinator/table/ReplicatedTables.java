@@ -15,15 +15,13 @@ import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyBounds;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
-import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.block.EncodedBlock;
-import java.util.Arrays;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -210,11 +208,10 @@ public final class ReplicatedTables implements TableService, AutoCloseable {
                 .addAllOccupiedRanges(Lists.transform(occupiedKeys.ranges(), BlockMessages::toMessage));
         KeyCodec codec = table.schema().getKeyCodec();
         if (codec.isPacked()) {
-            LongSummaryStatistics times = Arrays.stream(
-                            rows.getColumn(keyColumnIndex).getLongs(), 0, rows.getRowCount())
-                    .map(codec::decodeTime)
-                    .summaryStatistics();
-            message.setTimes(BlockMessages.toTimeMessage(new TimeRange(times.getMin(), times.getMax())));
+            BlockMessages.setBounds(
+                    message,
+                    KeyBounds.ofKeys(rows.getColumn(keyColumnIndex).getLongs(), rows.getRowCount(), codec),
+                    codec);
         }
         return message.build();
     }

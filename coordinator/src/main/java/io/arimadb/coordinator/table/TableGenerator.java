@@ -28,8 +28,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 
 /**
  * Has each block of a synthetic series created by one of its replicas. The unfinished blocks of a worker that fails,
@@ -55,21 +55,24 @@ final class TableGenerator implements Job {
 
     private final BlockClient client;
     private final SeriesSpecMessage series;
-    private final Supplier<BlockTarget> targetSupplier;
+    private final IntFunction<List<BlockTarget>> targetReserver;
     private final Consumer<WrittenBlock> blockListener;
     private final Map<Integer, WrittenBlock> blocksByIndex = new ConcurrentHashMap<>();
     private final int[] attemptCounts;
     private long longestCallNanos;
 
-    /** {@code blockListener} is called, on any thread, with each block that will be in the result. */
+    /**
+     * @param targetReserver returns the given number of targets, all on the same workers
+     * @param blockListener is called, on any thread, with each block that will be in the result
+     */
     TableGenerator(
             BlockClient client,
             SeriesSpecMessage series,
-            Supplier<BlockTarget> targetSupplier,
+            IntFunction<List<BlockTarget>> targetReserver,
             Consumer<WrittenBlock> blockListener) {
         this.client = client;
         this.series = series;
-        this.targetSupplier = targetSupplier;
+        this.targetReserver = targetReserver;
         this.blockListener = blockListener;
         this.attemptCounts = new int
                 [BlockMessages.toSeriesCollection(series)
@@ -111,13 +114,22 @@ final class TableGenerator implements Job {
     @Override
     public List<? extends Attempt<?>> assignTasks(List<Integer> blockIndexes, JobState state) {
         Map<Integer, Call> callsByWorker = new HashMap<>();
-        for (int blockIndex : blockIndexes) {
-            BlockTarget target = targetSupplier.get();
+        // With consecutive series on each worker, the chunks of a merged series are built where their rows are stored.
+        int runCount = series.getSeriesCount() == 0
+                ? blockIndexes.size()
+                : Math.clamp(client.membership().getLiveWorkers().size(), 1, blockIndexes.size());
+        for (long runIndex = 0; runIndex < runCount; runIndex++) {
+            List<Integer> run = blockIndexes.subList((int) (runIndex * blockIndexes.size() / runCount), (int)
+                    ((runIndex + 1) * blockIndexes.size() / runCount));
+            List<BlockTarget> targets = targetReserver.apply(run.size());
             int workerId = Collections.min(
-                    target.getReplicaWorkerIdsList(), Comparator.comparing(state.getAvoidedWorkerIds()::contains));
+                    targets.getFirst().getReplicaWorkerIdsList(),
+                    Comparator.comparing(state.getAvoidedWorkerIds()::contains));
             Call call = callsByWorker.computeIfAbsent(workerId, Call::new);
-            call.targets.put(blockIndex, target);
-            call.attemptNumber = Math.max(call.attemptNumber, ++attemptCounts[blockIndex]);
+            for (int index = 0; index < run.size(); index++) {
+                call.targets.put(run.get(index), targets.get(index));
+                call.attemptNumber = Math.max(call.attemptNumber, ++attemptCounts[run.get(index)]);
+            }
         }
         return List.copyOf(callsByWorker.values());
     }

@@ -99,8 +99,8 @@ final class TableReader {
     /** Returns the blocks that can hold a visible row, in commit order and then by key. A lost block thus stops no read once deleted. */
     List<BlockEntry> listBlocks() {
         return table.getBlocks().stream()
-                .filter(block -> keys.overlaps(block.keyRange())
-                        && !masked.tombstones().deletesAll(clipRange(block), block.commitOrder()))
+                .filter(table.createBlockFilter(keys))
+                .filter(block -> !masked.tombstones().deletesAll(clipRange(block), block.commitOrder()))
                 .sorted(Comparator.comparing(BlockEntry::commitOrder)
                         .thenComparingLong(block -> block.keyRange().firstKey()))
                 .toList();

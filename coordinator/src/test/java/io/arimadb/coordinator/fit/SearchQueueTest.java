@@ -142,7 +142,8 @@ class SearchQueueTest {
                         blockRows,
                         0,
                         new KeyRange(index * blockRows, (index + 1) * blockRows - 1),
-                        CommitOrder.FIRST))
+                        CommitOrder.FIRST,
+                        KeyRange.ALL))
                 .collect(Collectors.toMap(BlockEntry::id, block -> block));
         var schema = new TableSchema(List.of(new Column("ts", ColumnType.BIGINT)), 0);
         var snapshot = new TableSnapshot(

@@ -1,11 +1,16 @@
 package io.arimadb.coordinator.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogCodec;
+import io.arimadb.coordinator.catalog.SeriesBlockIndex;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
@@ -71,16 +76,66 @@ class SeriesClusteringTest extends MaintenanceTestBase {
         assertThat(decoded.series().getId(SERIES_COUNT - 1, ColumnType.TEXT)).isEqualTo("meter 255");
     }
 
+    @Test
+    void findsTheOneBlockOfASeriesInALoadBySeries() {
+        loadBySeries();
+        KeyRangeSet keys = KeyRangeSet.of(SCHEMA.getKeyCodec().getPartitionKeys(1, 40, 40));
+
+        assertThat(SeriesBlockIndex.listBlocks(getTable(), keys))
+                .extracting(BlockEntry::ordinals)
+                .containsExactly(new KeyRange(40, 47));
+        assertThat(SeriesBlockIndex.of(getTable()).findMainBlock(47).map(BlockEntry::ordinals))
+                .hasValue(new KeyRange(40, 47));
+        assertThat(CatalogCodec.decodeState(CatalogCodec.encodeState(cluster.catalog.read()))
+                        .getTable(TABLE))
+                .isEqualTo(getTable());
+    }
+
+    @Test
+    void clustersALoadBySeriesOnlyOnceASixteenthOfItsRowsAreOthers() {
+        loadBySeries();
+        appendRows(3 * ROWS_PER_PARTITION, 3 * ROWS_PER_PARTITION + 6);
+        assertThat(compactor.compactTable(getTable())).isFalse();
+
+        appendRows(3 * ROWS_PER_PARTITION + 6, 3 * ROWS_PER_PARTITION + 7);
+        while (compactor.compactTable(getTable())) {}
+
+        assertThat(getTable().getBlocks()).noneMatch(BlockEntry::hasOrdinals);
+    }
+
+    @Test
+    void findsADuplicateKeyInALoadBySeries() {
+        loadBySeries();
+
+        assertThatThrownBy(() -> commit(transaction -> {
+                    transaction.append(TABLE, createRows(0, 1, 4 * ROWS_PER_PARTITION, 4 * ROWS_PER_PARTITION + 1));
+                    transaction.append(TABLE, createRows(100, 101, ROWS_PER_PARTITION, ROWS_PER_PARTITION + 1));
+                }))
+                .hasMessageContaining("meter 100");
+    }
+
+    /** Gives each block three partitions of eight series. */
+    private void loadBySeries() {
+        for (int meter = 0; meter < SERIES_COUNT; meter += 8) {
+            RowBatch rows = createRows(meter, meter + 8, 0, 3 * ROWS_PER_PARTITION);
+            commit(transaction -> transaction.append(TABLE, rows));
+        }
+    }
+
     /** Appends in time order, as readings arrive. */
     private void appendRows(int startStep, int endStep) {
+        commit(transaction -> transaction.append(TABLE, createRows(0, SERIES_COUNT, startStep, endStep)));
+    }
+
+    private static RowBatch createRows(int startMeter, int endMeter, int startStep, int endStep) {
         RowBatch.Builder rows = RowBatch.builder(SCHEMA.getColumnTypes());
         for (int step = startStep; step < endStep; step++) {
-            for (int meter = 0; meter < SERIES_COUNT; meter++) {
+            for (int meter = startMeter; meter < endMeter; meter++) {
                 rows.appendLong(0, step * TIME_STEP);
                 rows.appendText(1, "meter " + meter);
                 rows.endRow();
             }
         }
-        commit(transaction -> transaction.append(TABLE, rows.build()));
+        return rows.build();
     }
 }

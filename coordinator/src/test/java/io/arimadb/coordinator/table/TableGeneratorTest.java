@@ -62,7 +62,7 @@ class TableGeneratorTest {
                             .setRowCount(10)
                             .setNoiseScale(1)
                             .build(),
-                    () -> BlockTarget.newBuilder().addReplicaWorkerIds(1).build(),
+                    _ -> List.of(BlockTarget.newBuilder().addReplicaWorkerIds(1).build()),
                     _ -> {});
 
             assertRefused(

@@ -16,6 +16,7 @@ import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.CommitOrder;
+import io.arimadb.storage.KeyBounds;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
@@ -178,6 +179,14 @@ public final class BlockMessages {
                 .setKeyRange(toMessage(block.keyRange()))
                 .addAllReplicaWorkerIds(replicaWorkerIds)
                 .build();
+    }
+
+    /** Records the times and the ordinals of a block of packed keys, which lie within {@code bounds}. */
+    public static void setBounds(WrittenBlock.Builder block, KeyBounds bounds, KeyCodec codec) {
+        block.setTimes(toTimeMessage(bounds.getTimes(codec)));
+        if (codec.spansPartitions(fromMessage(block.getKeyRange()))) {
+            block.setOrdinals(toRankMessage(bounds.getOrdinals(codec)));
+        }
     }
 
     /** On the wire, a range of ranks has the message type of a range of keys. */

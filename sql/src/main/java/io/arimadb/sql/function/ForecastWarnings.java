@@ -4,8 +4,8 @@ import com.google.common.collect.RangeMap;
 import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.SeriesBlockIndex;
 import io.arimadb.coordinator.catalog.TableSnapshot;
-import io.arimadb.coordinator.chunk.ChunkDerivation;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.Forecast;
 import io.arimadb.coordinator.layout.SeriesDescriptor;
@@ -87,7 +87,7 @@ final class ForecastWarnings {
         List<KeyRange> ranges = codec.isPacked()
                 ? SeriesRanges.listRanges(
                         codec,
-                        ChunkDerivation.listExtents(table),
+                        SeriesBlockIndex.of(table).getExtents(),
                         Ints.asList(fit.request().series().selection().listOrdinals(table)),
                         times)
                 : codec.encodeRange(times).ranges();

@@ -173,7 +173,7 @@ final class TableOutput implements TaskOutput {
             WrittenBlock.Builder block = writer.apply(pending.block(), pending.target()).toBuilder()
                     .addAllOccupiedRanges(Lists.transform(pending.occupiedKeys().ranges(), BlockMessages::toMessage));
             if (series != null) {
-                block.setTimes(BlockMessages.toTimeMessage(pending.bounds().getTimes(series.getCodec())));
+                BlockMessages.setBounds(block, pending.bounds(), series.getCodec());
             }
             if (message.getChecksKeys()) {
                 result.addKeyBounds(KeyBoundsMessages.toMessage(pending.bounds()));

@@ -9,10 +9,12 @@ import io.arimadb.model.generator.SeriesCollection;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.block.BlockWriter;
+import io.arimadb.rpc.block.GeneratedSchemas;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.GenerateBlocksRequest;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.block.EncodedBlock;
 import java.time.Duration;
 import java.util.Iterator;
@@ -77,8 +79,13 @@ public final class BlockGenerator {
                 Math.min(CollectionBlocks.MAX_HEAP_BYTES, budget.getMaxStepBytes()),
                 QUEUE_TIMEOUT)) {
             BlockId id = BlockMessages.fromMessage(target.getId());
-            return writer.write(
-                    executor.call(USER, () -> CollectionBlocks.encodeBlock(collection, blockIndex, id)), target);
+            EncodedBlock block = executor.call(USER, () -> CollectionBlocks.encodeBlock(collection, blockIndex, id));
+            WrittenBlock.Builder written = writer.write(block, target).toBuilder();
+            if (GeneratedSchemas.MANY_SERIES.getKeyCodec().spansPartitions(block.keyRange())) {
+                written.setOrdinals(BlockMessages.toMessage(new KeyRange(
+                        collection.getFirstSeries(blockIndex), collection.getFirstSeries(blockIndex + 1) - 1)));
+            }
+            return written.build();
         }
     }
 
