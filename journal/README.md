@@ -140,6 +140,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Measurements of release 0.4.0](release-0.4.0.md)
 - [What the corrections of release 0.5.0 cost](release-0.5.0.md)
 - [What the corrections of release 0.5.1 cost](release-0.5.1.md)
+- [Measurements during the development of release 0.6.0](release-0.6.0.md)
 
 ## Bugs
 

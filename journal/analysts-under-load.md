@@ -44,7 +44,7 @@ Lowering the priority of computing threads would speed the compilers up, but any
 
 ## On 100 workers
 
-One run with the changes above, and with that release's faster passes and batch priority for large statements. [Performance](../docs/performance.md#forty-analysts) has the table.
+One run with the changes above, and with that release's faster passes and batch priority for large statements. [The measurements](release-0.6.0.md#forty-analysts) have the table.
 
 | Goal, p95 | Result, s | What limits it |
 |---|---|---|

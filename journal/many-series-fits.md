@@ -81,7 +81,7 @@ workers of a lost zone do not count. The limit is 8, not the 3 of a coordinator'
 ## On one-core workers
 
 Question for real machines: how long does a call take on workers that compile the estimator on their only core, and does the coordinator keep up with their rows?
-Four one-core workers had 1,000 series each, as on the reference cluster. [The figures](../docs/performance.md#tables-of-many-series) are in the manual.
+Four one-core workers had 1,000 series each, as on the reference cluster. [The figures](release-0.6.0.md#tables-of-many-series) are in another entry.
 
 The first plain call took 14 to 17 s more than the second. In one process, the first 1,000 searches cost 10 s of C2, 2 s of C1 and 5 s of slow code. The coordinator used 1.1 ms a series, of which about a quarter
 was the rows and their messages, and the rest compilation, collection and background work. That quarter would be 25 core-seconds for 100,000 series, 5 of them on the session's thread.

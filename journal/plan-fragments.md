@@ -88,7 +88,7 @@ arimadb had searches beside it, whose p95 rose from 0.41 s to 0.86 s.
 
 ## Meters to feeders
 
-[Later figures](../docs/performance.md#preparing-data) leave only this step above twice DuckDB's time, at 2.9 times. On a similar table of 3e8 rows and 32 cores it took 2.5 s at first, 0.65 s in the fifth
+[Later figures](release-0.6.0.md#preparing-data) leave only this step above twice DuckDB's time, at 2.9 times. On a similar table of 3e8 rows and 32 cores it took 2.5 s at first, 0.65 s in the fifth
 run and 0.48 s after thirty. Of those, 0.1 s remain with a filter that leaves one time, and 0.24 s without the join. The worker's profile is flat: decoding, runs of keys, the join and the sum.
 Lower [compilation thresholds](parallel-loads.md#the-client) were the only change for it, and their gain was not timed apart. A loop that joins and sums in one pass, without vectors between the operators, is not built.
 

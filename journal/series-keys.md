@@ -117,7 +117,7 @@ With 170 blocks and 20,000 series, a first upsert fell from 5.0 to 2.9 s. The 10
 
 ## What limits the corrections
 
-| Goal | [Result](../docs/performance.md#correcting-many-series) | Wall-clock profile of the session, on a busy machine |
+| Goal | [Result](release-0.6.0.md#correcting-many-series) | Wall-clock profile of the session, on a busy machine |
 |---|---|---|
 | A day of 1e5 series in 5 s | 4.1 to 6.1 s once compiled | Its steps follow each other on one thread: probes 29%, reading the source 20%, merging the spooled rows 17%, editing 16%, the commit 8%. Overlapping them was not built |
 | One series' month in 0.1 s | 0.08 to 0.38 s, falling as the code is compiled | Writing the block 34%, selecting the rows through a fragment and a query process 29%, the record 21%, the probe 12% |

@@ -12,7 +12,7 @@ Processes on one machine have equal speeds, one page cache and no network, so th
 
 ## Method
 
-Earlier profiles used temporary timers. These tools stay, and cost under 1% of a worker's core:
+Earlier profiles used temporary timers. These tools stay. The sampler takes 0.8% of a core:
 
 | Tool | What it gives |
 |---|---|

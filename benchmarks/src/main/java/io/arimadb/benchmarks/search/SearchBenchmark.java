@@ -170,8 +170,11 @@ public final class SearchBenchmark implements Callable<Integer> {
             Files.writeString(modelsFile, new Gson().toJson(new SequentialBenchmark.SavedModels(models)));
         }
         if (verifies) {
-            SequentialBenchmark.compareModels(
-                    SequentialBenchmark.fitModels(spec, ModelRow.listOrders(models), true), models);
+            SequentialBenchmark.fitModels(
+                    spec,
+                    ModelRow.listOrders(models),
+                    true,
+                    reference -> SequentialBenchmark.compareModel(reference, models));
         }
     }
 

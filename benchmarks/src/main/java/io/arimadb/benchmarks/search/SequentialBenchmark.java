@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -52,14 +53,16 @@ public final class SequentialBenchmark implements Callable<Integer> {
         String orders = series.orders == null && modelsFile != null
                 ? ModelRow.listOrders(models)
                 : series.drawOrders(new SplittableRandom(series.seed));
-        List<ModelRow> references = fitModels(series.createSpec(0), orders, fitsOrdersInParallel);
-        if (modelsFile != null) {
-            compareModels(references, models);
-        }
+        fitModels(series.createSpec(0), orders, fitsOrdersInParallel, reference -> {
+            if (modelsFile != null) {
+                compareModel(reference, models);
+            }
+        });
         return 0;
     }
 
-    static List<ModelRow> fitModels(SeriesSpec spec, String orders, boolean isParallel) {
+    /** Passes each model to {@code consumer} when its fit ends, which can take minutes. */
+    static void fitModels(SeriesSpec spec, String orders, boolean isParallel, Consumer<ModelRow> consumer) {
         try (Arena arena = Arena.ofShared()) {
             MemorySegment values = generateValues(spec, arena);
             Stopwatch stopwatch = Stopwatch.createStarted();
@@ -69,21 +72,15 @@ public final class SequentialBenchmark implements Callable<Integer> {
                     ChunkBoundaries.of(keys, spec.rowCount(), ChunkBoundaries.DEFAULT_CHUNK_ROWS)
                             .countRows(keys, spec.rowCount()));
             Estimator estimator = new Estimator(FitOptions.DEFAULT);
-            List<ModelRow> references = StreamSupport.stream(
-                            OrderList.parse(orders).spliterator(), isParallel)
+            StreamSupport.stream(OrderList.parse(orders).spliterator(), isParallel)
                     .map(order -> ModelRow.fromModel(estimator.fitOrderSequentially(values, chunks, order)))
-                    .toList();
+                    .forEach(consumer);
             System.out.printf("sequential fit: %.3f s%n", stopwatch.elapsed().toNanos() / 1e9);
-            return references;
         }
     }
 
-    /** Throws unless {@code clusterModels} has a match for each of {@code references}. */
-    static void compareModels(List<ModelRow> references, List<ModelRow> clusterModels) {
-        references.forEach(reference -> compareModel(reference, clusterModels));
-    }
-
-    private static void compareModel(ModelRow reference, List<ModelRow> clusterModels) {
+    /** Throws unless {@code clusterModels} has a match for {@code reference}. */
+    static void compareModel(ModelRow reference, List<ModelRow> clusterModels) {
         ModelRow model = clusterModels.stream()
                 .filter(candidate -> candidate.model().equals(reference.model()))
                 .collect(MoreCollectors.onlyElement());
