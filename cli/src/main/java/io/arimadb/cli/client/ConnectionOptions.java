@@ -5,12 +5,16 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Doubles;
+import io.arimadb.coordinator.option.OptionTypes;
+import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.rpc.NodeAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -63,15 +67,30 @@ public final class ConnectionOptions {
         return new Endpoint(getAddresses().stream().map(NodeAddress::toString).collect(joining(",")), getProperties());
     }
 
-    /** Tries one host at a time, since the driver applies its timeout and the password file to a whole list. */
+    /** Returns the zone that a session of psql would have. */
+    public static ZoneId getClientZone() {
+        return OptionTypes.parseZone("PGTZ", findVariable("PGTZ").orElse("UTC"));
+    }
+
+    /** Opens a session in UTC. */
     public Client connect() throws SQLException {
+        return openSession("UTC");
+    }
+
+    /** Opens a session in {@link #getClientZone}, so that a statement means the same as in psql. */
+    public Client connectInClientZone() throws SQLException {
+        return openSession(TimeGrid.formatZone(getClientZone()));
+    }
+
+    /** Tries one host at a time, since the driver applies its timeout and the password file to a whole list. */
+    private Client openSession(String timeZone) throws SQLException {
         List<String> failures = new ArrayList<>();
         for (NodeAddress address : getAddresses()) {
             try {
                 Client client = new Client(openConnection(address));
                 ServerMonitor.startMonitor(client.connection(), address, SILENCE_TIMEOUT);
                 // The driver would use this machine's zone, and results must not depend on that.
-                client.executeUpdate("SET TimeZone = 'UTC'");
+                client.executeUpdate("SET TimeZone = " + SqlQuoting.quoteString(timeZone));
                 return client;
             } catch (SQLException e) {
                 failures.add("cannot connect to %s as %s: %s".formatted(address, user, e.getMessage()));

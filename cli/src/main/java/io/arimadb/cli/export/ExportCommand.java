@@ -68,7 +68,7 @@ public final class ExportCommand implements Callable<Integer> {
         Stopwatch stopwatch = Stopwatch.createStarted();
         PartialFile partialFile = PartialFile.create(file);
         long rowCount;
-        try (Client client = connectionOptions.connect()) {
+        try (Client client = connectionOptions.connectInClientZone()) {
             String tableName = table == null ? null : client.resolveTableName(table);
             String select = tableName == null
                     ? CharMatcher.whitespace().or(CharMatcher.is(';')).trimTrailingFrom(requireNonNull(query))

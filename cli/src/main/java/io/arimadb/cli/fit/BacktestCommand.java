@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
                 "Prints the errors of a model's forecasts after its fitted range, or those of all models of a search.")
 public final class BacktestCommand implements Callable<Integer> {
     /** The ways to choose the models. */
-    static final class ModelSelection extends NamedOrNumberedFit {
+    static final class ModelSelection extends ModelOptions {
         @Option(
                 names = "--search-id",
                 required = true,
@@ -30,15 +30,6 @@ public final class BacktestCommand implements Callable<Integer> {
                 description = "Instead of --fit-id: all fits of this search.")
         @Nullable
         Long searchId;
-
-        @Option(
-                names = "--model-table",
-                required = true,
-                paramLabel = "TABLE",
-                description =
-                        "Instead of --fit-id: the output of 'arimadb fit --output-table'. Prints every series as CSV.")
-        @Nullable
-        String modelTable;
     }
 
     @CommandLine.ArgGroup(multiplicity = "1")
@@ -61,6 +52,20 @@ public final class BacktestCommand implements Callable<Integer> {
     double level = 0.95;
 
     @Option(
+            names = "--naive-period",
+            paramLabel = "N",
+            description = "The season that the naive forecast repeats. Default: the model's longest, or --steps.")
+    @Nullable
+    Integer naivePeriod;
+
+    @Option(
+            names = "--variance",
+            paramLabel = "MODE",
+            description = "The variance of the interval: recent (the default) or pooled.")
+    @Nullable
+    String varianceMode;
+
+    @Option(
             names = "--group-by",
             paramLabel = "step|origin|time",
             description = "Prints a row for each step, origin or forecast.")
@@ -75,28 +80,17 @@ public final class BacktestCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws SQLException, IOException {
-        if (json && selection.modelTable != null) {
-            throw new InvalidInputException(
-                    "the backtests of many series are printed as CSV, so --json does not apply");
-        }
-        String arguments = "steps => %s, origin_count => %s, level => %s%s"
-                .formatted(
-                        stepCount,
-                        originCount,
-                        level,
-                        grouping == null ? "" : ", group_by => " + quoteString(grouping));
-        try (Client client = connectionOptions.connect()) {
-            if (selection.modelTable != null) {
-                FunctionCalls.printCsv(
-                        client,
-                        "arima_backtest_each(%s, %s)"
-                                .formatted(quoteString(client.resolveTableName(selection.modelTable)), arguments));
-                return 0;
-            }
-            String models =
-                    selection.searchId == null ? selection.toSqlArgument() : "search_id => " + selection.searchId;
-            ResultTable scores = FunctionCalls.readRows(client, "arima_backtest(%s, %s)".formatted(models, arguments));
-            System.out.println(json ? scores.toJson() : scores.toText());
+        try (Client client = connectionOptions.connectInClientZone()) {
+            FunctionCall call = selection.searchId == null
+                    ? selection.createCall(client, "arima_backtest")
+                    : new FunctionCall(client, "arima_backtest").addArgument("search_id", selection.searchId);
+            call.addArgument("steps", stepCount)
+                    .addArgument("origin_count", originCount)
+                    .addArgument("level", level)
+                    .addArgument("naive_period", naivePeriod)
+                    .addArgument("variance", varianceMode)
+                    .addArgument("group_by", grouping)
+                    .printRows(json);
             return 0;
         } catch (SQLException e) {
             throw OptionMessages.rewriteArguments(e);

@@ -28,18 +28,7 @@ public abstract class EstimateCommand implements Callable<Integer> {
     public static final class Anomalies extends EstimateCommand {}
 
     @CommandLine.ArgGroup(multiplicity = "1")
-    ModelSelection selection;
-
-    /** The ways to choose the models. */
-    static final class ModelSelection extends NamedOrNumberedFit {
-        @Option(
-                names = "--model-table",
-                required = true,
-                paramLabel = "TABLE",
-                description = "Instead of --fit-id: the output of 'arimadb fit --output-table'.")
-        @Nullable
-        String modelTable;
-    }
+    ModelOptions selection;
 
     @Option(
             names = "--level",
@@ -51,7 +40,7 @@ public abstract class EstimateCommand implements Callable<Integer> {
     @Option(
             names = "--time-from",
             paramLabel = "TIME",
-            description = "The first time to report. A time without an offset is in UTC.")
+            description = "The first time to report. A time without an offset is in PGTZ, or UTC.")
     @Nullable
     String timeFrom;
 
@@ -64,18 +53,13 @@ public abstract class EstimateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws SQLException, IOException {
-        try (Client client = connectionOptions.connect()) {
-            FunctionCalls.printCsv(
-                    client,
-                    "arima_%s%s, level => %s, time_from => %s, time_to => %s)"
-                            .formatted(
-                                    getClass().getAnnotation(Command.class).name(),
-                                    selection.modelTable == null
-                                            ? "(" + selection.toSqlArgument()
-                                            : "_each(" + quoteString(client.resolveTableName(selection.modelTable)),
-                                    level == null ? "NULL" : quoteString(level.toString()),
-                                    timeFrom == null ? "NULL" : quoteString(timeFrom),
-                                    timeTo == null ? "NULL" : quoteString(timeTo)));
+        try (Client client = connectionOptions.connectInClientZone()) {
+            selection
+                    .createCall(client, "arima_" + getClass().getAnnotation(Command.class).name())
+                    .addArgument("level", level)
+                    .addArgument("time_from", timeFrom)
+                    .addArgument("time_to", timeTo)
+                    .printCsv();
             return 0;
         } catch (SQLException e) {
             throw OptionMessages.rewriteArguments(e);

@@ -39,6 +39,11 @@ public final class FitCommand implements Callable<Integer> {
     String outputTable;
 
     @Option(
+            names = "--resume",
+            description = "With --output-table: commits the finished series every few seconds, and skips those in the table.")
+    boolean resume;
+
+    @Option(
             names = "--model-name",
             paramLabel = "NAME",
             description = "Gives this name to the best model. If no order completes, the name keeps its model.")
@@ -53,9 +58,10 @@ public final class FitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws SQLException, IOException {
-        try (Client client = connectionOptions.connect()) {
-            client.executeUpdate("SET TimeZone = "
-                    + SqlQuoting.quoteString(TimeGrid.formatZone(SearchCommandOptions.getSessionZone())));
+        if (resume && outputTable == null) {
+            throw new InvalidInputException("--resume continues the fits of many series, so it needs --output-table");
+        }
+        try (Client client = connectionOptions.connectInClientZone()) {
             search.table = client.resolveTableName(search.table);
             TableSchema schema = client.getSchema(search.table);
             if (sequential && outputTable != null) {
@@ -67,12 +73,11 @@ public final class FitCommand implements Callable<Integer> {
                         "--model-name needs a stored search, so it goes with neither --sequential nor --output-table");
             }
             if (outputTable != null) {
-                ResultTable summary = EachCommands.fitEachSeries(client, search.toSqlArguments(schema), outputTable);
+                ResultTable summary = EachCommands.fitEachSeries(client, search.toSqlArguments(schema), outputTable, resume);
                 System.out.println(json ? summary.toJson() : summary.toText());
-                return summary.getColumn("series_count", Long.class)
-                                .equals(summary.getColumn("failed_series_count", Long.class))
-                        ? 1
-                        : 0;
+                long seriesCount = summary.getColumn("series_count", Long.class).getFirst();
+                boolean isAlreadyComplete = resume && seriesCount == 0;
+                return isAlreadyComplete || summary.getColumn("failed_series_count", Long.class).getFirst() < seriesCount ? 0 : 1;
             }
             ResultTable fits = sequential
                     ? SequentialSearch.run(
@@ -96,9 +101,10 @@ public final class FitCommand implements Callable<Integer> {
                     .forEach(OptionMessages::printMessage);
             List<Number> rankedIds = Searches.getRanking(fits).getColumn("fit_id", Number.class);
             if (modelName != null && !rankedIds.isEmpty()) {
-                var _ = FunctionCalls.readRows(
-                        client,
-                        "arima_name_model(%s, %s)".formatted(SqlQuoting.quoteString(modelName), rankedIds.getFirst()));
+                var _ = new FunctionCall(client, "arima_name_model")
+                        .addArgument("model_name", modelName)
+                        .addArgument("fit_id", rankedIds.getFirst())
+                        .readRows();
                 System.err.printf("Model \"%s\" is now fit %s%n", modelName, rankedIds.getFirst());
             }
             return fits.getColumn("status", String.class).contains("complete") ? 0 : 1;

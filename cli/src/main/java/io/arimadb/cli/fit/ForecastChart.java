@@ -1,8 +1,10 @@
 package io.arimadb.cli.fit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.arimadb.cli.client.ResultTable;
+import io.arimadb.coordinator.option.OptionTypes;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import java.awt.BasicStroke;
@@ -31,10 +33,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A chart of recent readings, a forecast and its prediction interval.
  *
+ * @param timeZone the zone of the fit, which only a {@code timestamptz} has
  * @param history has the columns {@code time} and {@code reading}
  * @param forecast has the columns of {@code arima_forecast}
  */
-record ForecastChart(String title, String valueLabel, ResultTable history, ResultTable forecast, double level) {
+record ForecastChart(String title, String valueLabel, @Nullable String timeZone, ResultTable history, ResultTable forecast, double level) {
     private static final int WIDTH = 1200;
     private static final int HEIGHT = 480;
     private static final Color READING_COLOR = new Color(0x404040);
@@ -70,8 +73,14 @@ record ForecastChart(String title, String valueLabel, ResultTable history, Resul
 
     private ValueAxis createTimeAxis() {
         if (forecast.rows().getFirst().get("time") instanceof String time) {
-            String label = time.endsWith("+00") ? "Time (UTC)" : "Time";
-            return new DateAxis(label, TimeZone.getTimeZone(ZoneOffset.UTC), Locale.ENGLISH);
+            if (!time.endsWith("+00")) {
+                return new DateAxis("Time", TimeZone.getTimeZone(ZoneOffset.UTC), Locale.ENGLISH);
+            }
+            String zone = requireNonNullElse(timeZone, "UTC");
+            return new DateAxis(
+                    "Time (" + zone + ")",
+                    TimeZone.getTimeZone(OptionTypes.parseZone("time_zone", zone)),
+                    Locale.ENGLISH);
         }
         NumberAxis axis = new NumberAxis("Time");
         axis.setAutoRangeIncludesZero(false);

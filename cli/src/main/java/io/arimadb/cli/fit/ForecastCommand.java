@@ -29,16 +29,7 @@ import picocli.CommandLine.Option;
 @Command(name = "forecast", description = "Prints the forecast of a fitted model, and optionally draws it.")
 public final class ForecastCommand implements Callable<Integer> {
     /** The ways to choose the model. */
-    static final class ModelSelection extends NamedOrNumberedFit {
-        @Option(
-                names = "--model-table",
-                required = true,
-                paramLabel = "TABLE",
-                description =
-                        "Instead of --fit-id: the output of 'arimadb fit --output-table'. Prints every series as CSV.")
-        @Nullable
-        String modelTable;
-
+    static final class ModelSelection extends ModelOptions {
         @Option(
                 names = "--table",
                 required = true,
@@ -113,8 +104,7 @@ public final class ForecastCommand implements Callable<Integer> {
         fromNewestRows |= selection.modelName != null;
         try (Client client = connectionOptions.connect()) {
             if (selection.modelTable != null) {
-                return forecastEachSeries(
-                        client, "model_table => " + quoteString(client.resolveTableName(selection.modelTable)));
+                return printEachSeries(addArguments(selection.createCall(client, "arima_forecast")));
             }
             Map<String, @Nullable Object> fit = findFit(client);
             System.err.printf(
@@ -124,16 +114,19 @@ public final class ForecastCommand implements Callable<Integer> {
                     fit.get("fit_id"),
                     fit.get("model"),
                     Objects.requireNonNullElse(fit.get("owner"), "(dropped)"));
-            if (fit.get("series_mode") != null) {
-                return forecastEachSeries(client, "fit_id => " + fit.get("fit_id"));
+            FunctionCall call = addArguments(FunctionCall.create(client, "arima_forecast", fit.get("series_mode") != null)
+                    .addArgument("fit_id", fit.get("fit_id")));
+            if (call.isForEachSeries()) {
+                return printEachSeries(call);
             }
-            ResultTable forecast = computeForecast(client, fit);
+            ResultTable forecast = call.readRows();
             System.out.println(json ? forecast.toJson() : forecast.toText());
             if (plotFile != null) {
-                String title = "%s: ARIMA%s".formatted(fit.get("source_table"), fit.get("model"));
+                String series = fit.get("series_ids") instanceof List<?> ids ? ", " + ids.getFirst() : "";
                 new ForecastChart(
-                                title,
+                                "%s%s: ARIMA%s".formatted(fit.get("source_table"), series, fit.get("model")),
                                 String.valueOf(fit.get("value_column")),
+                                fit.get("time_zone") instanceof String zone ? zone : null,
                                 readHistory(client, fit, forecast),
                                 forecast,
                                 level)
@@ -154,48 +147,29 @@ public final class ForecastCommand implements Callable<Integer> {
         }
     }
 
-    private int forecastEachSeries(Client client, String modelArgument) throws SQLException, IOException {
-        if (json || plotFile != null || futureTable != null) {
-            throw new InvalidInputException(
-                    "the forecasts of many series are printed as CSV, so --json, --plot and --future-table do not apply");
+    private FunctionCall addArguments(FunctionCall call) throws SQLException {
+        return call.addArgument("steps", stepCount)
+                .addArgument("level", level)
+                .addArgument("from_newest_rows", fromNewestRows)
+                .addArgument("variance", varianceMode)
+                .addTableArgument("future_table", futureTable);
+    }
+
+    private int printEachSeries(FunctionCall call) throws SQLException, IOException {
+        if (plotFile != null) {
+            throw new InvalidInputException("the rows of many series are printed as CSV, so --plot does not apply");
         }
-        FunctionCalls.printCsv(
-                client,
-                "arima_forecast_each(%s, steps => %s, level => %s, from_newest_rows => %s, variance => %s)"
-                        .formatted(
-                                modelArgument,
-                                stepCount,
-                                level,
-                                fromNewestRows,
-                                varianceMode == null ? "NULL" : quoteString(varianceMode)));
+        call.printRows(json);
         return 0;
     }
 
-    private ResultTable computeForecast(Client client, Map<String, @Nullable Object> fit) throws SQLException {
-        return FunctionCalls.readRows(
-                client,
-                "arima_forecast(%s, steps => %s, level => %s, from_newest_rows => %s, variance => %s, future_table => %s)"
-                        .formatted(
-                                fit.get("fit_id"),
-                                stepCount,
-                                level,
-                                fromNewestRows,
-                                varianceMode == null ? "NULL" : quoteString(varianceMode),
-                                futureTable == null ? "NULL" : quoteString(client.resolveTableName(futureTable))));
-    }
-
     private Map<String, @Nullable Object> findFit(Client client) throws SQLException {
-        if (selection.modelName instanceof String name) {
-            return findLatestFit(
-                            client,
-                            "fit_id = (SELECT fit_id FROM arima_models WHERE model_name = %s)"
-                                    .formatted(quoteString(name)))
-                    .orElseThrow(() -> new InvalidInputException(
-                            "model \"%s\" does not exist; arima_models lists the names", name));
-        }
         if (selection.table == null) {
-            return findLatestFit(client, "fit_id = " + selection.fitId)
-                    .orElseThrow(() -> new InvalidInputException("fit %d does not exist", selection.fitId));
+            return findLatestFit(client, selection.formatFitCondition())
+                    .orElseThrow(() -> selection.modelName == null
+                            ? new InvalidInputException("fit %d does not exist", selection.fitId)
+                            : new InvalidInputException(
+                                    "model \"%s\" does not exist; arima_models lists the names", selection.modelName));
         }
         String table = client.resolveTableName(selection.table);
         String condition = "source_table = " + quoteString(table);

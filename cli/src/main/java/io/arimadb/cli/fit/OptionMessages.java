@@ -13,7 +13,7 @@ final class OptionMessages {
     /** Matches quoted names too, so that a column that is named like an argument is skipped. */
     private static final Pattern ARGUMENT = Pattern.compile("\"[^\"]*\""
             + "|\\b(" + String.join("|", Lists.transform(SearchOptions.ALL, SearchOption::name))
-            + "|(?:steps|level|origin_count|group_by)(?= is | must )|variance(?= => ))\\b(?: => ('[\\w/+-]+'(?:(?:,| or) '\\w+')*))?"
+            + "|(?:steps|level|origin_count|naive_period|group_by)(?= is | must )|variance(?= => ))\\b(?: => ('[\\w/+-]+'(?:(?:,| or) '\\w+')*))?"
             + "|\\barima_fit(?:_each)?\\b|\\bfrom_newest_rows => true");
 
     private OptionMessages() {}

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import io.arimadb.cli.client.ColumnNames;
+import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.UserIdentity;
@@ -84,16 +85,11 @@ final class SearchCommandOptions {
     SearchRequest toSequentialRequest(UserIdentity owner, TableSchema schema) {
         try {
             OptionValues options = OptionValues.parse(
-                    getOptionTexts(), new OptionContext(schema.getTimeColumn()::type, getSessionZone()));
+                    getOptionTexts(), new OptionContext(schema.getTimeColumn()::type, ConnectionOptions.getClientZone()));
             return new SearchRequest(owner, table, getValueColumn(schema).name(), orders, options);
         } catch (ArimadbException e) {
             throw new ArimadbException(e.getCode(), OptionMessages.rewriteArguments(e.getMessage()), e);
         }
-    }
-
-    /** Returns the zone that a session of psql would have. */
-    static ZoneId getSessionZone() {
-        return OptionTypes.parseZone("PGTZ", requireNonNullElse(Strings.emptyToNull(System.getenv("PGTZ")), "UTC"));
     }
 
     static Column findColumn(TableSchema schema, String table, String name) {

@@ -153,13 +153,44 @@ class FitCommandTest {
                         .lines())
                 .hasSize(7)
                 .startsWith("series_id,step,time,forecast,std_error,lower_bound,upper_bound,error");
-        runCommand(fit + "--series-ids 1,3 --series-mode pool").checkSuccess();
+        JsonObject pooledFit = Arimadb.parseRows(runCommand(fit + "--series-ids 1,3 --series-mode pool --json"))
+                .getFirst();
+        assertThat(runCommand("anomalies --level 0.5 --fit-id " + pooledFit.get("fit_id"))
+                        .checkSuccess())
+                .startsWith("series_id,time,value,")
+                .contains("\n1,", "\n3,");
         assertThat(runCommand("forecast --table command_meters --steps 1")
                         .checkSuccess()
                         .lines()
                         .skip(1)
                         .map(line -> line.substring(0, 2)))
                 .containsExactly("1,", "3,");
+    }
+
+    @Test
+    void resumesTheFitsOfManySeriesAndForecastsWithAFutureTable() throws IOException, SQLException {
+        try (Connection connection = ProcessCluster.getShared().connect();
+                Statement statement = connection.createStatement()) {
+            statement.execute("""
+        CREATE TABLE resumed_weather AS SELECT i AS ts, sin(i) AS x FROM generate_series(0, 99) i;
+        CREATE TABLE resumed_future AS SELECT 100 AS ts, 1000.0 AS x;
+        CREATE TABLE resumed_meters (id int, ts int, kwh float8, PRIMARY KEY (id, ts));
+        INSERT INTO resumed_meters
+        SELECT id, ts, id * x + 0.001 * sin(ts * ts) FROM resumed_weather, generate_series(1, 2) id""");
+        }
+        String fit = "fit --table resumed_meters --value-column kwh --orders (0,0,0) --regressors x"
+                + " --regressor-table resumed_weather --output-table resumed_models --resume --json";
+
+        for (int expectedCount : new int[] {2, 0}) {
+            assertThat(Arimadb.parseRows(runCommand(fit)).getFirst().get("series_count").getAsInt())
+                    .isEqualTo(expectedCount);
+        }
+        assertThat(runCommand("forecast --model-table resumed_models --steps 1 --future-table resumed_future")
+                        .checkSuccess()
+                        .lines()
+                        .skip(1)
+                        .map(line -> Math.round(Double.parseDouble(line.split(",", -1)[3]) / 10)))
+                .containsExactlyInAnyOrder(100L, 200L);
     }
 
     @ParameterizedTest
