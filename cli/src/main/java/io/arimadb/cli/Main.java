@@ -13,6 +13,7 @@ import io.arimadb.cli.fit.EstimateCommand;
 import io.arimadb.cli.fit.FitCommand;
 import io.arimadb.cli.fit.ForecastCommand;
 import io.arimadb.cli.load.LoadCommand;
+import io.arimadb.cli.sample.SampleCommand;
 import io.arimadb.cli.server.CertsCommand;
 import io.arimadb.cli.server.CoordinatorCommand;
 import io.arimadb.cli.server.RecoverCommand;
@@ -44,6 +45,7 @@ public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
+            SampleCommand.class,
             LoadCommand.class,
             ExportCommand.class,
             FitCommand.class,

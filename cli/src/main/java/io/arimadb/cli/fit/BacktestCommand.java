@@ -1,11 +1,7 @@
 package io.arimadb.cli.fit;
 
-import static io.arimadb.expression.token.SqlQuoting.quoteString;
-
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
-import io.arimadb.cli.client.InvalidInputException;
-import io.arimadb.cli.client.ResultTable;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;

@@ -18,10 +18,11 @@ final class EachCommands {
     private EachCommands() {}
 
     /** Runs {@code arima_fit_each}, prints its notices as they arrive, and returns its row. The server cancels it if this process ends. */
-    static ResultTable fitEachSeries(Client client, String sqlArguments, String outputTable, boolean resume) throws SQLException {
+    static ResultTable fitEachSeries(Client client, String sqlArguments, String outputTable, boolean resume)
+            throws SQLException {
         try (Statement statement = client.connection().createStatement()) {
-            FutureTask<ResultTable> call = new FutureTask<>(
-                    () -> ResultTable.read(statement.executeQuery("SELECT * FROM arima_fit_each(%s, output_table => %s, resume => %s)"
+            FutureTask<ResultTable> call = new FutureTask<>(() -> ResultTable.read(
+                    statement.executeQuery("SELECT * FROM arima_fit_each(%s, output_table => %s, resume => %s)"
                             .formatted(sqlArguments, SqlQuoting.quoteString(outputTable), resume))));
             Thread.ofPlatform().daemon().start(call);
             SQLWarning lastPrinted = null;
@@ -35,7 +36,9 @@ final class EachCommands {
                 }
             }
             if (call.state() == Future.State.FAILED && call.exceptionNow() instanceof SQLException failure) {
-                throw Client.describeOutcome(failure, (resume ? "table \"%s\" is complete" : "table \"%s\" was created").formatted(outputTable));
+                throw Client.describeOutcome(
+                        failure,
+                        (resume ? "table \"%s\" is complete" : "table \"%s\" was created").formatted(outputTable));
             }
             return Blocking.await(call);
         }

@@ -1,7 +1,5 @@
 package io.arimadb.cli.fit;
 
-import static io.arimadb.expression.token.SqlQuoting.quoteString;
-
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.client.ConnectionOptions;
 import java.io.IOException;
@@ -55,7 +53,9 @@ public abstract class EstimateCommand implements Callable<Integer> {
     public Integer call() throws SQLException, IOException {
         try (Client client = connectionOptions.connectInClientZone()) {
             selection
-                    .createCall(client, "arima_" + getClass().getAnnotation(Command.class).name())
+                    .createCall(
+                            client,
+                            "arima_" + getClass().getAnnotation(Command.class).name())
                     .addArgument("level", level)
                     .addArgument("time_from", timeFrom)
                     .addArgument("time_to", timeTo)

@@ -5,8 +5,6 @@ import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.client.ResultTable;
 import io.arimadb.coordinator.catalog.UserIdentity;
-import io.arimadb.expression.token.SqlQuoting;
-import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.sql.function.SearchMessages;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
@@ -40,7 +38,8 @@ public final class FitCommand implements Callable<Integer> {
 
     @Option(
             names = "--resume",
-            description = "With --output-table: commits the finished series every few seconds, and skips those in the table.")
+            description =
+                    "With --output-table: commits the finished series every few seconds, and skips those in the table.")
     boolean resume;
 
     @Option(
@@ -73,11 +72,17 @@ public final class FitCommand implements Callable<Integer> {
                         "--model-name needs a stored search, so it goes with neither --sequential nor --output-table");
             }
             if (outputTable != null) {
-                ResultTable summary = EachCommands.fitEachSeries(client, search.toSqlArguments(schema), outputTable, resume);
+                ResultTable summary =
+                        EachCommands.fitEachSeries(client, search.toSqlArguments(schema), outputTable, resume);
                 System.out.println(json ? summary.toJson() : summary.toText());
                 long seriesCount = summary.getColumn("series_count", Long.class).getFirst();
                 boolean isAlreadyComplete = resume && seriesCount == 0;
-                return isAlreadyComplete || summary.getColumn("failed_series_count", Long.class).getFirst() < seriesCount ? 0 : 1;
+                return isAlreadyComplete
+                                || summary.getColumn("failed_series_count", Long.class)
+                                                .getFirst()
+                                        < seriesCount
+                        ? 0
+                        : 1;
             }
             ResultTable fits = sequential
                     ? SequentialSearch.run(

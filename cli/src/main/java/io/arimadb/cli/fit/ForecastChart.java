@@ -37,7 +37,13 @@ import org.jspecify.annotations.Nullable;
  * @param history has the columns {@code time} and {@code reading}
  * @param forecast has the columns of {@code arima_forecast}
  */
-record ForecastChart(String title, String valueLabel, @Nullable String timeZone, ResultTable history, ResultTable forecast, double level) {
+record ForecastChart(
+        String title,
+        String valueLabel,
+        @Nullable String timeZone,
+        ResultTable history,
+        ResultTable forecast,
+        double level) {
     private static final int WIDTH = 1200;
     private static final int HEIGHT = 480;
     private static final Color READING_COLOR = new Color(0x404040);

@@ -114,8 +114,9 @@ public final class ForecastCommand implements Callable<Integer> {
                     fit.get("fit_id"),
                     fit.get("model"),
                     Objects.requireNonNullElse(fit.get("owner"), "(dropped)"));
-            FunctionCall call = addArguments(FunctionCall.create(client, "arima_forecast", fit.get("series_mode") != null)
-                    .addArgument("fit_id", fit.get("fit_id")));
+            FunctionCall call =
+                    addArguments(FunctionCall.create(client, "arima_forecast", fit.get("series_mode") != null)
+                            .addArgument("fit_id", fit.get("fit_id")));
             if (call.isForEachSeries()) {
                 return printEachSeries(call);
             }

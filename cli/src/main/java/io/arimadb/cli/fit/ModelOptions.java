@@ -25,7 +25,8 @@ class ModelOptions {
             names = "--model-table",
             required = true,
             paramLabel = "TABLE",
-            description = "Instead of --fit-id: the output of 'arimadb fit --output-table'. Prints every series as CSV.")
+            description =
+                    "Instead of --fit-id: the output of 'arimadb fit --output-table'. Prints every series as CSV.")
     @Nullable
     String modelTable;
 

@@ -1,9 +1,7 @@
 package io.arimadb.cli.fit;
 
 import static io.arimadb.expression.token.SqlQuoting.quoteString;
-import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.ConnectionOptions;
@@ -12,14 +10,12 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.option.OptionContext;
-import io.arimadb.coordinator.option.OptionTypes;
 import io.arimadb.coordinator.option.OptionValues;
 import io.arimadb.coordinator.option.SearchOption;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -85,7 +81,8 @@ final class SearchCommandOptions {
     SearchRequest toSequentialRequest(UserIdentity owner, TableSchema schema) {
         try {
             OptionValues options = OptionValues.parse(
-                    getOptionTexts(), new OptionContext(schema.getTimeColumn()::type, ConnectionOptions.getClientZone()));
+                    getOptionTexts(),
+                    new OptionContext(schema.getTimeColumn()::type, ConnectionOptions.getClientZone()));
             return new SearchRequest(owner, table, getValueColumn(schema).name(), orders, options);
         } catch (ArimadbException e) {
             throw new ArimadbException(e.getCode(), OptionMessages.rewriteArguments(e.getMessage()), e);

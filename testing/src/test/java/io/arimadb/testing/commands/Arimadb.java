@@ -22,6 +22,14 @@ public final class Arimadb {
     }
 
     static List<String> buildCommand(String command, Object... arguments) throws IOException {
+        List<String> words = buildLauncher();
+        words.addAll(Splitter.on(' ').splitToList(command));
+        Arrays.stream(arguments).map(Object::toString).forEach(words::add);
+        return words;
+    }
+
+    /** Returns the words that precede the subcommand. */
+    static List<String> buildLauncher() throws IOException {
         List<String> words = JavaCommand.create();
         words.addAll(List.of(
                 "-Xmx1g",
@@ -29,8 +37,6 @@ public final class Arimadb {
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
-        words.addAll(Splitter.on(' ').splitToList(command));
-        Arrays.stream(arguments).map(Object::toString).forEach(words::add);
         return words;
     }
 

@@ -182,7 +182,10 @@ class FitCommandTest {
                 + " --regressor-table resumed_weather --output-table resumed_models --resume --json";
 
         for (int expectedCount : new int[] {2, 0}) {
-            assertThat(Arimadb.parseRows(runCommand(fit)).getFirst().get("series_count").getAsInt())
+            assertThat(Arimadb.parseRows(runCommand(fit))
+                            .getFirst()
+                            .get("series_count")
+                            .getAsInt())
                     .isEqualTo(expectedCount);
         }
         assertThat(runCommand("forecast --model-table resumed_models --steps 1 --future-table resumed_future")
