@@ -2,6 +2,7 @@ package io.arimadb.coordinator.fragment;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -14,6 +15,7 @@ import io.arimadb.rpc.scheduler.JobState;
 import io.arimadb.rpc.scheduler.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks of a fragment that have no result. A worker gets its next task when one ends, so a fast worker does more. */
 final class FragmentJob implements Job {
@@ -53,6 +56,9 @@ final class FragmentJob implements Job {
     /** The workers on which an attempt has used half of its hedge delay, since they last finished one. */
     private final Set<Integer> slowWorkerIds = new HashSet<>();
 
+    /** By task, the candidates that were last found, or null. A task is skipped without a lookup while all of them are live and busy. */
+    private final int[] @Nullable [] lastCandidates;
+
     private int liveWorkerCount;
     private long longestNanos;
 
@@ -61,11 +67,17 @@ final class FragmentJob implements Job {
         this.template = template;
         this.input = input;
         this.output = output;
+        lastCandidates = new int[input.getTaskCount()][];
     }
 
     @Override
     public int getTaskCount() {
         return input.getTaskCount();
+    }
+
+    @Override
+    public boolean batchesAssignments() {
+        return true;
     }
 
     @Override
@@ -86,11 +98,18 @@ final class FragmentJob implements Job {
                         || statement.getScheduler().getHealth().isPenalized(id))
                 .collect(Collectors.toSet());
         Predicate<Integer> hasCapacity = id -> tasksByWorker.get(id).size() < capacitiesByWorker.getOrDefault(id, 0);
-        long openWorkerCount = liveIds.stream().filter(hasCapacity).count();
+        BitSet busyIds = new BitSet();
+        liveIds.stream().filter(hasCapacity.negate()).forEach(busyIds::set);
+        int openWorkerCount = liveIds.size() - busyIds.cardinality();
         List<TaskAttempt> attempts = new ArrayList<>();
         for (int index = 0; index < taskIndexes.size() && openWorkerCount > 0; index++) {
             int taskIndex = taskIndexes.get(index);
-            List<Integer> candidates = input.findCandidates(taskIndex).orElse(liveIds).stream()
+            if (areAllBusy(lastCandidates[taskIndex], busyIds)) {
+                continue;
+            }
+            Optional<List<Integer>> holderIds = input.findCandidates(taskIndex);
+            lastCandidates[taskIndex] = holderIds.map(Ints::toArray).orElse(null);
+            List<Integer> candidates = holderIds.orElse(liveIds).stream()
                     .filter(id -> capacitiesByWorker.containsKey(id) && !tasksByWorker.containsEntry(id, taskIndex))
                     .toList();
             Optional<Integer> workerId = removeIfOthersRemain(
@@ -104,7 +123,10 @@ final class FragmentJob implements Job {
             if (workerId.isPresent()) {
                 tasksByWorker.put(workerId.get(), taskIndex);
                 attempts.add(new TaskAttempt(workerId.get(), taskIndex));
-                openWorkerCount -= hasCapacity.test(workerId.get()) ? 0 : 1;
+                if (!hasCapacity.test(workerId.get())) {
+                    busyIds.set(workerId.get());
+                    openWorkerCount--;
+                }
             }
         }
         if (attempts.isEmpty() && tasksByWorker.keySet().stream().noneMatch(capacitiesByWorker::containsKey)) {
@@ -112,6 +134,18 @@ final class FragmentJob implements Job {
                     new ArimadbException(ErrorCode.UNAVAILABLE, "no live worker can run a part of the statement"));
         }
         return attempts;
+    }
+
+    private static boolean areAllBusy(int @Nullable [] workerIds, BitSet busyIds) {
+        if (workerIds == null) {
+            return false;
+        }
+        for (int workerId : workerIds) {
+            if (!busyIds.get(workerId)) {
+                return false;
+            }
+        }
+        return workerIds.length > 0;
     }
 
     private static List<Integer> removeIfOthersRemain(List<Integer> workerIds, Predicate<Integer> predicate) {

@@ -16,6 +16,11 @@ public interface Job {
         return false;
     }
 
+    /** Returns whether the attempts that end during one assignment share the next. That suits many short tasks, as an assignment visits all. */
+    default boolean batchesAssignments() {
+        return false;
+    }
+
     /** Once true, it stays true. */
     boolean isDone(int taskIndex);
 

@@ -67,6 +67,7 @@ final class JobRun implements JobState {
     private int doneIndexCount;
 
     private int hedgeRoundCount;
+    private boolean isAssignmentQueued;
     /** When a task was last done, or a worker was last seen computing. */
     private long activityNanos;
 
@@ -174,11 +175,21 @@ final class JobRun implements JobState {
         if (!call.isStraggler) {
             releaseTasks(call);
         }
-        if (!unassignedIndexes.isEmpty() && !assignmentTimer.isRunning()) {
-            assignTasks();
+        if (!job.batchesAssignments()) {
+            assignUnlessPostponed();
+        } else if (!isAssignmentQueued) {
+            isAssignmentQueued = true;
+            events.execute(() -> handleEvent(this::assignUnlessPostponed));
         }
         if (getTimelyWorkerCount() > 0) {
             scheduleCheck(0);
+        }
+    }
+
+    private void assignUnlessPostponed() {
+        isAssignmentQueued = false;
+        if (!unassignedIndexes.isEmpty() && !assignmentTimer.isRunning()) {
+            assignTasks();
         }
     }
 
