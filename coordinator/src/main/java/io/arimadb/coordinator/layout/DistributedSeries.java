@@ -19,7 +19,6 @@ import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskResult;
-import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.WrittenBlock;
 import java.util.List;
@@ -203,7 +202,7 @@ final class DistributedSeries implements TableSeries {
 
     private TaskResult runSummaryTask(PassTask task) {
         BudgetedCache cache = shared.memory.getSharedCache();
-        PassRunner.PassResult result = task.task() instanceof SummaryTask summary && summary.format() != null
+        PassRunner.PassResult result = task.task().countFixedPointSums() > 0
                 ? Blocking.awaitOrCancel(ReducedPass.startPass(shared.runner, task, cache))
                 : SegmentedPass.runTask(shared.runner, task, cache);
         reportListener.accept(result.report());

@@ -3,7 +3,6 @@ package io.arimadb.coordinator.pass;
 import com.google.common.math.IntMath;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.TaskSize;
-import io.arimadb.model.summary.SummaryTask;
 import java.math.RoundingMode;
 import java.util.List;
 
@@ -25,9 +24,7 @@ public record PassSize(long byteCount, int windowLength) {
                 .sum();
         // A worker's consecutive chunks need one history, and give about one node for each level of the merge tree.
         int runLength = Math.max(1, Math.ceilDiv(chunkCount, workerCount));
-        int nodeCount = task instanceof SummaryTask summary && summary.format() != null
-                ? 1
-                : IntMath.log2(runLength, RoundingMode.CEILING) + 1;
+        int nodeCount = task.countFixedPointSums() > 0 ? 1 : IntMath.log2(runLength, RoundingMode.CEILING) + 1;
         long historyBytes = COPY_COUNT * (long) PassRunner.getHistoryLength(task) * Double.BYTES;
         boolean hasHistoryWindow = task.isEvaluation() && task.historyLength() >= PassRunner.MIN_PEER_HISTORY_LENGTH;
         long runBytes = COPY_COUNT * size.sumBytes() * nodeCount + (hasHistoryWindow ? 0 : historyBytes);

@@ -17,7 +17,6 @@ import io.arimadb.coordinator.pass.PartialSumJob.PartialSum;
 import io.arimadb.coordinator.pass.PassRunner.PassResult;
 import io.arimadb.model.series.Reduction;
 import io.arimadb.model.series.TaskResult;
-import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.MergeTree;
 import io.arimadb.rpc.chunk.SumReduction;
@@ -34,7 +33,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Runs a {@link SummaryTask} with fixed-point sums, which are too long for every worker to send to the coordinator
+ * Runs a summary task with fixed-point sums, which are too long for every worker to send to the coordinator
  * (journal/summary.md).
  *
  * <p>In a round, the workers store partial sums, under the usual hedging, and then add them up in a few groups. A failure
@@ -67,7 +66,7 @@ public final class ReducedPass {
         scheduler = runner.dispatcher().getScheduler();
         startNanos = scheduler.getClock().getNanos();
         chunkCount = runner.sequence().getChunks().size();
-        groups = new SumGroups(runner.sequence(), task.task(), ((SummaryTask) task.task()).lagCount(), cache);
+        groups = new SumGroups(runner.sequence(), task, cache);
         locations = new PartialSumLocations(cache, groups.getChunkKeys());
     }
 

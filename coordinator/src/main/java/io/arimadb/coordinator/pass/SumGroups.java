@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.FixedPoint;
+import io.arimadb.rpc.chunk.ChunkMessages;
 import io.arimadb.rpc.chunk.TaskMessages;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -40,9 +41,10 @@ final class SumGroups {
     }
 
     /** Starts with the largest cached groups. */
-    SumGroups(ChunkSequence sequence, ChunkTask task, int valueCount, BudgetedCache cache) {
+    SumGroups(ChunkSequence sequence, PassTask passTask, BudgetedCache cache) {
+        ChunkTask task = passTask.task();
         this.cache = cache;
-        total = new double[valueCount];
+        total = new double[task.countFixedPointSums()];
         byte[] taskBytes = TaskMessages.toMessage(task).toByteArray();
         int chunkCount = sequence.getChunks().size();
         // A history can span a thousand short chunks, so its hash is a difference of prefix sums of the views' hashes.
@@ -58,6 +60,8 @@ final class SumGroups {
             chunkKeys.add(Hashing.murmur3_128()
                     .newHasher()
                     .putBytes(taskBytes)
+                    .putBytes(ChunkMessages.encodeDoubles(passTask.getChunkInput(index))
+                            .asReadOnlyByteBuffer())
                     .putBytes(viewHash.array())
                     .putLong(lowSums[index] - lowSums[historyIndex])
                     .putLong(highSums[index] - highSums[historyIndex])

@@ -10,6 +10,7 @@ import io.arimadb.model.summary.Differencing;
 import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkView;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -55,7 +56,19 @@ class SumGroupsTest {
         assertCovered(groups, 111, 0, 1, 2, 3, 4, 5);
     }
 
+    @Test
+    void changedInputDropsOnlyTheGroupOfItsChunk() {
+        List<double[]> inputs = new ArrayList<>(Collections.nCopies(6, new double[0]));
+        inputs.set(2, new double[] {7});
+
+        assertCovered(createGroups(inputs, 0, 1, 2, 3, 4, 5, 6), 101, 0, 1, 4, 5);
+    }
+
     private SumGroups createGroups(double center, int... versions) {
+        return createGroups(List.of(), center, versions);
+    }
+
+    private SumGroups createGroups(List<double[]> inputs, double center, int... versions) {
         List<ChunkReference> references = Arrays.stream(versions)
                 .mapToObj(version -> new ChunkReference(
                         null,
@@ -64,7 +77,8 @@ class SumGroupsTest {
                                 .build()))
                 .toList();
         ChunkSequence sequence = new ChunkSequence(references, Collections.nCopies(versions.length, 100));
-        return new SumGroups(sequence, new SummaryTask(Differencing.NONE, 2, center, FORMAT), 2, cache);
+        return new SumGroups(
+                sequence, new PassTask(new SummaryTask(Differencing.NONE, 2, center, FORMAT), inputs), cache);
     }
 
     private static double[] encodeSum(double sum) {

@@ -59,7 +59,7 @@ final class RegressionEstimator {
             MaximumSearch search,
             Estimator estimator) {
         static Pilot create(JointStart start, FitOptions options) {
-            SummaryProfile summary = new SummaryProfile(start.pilot());
+            SummaryProfile summary = new SummaryProfile(start.pilot(), options.version());
             return new Pilot(
                     start,
                     summary,

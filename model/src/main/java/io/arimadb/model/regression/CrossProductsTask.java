@@ -5,6 +5,8 @@ import io.arimadb.model.Order;
 import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.FixedPoint;
+import io.arimadb.model.series.Reduction;
 import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
@@ -12,6 +14,7 @@ import io.arimadb.model.series.TaskSize;
 import io.arimadb.model.summary.Differencing;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 
 /**
  * Sums the {@link CrossSpectra#computeProducts} of a regression series, after the differences of {@code order}. Its columns are the
@@ -19,11 +22,32 @@ import java.util.List;
  * With missing readings the sums are approximate: each column has a straight line across the gaps that lie within one block.
  *
  * @param mean has one element, or none
+ * @param energies the result of a {@link ColumnEnergiesTask}, for fixed-point sums, which workers can add up in any order. Empty for floating-point sums
  */
-public record CrossProductsTask(Design design, Order order, double[] coefficients, double[] mean, int lagCount)
+public record CrossProductsTask(
+        Design design, Order order, double[] coefficients, double[] mean, int lagCount, double[] energies)
         implements ChunkTask {
+    /** Takes the arguments of {@link CrossSpectra#addBlock}. */
+    interface BlockConsumer {
+        void acceptBlock(double[][] columns, int offset, boolean isCounted);
+    }
+
+    CrossProductsTask withEnergies(double[] value) {
+        return new CrossProductsTask(design, order, coefficients, mean, lagCount, value);
+    }
+
     int getColumnCount() {
         return coefficients.length + mean.length + 1;
+    }
+
+    int countSums() {
+        return CrossSpectra.countPairs(getColumnCount()) * lagCount;
+    }
+
+    /** Returns a bound on the doubles that {@link #readBlocks} and the spectra of a block take. */
+    long countRowValues() {
+        return historyLength() * (6L * getColumnCount() + 4L * design.getSeriesColumnCount())
+                + design.estimateBytes() / Double.BYTES;
     }
 
     @Override
@@ -32,24 +56,62 @@ public record CrossProductsTask(Design design, Order order, double[] coefficient
     }
 
     @Override
+    public boolean isSummary() {
+        return energies.length > 0;
+    }
+
+    @Override
+    public int countFixedPointSums() {
+        return energies.length > 0 ? countSums() : 0;
+    }
+
+    @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
-        long sumCount = (long) CrossSpectra.countPairs(getColumnCount()) * lagCount;
-        long rowValueCount = (long) historyLength() * (6L * getColumnCount() + 4L * design.getSeriesColumnCount());
-        return TaskSize.ofDoubles(sumCount, 0, 2 * sumCount + rowValueCount + design.estimateBytes() / Double.BYTES);
+        return TaskSize.ofDoubles(countSums(), 0, 2L * countSums() + countRowValues());
     }
 
     @Override
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
+        CrossSpectra spectra = new CrossSpectra(getColumnCount(), lagCount);
+        readBlocks(chunk, input, spectra::addBlock);
+        double[] products = spectra.computeProducts();
+        convertPairs(products, (format, values) -> format.encodeValues(values, lagCount));
+        return new TaskResult(
+                products, List.of(new double[0]), energies.length > 0 ? Reduction.FIXED_POINT_SUM : Reduction.SUM);
+    }
+
+    /** Returns the products that the sums of a result stand for. */
+    double[] decodeSums(double[] sums) {
+        double[] products = sums.clone();
+        convertPairs(products, FixedPoint::decodeValues);
+        return products;
+    }
+
+    /** Reads the last block of the history, and then the chunk's blocks. */
+    void readBlocks(ChunkValues chunk, TaskInput input, BlockConsumer consumer) {
         DesignReader reader = new DesignReader(design.withTableCells(input.chunkInput()));
         ChunkWindows windows = new ChunkWindows(chunk, input.historyRows());
-        CrossSpectra spectra = new CrossSpectra(getColumnCount(), lagCount);
         for (int start = -lagCount; start < chunk.getRowCount(); start += lagCount) {
             Blocking.checkInterrupted();
             int end = Math.min(chunk.getRowCount(), start + lagCount);
             double[][] columns = computeColumns(reader, windows.readRows(start - order.getDifferencingLag(), end));
-            spectra.addBlock(columns, end - start - columns[0].length, start >= 0);
+            consumer.acceptBlock(columns, end - start - columns[0].length, start >= 0);
         }
-        return new TaskResult(spectra.computeProducts(), List.of(new double[0]));
+    }
+
+    /** Has no effect on floating-point sums. By the Cauchy-Schwarz inequality, the two columns' norms bound a pair's products. */
+    private void convertPairs(double[] sums, BiFunction<FixedPoint, double[], double[]> converter) {
+        for (int i = 0, start = 0; i < energies.length; i++) {
+            for (int j = 0; j <= i; j++, start += lagCount) {
+                FixedPoint format = FixedPoint.forMagnitude(Math.sqrt(energies[i]) * Math.sqrt(energies[j]));
+                System.arraycopy(
+                        converter.apply(format, Arrays.copyOfRange(sums, start, start + lagCount)),
+                        0,
+                        sums,
+                        start,
+                        lagCount);
+            }
+        }
     }
 
     /** Returns the columns of {@code rows}, without the rows that the differences consume. */

@@ -3,6 +3,7 @@ package io.arimadb.model.regression;
 import com.google.common.collect.ImmutableList;
 import com.google.common.hash.HashCode;
 import com.google.common.primitives.Doubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.Order;
 import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.series.StatisticKey;
@@ -30,7 +31,14 @@ record CrossSummary(CrossProductsTask task, double[][] excerpt, double[] product
     /** A shorter series is evaluated about as fast on its rows. */
     private static final int MIN_ROWS_PER_LAG = 16;
 
-    private record CacheKey(HashCode digest, Order order, List<Double> mean, int lagCount, int columnCount)
+    /**
+     * The driver keeps several floating-point results of each running worker, so with more sums in all chunks, only a few workers could run at once
+     * (journal/regression.md). Fixed-point sums cost a pass for the energies.
+     */
+    private static final long MAX_FLOATING_POINT_SUM_COUNT = 1 << 23;
+
+    private record CacheKey(
+            HashCode digest, Order order, List<Double> mean, int lagCount, int columnCount, boolean isFixedPoint)
             implements StatisticKey {
         @Override
         public long estimateBytes() {
@@ -42,24 +50,25 @@ record CrossSummary(CrossProductsTask task, double[][] excerpt, double[] product
     static boolean isAvailable(RegressionSeries series, LeastSquares pilot, int lagCount) {
         CrossProductsTask task = createTask(series.design(), pilot, lagCount);
         return series.rows().getRowCount() >= (long) MIN_ROWS_PER_LAG * task.historyLength()
-                && (long) CrossSpectra.countPairs(task.getColumnCount()) * lagCount <= MAX_PRODUCT_COUNT
+                && task.countSums() <= MAX_PRODUCT_COUNT
                 && series.canSendHistory(task.historyLength());
     }
 
-    /** Takes one pass, unless the series has the summary already. */
-    static CrossSummary of(RegressionSeries series, LeastSquares pilot, int lagCount) {
+    /** Takes one or two passes, unless the series has the summary already. */
+    static CrossSummary of(RegressionSeries series, LeastSquares pilot, int lagCount, EstimatorVersion version) {
         // The summary outlasts the search, so it must not keep the table.
         CrossProductsTask task = createTask(series.design().withTableCells(new double[0]), pilot, lagCount);
+        boolean isFixedPoint = version.isAtLeast(EstimatorVersion.SECOND)
+                && (long) task.countSums() * series.rows().getChunkCount() > MAX_FLOATING_POINT_SUM_COUNT;
         CacheKey key = new CacheKey(
                 series.computeDigest(pilot.coefficients()),
                 task.order(),
                 Doubles.asList(task.mean()),
                 lagCount,
-                task.getColumnCount());
+                task.getColumnCount(),
+                isFixedPoint);
         return series.rows().memoize(key, CrossSummary.class, () -> {
-            double[] products = series.rows()
-                    .runTask(task, series.sliceTable(series.design().table(), task.historyLength()))
-                    .sums();
+            double[] products = sumProducts(series, task, isFixedPoint);
             return series.rows()
                     .callWithMemory(
                             "a summary of regressors",
@@ -68,8 +77,20 @@ record CrossSummary(CrossProductsTask task, double[][] excerpt, double[] product
         });
     }
 
-    private static CrossProductsTask createTask(Design design, LeastSquares pilot, int lagCount) {
-        return new CrossProductsTask(design, pilot.model().order(), pilot.coefficients(), pilot.mean(), lagCount);
+    static double[] sumProducts(RegressionSeries series, CrossProductsTask task, boolean isFixedPoint) {
+        List<double[]> tables = series.sliceTable(series.design().table(), task.historyLength());
+        double[] energies = isFixedPoint
+                ? series.rows().runTask(new ColumnEnergiesTask(task), tables).sums()
+                : new double[0];
+        // An overflow must stay visible in the products.
+        CrossProductsTask chosen =
+                Arrays.stream(energies).allMatch(Double::isFinite) ? task.withEnergies(energies) : task;
+        return chosen.decodeSums(series.rows().runTask(chosen, tables).sums());
+    }
+
+    static CrossProductsTask createTask(Design design, LeastSquares pilot, int lagCount) {
+        return new CrossProductsTask(
+                design, pilot.model().order(), pilot.coefficients(), pilot.mean(), lagCount, new double[0]);
     }
 
     private static CrossSummary create(RegressionSeries series, CrossProductsTask task, double[] products) {

@@ -17,6 +17,11 @@ public interface ChunkTask {
         return false;
     }
 
+    /** Returns the number of sums of a summary whose results have {@link Reduction#FIXED_POINT_SUM}, and otherwise 0. */
+    default int countFixedPointSums() {
+        return 0;
+    }
+
     /** Returns whether this task can share one read of a chunk with other evaluations. */
     default boolean isEvaluation() {
         return false;

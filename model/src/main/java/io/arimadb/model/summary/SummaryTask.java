@@ -72,6 +72,11 @@ public record SummaryTask(
     }
 
     @Override
+    public int countFixedPointSums() {
+        return format == null ? 0 : lagCount;
+    }
+
+    @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
         return format == null
                 ? TaskSize.ofDoubles(

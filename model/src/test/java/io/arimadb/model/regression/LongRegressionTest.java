@@ -23,6 +23,7 @@ import io.arimadb.model.series.ChunkedSeries;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +114,37 @@ class LongRegressionTest {
                 .orElseThrow();
 
         assertRelativelyClose("step", expected.solveSystem(sums.rightSide()), expected.solveCoefficients(), 1e-9);
+    }
+
+    /** One regressor is 1e12 times as large as another, so each pair needs a format of its own. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"(0,0,0) | 0 | ", "(0,1,0) | 0 | weather", "(0,1,0) | 40 | "})
+    void fixedPointProductsEqualTheFloatingPointOnes(String text, int gapCount, @Nullable String tableName) {
+        Order order = Order.parse(text);
+        int rowCount = 20_000;
+        RegressionSeries series = RegressionCase.simulate(
+                        removeRuns(RegressionCase.simulateErrors(order, rowCount), gapCount, 5, 1), "24:1")
+                .withColumn("large", TestSeries.rescaleValues(TestSeries.simulateArma22(rowCount, 9), 1e12, 0))
+                .withOptions(Transform.NONE, tableName, RegressionSpec.Method.JOINT)
+                .createSeries(order, 5);
+        LeastSquares pilot = LeastSquares.estimate(series, FitOptions.DEFAULT.getSpec(order));
+        CrossProductsTask task = CrossSummary.createTask(series.design(), pilot, 1024);
+
+        double[] expected = CrossSummary.sumProducts(series, task, false);
+        double[] actual = CrossSummary.sumProducts(series, task, true);
+
+        IntToDoubleFunction norms = column -> Math.sqrt(expected[(CrossSpectra.countPairs(column + 1) - 1) * 1024]);
+        assertThat(actual).isNotEqualTo(expected);
+        for (int i = 0, start = 0; i < task.getColumnCount(); i++) {
+            for (int j = 0; j <= i; j++, start += 1024) {
+                assertThat(Arrays.copyOfRange(actual, start, start + 1024))
+                        .containsExactly(
+                                Arrays.copyOfRange(expected, start, start + 1024),
+                                within(1e-15 * norms.applyAsDouble(i) * norms.applyAsDouble(j)));
+            }
+        }
     }
 
     private FittedModel fitAndObserve(RegressionCase data, String order, FitOptions options) {

@@ -108,6 +108,7 @@ public final class RegressionMessages {
                 .addAllCoefficients(Doubles.asList(task.coefficients()))
                 .addAllMean(Doubles.asList(task.mean()))
                 .setLagCount(task.lagCount())
+                .addAllEnergies(Doubles.asList(task.energies()))
                 .build();
     }
 
@@ -117,7 +118,8 @@ public final class RegressionMessages {
                 Order.parse(message.getOrder()),
                 Doubles.toArray(message.getCoefficientsList()),
                 Doubles.toArray(message.getMeanList()),
-                message.getLagCount());
+                message.getLagCount(),
+                Doubles.toArray(message.getEnergiesList()));
     }
 
     static GradientTaskMessage toMessage(GradientTask task) {

@@ -16,6 +16,7 @@ import io.arimadb.model.likelihood.filter.FilterTask;
 import io.arimadb.model.likelihood.filter.SegmentLengthTask;
 import io.arimadb.model.likelihood.filter.SegmentTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
+import io.arimadb.model.regression.ColumnEnergiesTask;
 import io.arimadb.model.regression.CrossProductsTask;
 import io.arimadb.model.regression.ErrorCheckTask;
 import io.arimadb.model.regression.ErrorTask;
@@ -95,6 +96,7 @@ public final class TaskMessages {
                 message.mergeFrom(toMessage(task.task())).setErrors(RegressionMessages.toMessage(task.errors()));
             case ErrorCheckTask task -> message.setErrorCheck(RegressionMessages.toMessage(task.errors()));
             case CrossProductsTask task -> message.setCrossProducts(RegressionMessages.toMessage(task));
+            case ColumnEnergiesTask task -> message.setColumnEnergies(RegressionMessages.toMessage(task.products()));
             case GapGradientTask task -> message.setGapGradient(RegressionMessages.toMessage(task));
             case GradientTask task -> message.setGradient(RegressionMessages.toMessage(task));
             case EstimateTask task -> message.setEstimate(EstimateMessages.toMessage(task));
@@ -154,6 +156,7 @@ public final class TaskMessages {
             }
             case ERROR_CHECK -> new ErrorCheckTask(RegressionMessages.toErrors(message.getErrorCheck()));
             case CROSS_PRODUCTS -> RegressionMessages.toTask(message.getCrossProducts());
+            case COLUMN_ENERGIES -> new ColumnEnergiesTask(RegressionMessages.toTask(message.getColumnEnergies()));
             case GAP_GRADIENT -> RegressionMessages.toTask(message.getGapGradient());
             case GRADIENT -> RegressionMessages.toTask(message.getGradient());
             case ESTIMATE -> EstimateMessages.toTask(message.getEstimate());
