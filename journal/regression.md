@@ -83,6 +83,20 @@ the next point, so it converges together with the ARIMA coefficients. With gaps,
 Against the filter of all columns, the coefficients differed by at most 2e-9, and the standard errors, which keep the summary's products, by 0.06%. Half of a pass with gaps is reading each regressor twice for each order:
 sharing that would hold 16 MB for each order. Seasonal orders with gaps, and MA roots above 0.99, still filter all columns.
 
+## The summary on 100 workers
+
+The first search with 32 terms on 3e9 rows was canceled after 60 s. From second 33, the summary had run on 7 of the 100 workers, for 22 s. A result has 4.6 MB, and
+a worker's 50 chunks give about seven nodes of the merge tree, so the driver's memory allowed 16 windows in turn: about six minutes, extrapolated. Long summaries without regressors had met [the same limit](summary-reduction.md).
+
+| Option | Verdict |
+|---|---|
+| Several passes, each for some of the pairs | Not built. Each would read and transform all columns again |
+| A summary of a sample of the chunks | Not built. Every warm search would need two or three more passes |
+| Bounds from the least-squares matrix | Not built. It lacks the errors at the joint start, and the lines across gaps |
+| **Fixed-point sums, with bounds from a pass for the columns' energies** | Chosen, once all chunks have over 2^23 sums. The workers reduce them like any long summary |
+
+The energies took a fifth of the time of the products. On 1e7 rows and three workers, `(2,1,1)` took one pass, and its coefficients were within 2e-13 of the sequential fit's.
+
 ## vic_elec
 
 150 terms: `fourier => '48:12; 336:27; 17531.64:3'`, and 72 columns of a table. Those are degrees above 18 and 26 and below 16 of the **observed** temperature and of its means over 6, 24 and 72 hours, holidays on workdays
