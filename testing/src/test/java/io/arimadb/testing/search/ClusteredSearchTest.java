@@ -5,13 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
-import io.arimadb.cli.cluster.ClusterOptions;
-import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.ProcessNode;
-import io.arimadb.testing.TestLaunchSettings;
 import io.arimadb.testing.search.SearchSession.Fit;
 import java.io.StringReader;
 import java.sql.ResultSet;
@@ -38,7 +35,7 @@ class ClusteredSearchTest {
     @Test
     void seriesIsSortedOnceForAllSearchesColumnsAndRestarts() throws Exception {
         Readings readings = SearchSession.generateReadings(ROW_COUNT);
-        try (var cluster = startCluster(7, ProcessCluster.CHUNK_ROWS);
+        try (var cluster = SearchSession.startClusterWithoutHedging(7, ProcessCluster.CHUNK_ROWS);
                 var executor = Executors.newVirtualThreadPerTaskExecutor()) {
             try (var connection = cluster.connect();
                     var statement = connection.createStatement()) {
@@ -88,7 +85,7 @@ class ClusteredSearchTest {
     void eachCorrectionCrossesTheNetworkOnce() throws Exception {
         Readings readings = SearchSession.generateReadings(ROW_COUNT);
         double[] values = readings.values().clone();
-        try (var cluster = startCluster(6, 4096);
+        try (var cluster = SearchSession.startClusterWithoutHedging(6, 4096);
                 var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);
             await().atMost(Duration.ofMinutes(2)).until(() -> countBlocks(cluster) == Math.ceilDiv(ROW_COUNT, 4096));
@@ -122,7 +119,7 @@ class ClusteredSearchTest {
     void searchedSeriesIsRebuiltBeforeTheNextSearchAfterScatteredWritesAndAfterARestart() throws Exception {
         Readings readings = SearchSession.generateReadings(ROW_COUNT);
         double[] values = readings.values().clone();
-        try (var cluster = startCluster(3, 1024)) {
+        try (var cluster = SearchSession.startClusterWithoutHedging(3, 1024)) {
             try (var session = new SearchSession(cluster.connect(), "readings")) {
                 session.loadShuffled(readings, 1);
                 await().atMost(Duration.ofMinutes(2))
@@ -145,17 +142,6 @@ class ClusteredSearchTest {
             cluster.startStoppedNodes();
             assertSearchIsPreloaded(cluster, values, 1, ROW_COUNT);
         }
-    }
-
-    /** On a loaded machine a healthy worker can count as a straggler, and the hedge would change the counts of work. */
-    private static ProcessCluster startCluster(int workerCount, int chunkRows) {
-        return ProcessCluster.start(
-                new ClusterOptions(0, 1, workerCount, 2, null, chunkRows), new TestLaunchSettings() {
-                    @Override
-                    public List<String> getJavaOptions(NodeSpec node) {
-                        return List.of("-Darimadb.minHedgeDelaySeconds=120");
-                    }
-                });
     }
 
     private static void assertSearchIsPreloaded(

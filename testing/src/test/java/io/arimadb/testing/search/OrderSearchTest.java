@@ -2,6 +2,7 @@ package io.arimadb.testing.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.gaps.RowOptions;
@@ -12,6 +13,7 @@ import io.arimadb.model.readings.Readings;
 import io.arimadb.testing.ProcessCluster;
 import io.arimadb.testing.search.SearchSession.Fit;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -38,7 +40,7 @@ class OrderSearchTest {
     void searchMatchesTheSequentialFit(int rowCount, int chunkRows, int expectedChunkCount, int expectedBuiltRowCount)
             throws Exception {
         Readings readings = SearchSession.generateReadings(rowCount);
-        try (var cluster = ProcessCluster.start(1, 3, chunkRows);
+        try (var cluster = SearchSession.startClusterWithoutHedging(3, chunkRows);
                 var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);
             assertThat(session.runSearch(TWELVE_ORDERS)).hasSize(12).allSatisfy(fit -> {
@@ -71,11 +73,14 @@ class OrderSearchTest {
     @Test
     void writesRebuildOnlyTheChunksThatTheyChange() throws Exception {
         Readings readings = SearchSession.generateReadings(100_000);
-        try (var cluster = ProcessCluster.start(1, 3);
+        try (var cluster = SearchSession.startClusterWithoutHedging(3, ProcessCluster.CHUNK_ROWS);
                 var session = new SearchSession(cluster.connect(), "readings")) {
             session.loadShuffled(readings, 1);
 
             session.runSearch("(2,1,2)");
+            // A preload after the write would build its chunks, and the metric omits those of a canceled call.
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> SearchSession.fetchMetric(cluster, "arimadb_preloads_total") > 0);
             // The corrected row ends a chunk, so the next chunk's history changes too.
             double[] values = Arrays.copyOf(readings.values(), 100_001);
             values[51_199] += 20;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.primitives.Doubles;
+import io.arimadb.cli.cluster.ClusterOptions;
+import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.OrderList;
@@ -13,6 +15,7 @@ import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.TestLaunchSettings;
 import java.io.IOException;
 import java.io.StringReader;
 import java.lang.foreign.MemorySegment;
@@ -103,6 +106,17 @@ record SearchSession(Connection connection, String table) implements AutoCloseab
     }
 
     /** Returns a counter of the first coordinator. */
+    /** On a loaded machine a healthy worker can count as a straggler, and the hedge would change the counts of work. */
+    static ProcessCluster startClusterWithoutHedging(int workerCount, int chunkRows) {
+        return ProcessCluster.start(
+                new ClusterOptions(0, 1, workerCount, 2, null, chunkRows), new TestLaunchSettings() {
+                    @Override
+                    public List<String> getJavaOptions(NodeSpec node) {
+                        return List.of("-Darimadb.minHedgeDelaySeconds=120");
+                    }
+                });
+    }
+
     static double fetchMetric(ProcessCluster cluster, String name) {
         return cluster.getCoordinators().getFirst().fetchMetrics().orElseThrow().getOrDefault(name, 0.0);
     }
