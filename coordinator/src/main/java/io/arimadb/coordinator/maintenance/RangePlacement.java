@@ -39,6 +39,8 @@ record RangePlacement(
         List<WorkerStatus> workers,
         ReplicaPolicy policy,
         TableSnapshot table,
+        ReplicaGroups groups,
+        Set<Integer> workerIds,
         Map<List<Integer>, List<Integer>> replicasByFirstIds) {
     /** The search for workers with room drops this share of them in each step. */
     private static final int OMITTED_WORKER_DIVISOR = 16;
@@ -50,7 +52,14 @@ record RangePlacement(
     record Assignment(RangePlacement placement, Map<Integer, List<TableRange>> rangesByWorker) {}
 
     RangePlacement(CatalogState state, List<WorkerStatus> workers, ReplicaPolicy policy, TableSnapshot table) {
-        this(state, workers, policy, table, new ConcurrentHashMap<>());
+        this(
+                state,
+                workers,
+                policy,
+                table,
+                policy.getGroups(),
+                Set.copyOf(Lists.transform(workers, WorkerStatus::id)),
+                new ConcurrentHashMap<>());
     }
 
     /** As {@link #assignRanges}, but without the fullest workers if the others have room for all of {@code chosen}. */
@@ -96,17 +105,24 @@ record RangePlacement(
                 .chooseTarget(
                         id,
                         Lists.asList(workerId, range.getWorkerIds(state).toArray(Integer[]::new)),
-                        Set.copyOf(Lists.transform(workers, WorkerStatus::id))::contains)
+                        workerIds::contains)
                 .toBuilder()
                 .setKeepsDiskReserve(true)
                 .build();
     }
 
-    /** Returns the replicas of an earlier {@link #chooseTarget}, which takes time in proportion to the square of the worker count. */
+    /** Returns the likely replicas of {@link #chooseTarget}. That orders all workers, so it runs only where a set is not evident. */
     List<Integer> estimateReplicas(TableRange range, int workerId) {
         return replicasByFirstIds.computeIfAbsent(
-                Lists.asList(workerId, range.getWorkerIds(state).toArray(Integer[]::new)),
-                _ -> chooseTarget(new BlockId(0, 0), range, workerId).getReplicaWorkerIdsList());
+                Lists.asList(workerId, range.getWorkerIds(state).toArray(Integer[]::new)), holderIds -> {
+                    List<Integer> replicaSet = groups.getReplicaSet(workerId);
+                    boolean isEvident = holderIds.size() == 1
+                            && replicaSet.size() == state.getReplicationFactor()
+                            && replicaSet.stream().allMatch(id -> workerIds.contains(id) && policy.isPreferred(id));
+                    return isEvident
+                            ? replicaSet
+                            : chooseTarget(new BlockId(0, 0), range, workerId).getReplicaWorkerIdsList();
+                });
     }
 
     /** Returns whether {@link #chooseTarget} needs no substitute now. */
@@ -117,7 +133,6 @@ record RangePlacement(
 
     /** Returns the fraction of the table's rows that each of the workers should sort. */
     Map<Integer, Double> computeShares() {
-        ReplicaGroups groups = policy.getGroups();
         double totalWeight = workers.stream()
                 .mapToDouble(worker -> groups.getWeight(worker.id()))
                 .sum();
@@ -135,15 +150,15 @@ record RangePlacement(
         Set<TableRange> chosenSet = Set.copyOf(chosen.subList(0, Math.min(chosen.size(), MAX_RANGE_COUNT)));
         Deque<TableRange> unplaced = new ArrayDeque<>();
         // Tables start at different workers, or those with few ranges would all be on the first ones.
-        List<Integer> workerIds = Stream.concat(policy.getGroups().listMembers().stream(), rowCounts.keySet().stream())
+        List<Integer> orderedIds = Stream.concat(groups.listMembers().stream(), rowCounts.keySet().stream())
                 .filter(rowCounts::containsKey)
                 .distinct()
                 .collect(Collectors.toCollection(ArrayList::new));
-        Collections.rotate(workerIds, Hashing.consistentHash(table.id(), workerIds.size()));
+        Collections.rotate(orderedIds, Hashing.consistentHash(table.id(), orderedIds.size()));
         List<TableRange> orderedRanges =
                 TableRange.sortBySeries(allRanges, table.schema().getKeyCodec());
         Map<TableRange, Integer> ownerIds =
-                table.schema().hasSeriesColumn() ? findOrdinalOwners(orderedRanges, workerIds) : Map.of();
+                table.schema().hasSeriesColumn() ? findOrdinalOwners(orderedRanges, orderedIds) : Map.of();
         for (TableRange range : orderedRanges) {
             Optional<Integer> workerId = range.getWorkerIds(state).stream()
                     .filter(rowCounts::containsKey)
@@ -158,13 +173,13 @@ record RangePlacement(
         }
         long totalRowCount = allRanges.stream().mapToLong(TableRange::rowCount).sum();
         Map<Integer, Double> shares = computeShares();
-        workerIds.sort(Comparator.comparing(rowCounts::get));
+        orderedIds.sort(Comparator.comparing(rowCounts::get));
         double missingRowCount = 0;
-        for (int workerId : workerIds) {
+        for (int workerId : orderedIds) {
             missingRowCount += Math.max(
                     0, totalRowCount * requireNonNull(shares.get(workerId)) - requireNonNull(rowCounts.get(workerId)));
             while (!unplaced.isEmpty()
-                    && (2 * missingRowCount >= unplaced.element().rowCount() || workerId == workerIds.getLast())) {
+                    && (2 * missingRowCount >= unplaced.element().rowCount() || workerId == orderedIds.getLast())) {
                 missingRowCount -= unplaced.element().rowCount();
                 assigned.computeIfAbsent(workerId, _ -> new ArrayList<>()).add(unplaced.remove());
             }
@@ -176,13 +191,13 @@ record RangePlacement(
     }
 
     /** Divides {@code orderedRanges} among the workers by their shares, wherever the ranges are now. */
-    private Map<TableRange, Integer> findOrdinalOwners(List<TableRange> orderedRanges, List<Integer> workerIds) {
+    private Map<TableRange, Integer> findOrdinalOwners(List<TableRange> orderedRanges, List<Integer> orderedIds) {
         Map<Integer, Double> shares = computeShares();
         long totalRowCount =
                 orderedRanges.stream().mapToLong(TableRange::rowCount).sum();
         Map<TableRange, Integer> ownerIds = new HashMap<>();
-        Iterator<Integer> nextIds = workerIds.iterator();
-        int workerId = workerIds.getFirst();
+        Iterator<Integer> nextIds = orderedIds.iterator();
+        int workerId = orderedIds.getFirst();
         double missingRowCount = 0;
         for (TableRange range : orderedRanges) {
             while (2 * missingRowCount < range.rowCount() && nextIds.hasNext()) {
