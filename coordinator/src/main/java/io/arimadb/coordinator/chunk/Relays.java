@@ -2,6 +2,7 @@ package io.arimadb.coordinator.chunk;
 
 import com.google.common.math.IntMath;
 import io.arimadb.rpc.bulk.BulkClient;
+import io.arimadb.rpc.chunk.RelayGrid;
 import java.math.RoundingMode;
 
 /** When messages go through another worker. journal/scaling.md and journal/cold-search.md have the measurements behind the thresholds. */
@@ -22,12 +23,7 @@ final class Relays {
         return IntMath.sqrt(workerCount, RoundingMode.CEILING);
     }
 
-    /**
-     * Arranges the workers in a square, and returns the one in the reader's row and the source's column. So a worker
-     * connects only to its own row and column.
-     */
     static int findRowRelay(int readerId, int sourceId, int workerCount) {
-        int side = getGroupSize(workerCount);
-        return readerId - readerId % side + sourceId % side;
+        return RelayGrid.ofWorkerCount(workerCount).findRelay(readerId, sourceId);
     }
 }

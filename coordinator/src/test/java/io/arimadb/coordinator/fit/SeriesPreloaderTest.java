@@ -1,11 +1,5 @@
 package io.arimadb.coordinator.fit;
 
-import java.util.List;
-import java.util.Map;
-import java.time.ZoneOffset;
-import io.arimadb.storage.ColumnType;
-import io.arimadb.coordinator.option.OptionContext;
-import io.arimadb.coordinator.option.OptionValues;
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,8 +12,14 @@ import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesRequest;
 import io.arimadb.coordinator.layout.SeriesSource;
+import io.arimadb.coordinator.option.OptionContext;
+import io.arimadb.coordinator.option.OptionValues;
 import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.storage.ColumnType;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -56,9 +56,11 @@ class SeriesPreloaderTest {
         OptionContext context = new OptionContext(() -> ColumnType.BIGINT, ZoneOffset.UTC);
         SearchRequest request =
                 new SearchRequest(ADMINISTRATOR, TABLE, "value", "(1,0,0)", OptionValues.parse(Map.of(), context));
-        long searchId = catalog.execute(CatalogCommands.submitSearch(SearchDefinitions.createDefinition(request, catalog.read().getTable(TABLE))));
+        long searchId = catalog.execute(CatalogCommands.submitSearch(
+                SearchDefinitions.createDefinition(request, catalog.read().getTable(TABLE))));
         long fitId = catalog.read().getSearch(searchId).firstFitId();
-        catalog.execute(CatalogCommands.finishFits(List.of(FitOutcome.newBuilder().setFitId(fitId).build())));
+        catalog.execute(CatalogCommands.finishFits(
+                List.of(FitOutcome.newBuilder().setFitId(fitId).build())));
     }
 
     private SeriesSource createSource() {

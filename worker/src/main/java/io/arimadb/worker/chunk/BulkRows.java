@@ -31,6 +31,7 @@ public final class BulkRows implements AutoCloseable {
     private final BufferPool buffers;
     private final MemoryBudget budget;
     private final Runnable callListener;
+    private final IntSupplier workerId;
     private final BulkClient client;
     private final BulkServer server;
 
@@ -59,6 +60,7 @@ public final class BulkRows implements AutoCloseable {
         this.sliceReader = sliceReader;
         this.buffers = buffers;
         this.budget = budget;
+        workerId = config.workerId;
         client = new BulkClient(config.tls, addressFinder);
         server = new BulkServer(config.bindAddress, config.tls, config.workerId, this::computeResponse);
     }
@@ -72,6 +74,10 @@ public final class BulkRows implements AutoCloseable {
 
     int getPort() {
         return server.getPort();
+    }
+
+    int getWorkerId() {
+        return workerId.getAsInt();
     }
 
     void startConnecting(int workerId) {

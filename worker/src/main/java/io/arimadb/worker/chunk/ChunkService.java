@@ -9,7 +9,9 @@ import io.arimadb.rpc.CallerAddress;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.rpc.block.BlockWriter;
+import io.arimadb.rpc.bulk.BulkClient;
 import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.chunk.RelayGrid;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.ActivityRequest;
 import io.arimadb.rpc.proto.ActivityResponse;
@@ -122,12 +124,20 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         return readingsReader;
     }
 
-    /** Starts opening the connections through which rows come from a worker. */
-    public void connectToPeer(int workerId) {
+    /** Starts opening the connections through which rows come from a worker. Returns false if its rows come through a relay. */
+    public boolean connectToPeer(int workerId) {
+        int workerCount = peers.directory().getAddresses().size();
+        boolean usesRelays = workerCount > BulkClient.MAX_PEER_COUNT;
+        if (usesRelays
+                && (bulk == null
+                        || !RelayGrid.ofWorkerCount(workerCount).sharesRowOrColumn(bulk.getWorkerId(), workerId))) {
+            return false;
+        }
         peers.directory().getChannel(workerId);
-        if (bulk != null) {
+        if (bulk != null && !usesRelays) {
             bulk.startConnecting(workerId);
         }
+        return true;
     }
 
     /** Returns the file of a peer's block, or empty if there is no bulk connection to it. */

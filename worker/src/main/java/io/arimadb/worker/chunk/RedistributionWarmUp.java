@@ -3,6 +3,7 @@ package io.arimadb.worker.chunk;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.model.kernel.KernelWarmUp.IdleWait;
@@ -49,7 +50,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ import org.jspecify.annotations.Nullable;
  * own loopback server, and stores nothing.
  */
 public record RedistributionWarmUp(
-        @Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget, IntConsumer peerConnector) {
+        @Nullable TlsFiles tls, FairExecutor executor, MemoryBudget budget, IntPredicate peerConnector) {
     private static final int ROUND_COUNT = 24;
 
     /** Above the calls after which C1 compiles a method. A sort on 100 workers would make a quarter of them. */
@@ -160,21 +161,25 @@ public record RedistributionWarmUp(
     }
 
     /**
-     * Connects to each peer as it appears, until the thread is interrupted. The TLS handshakes of a first exchange take seconds on
-     * one core. An idle connection sends only keepalive probes.
+     * Connects to each peer that {@code peerConnector} accepts as it appears, until the thread is interrupted. The TLS handshakes of a first exchange take seconds on
+     * one core.
      */
     public void connectToPeers(IdleWait idleWait, WorkerDirectory peers) throws InterruptedException {
         Set<Integer> connectedIds = new HashSet<>();
+        Set<Integer> previousIds = Set.of();
         while (true) {
             Set<Integer> workerIds = peers.getAddresses().keySet();
-            for (int workerId : workerIds) {
-                // In a larger cluster, a worker fetches through relays and meets few of its peers.
-                if (workerIds.size() <= BulkClient.MAX_PEER_COUNT && connectedIds.add(workerId)) {
+            // The relays of a large cluster depend on its size, so they change while workers are joining.
+            if (workerIds.size() <= BulkClient.MAX_PEER_COUNT || workerIds.equals(previousIds)) {
+                for (int workerId : Sets.difference(workerIds, connectedIds).immutableCopy()) {
                     idleWait.waitUntilIdle();
-                    peerConnector.accept(workerId);
-                    Thread.sleep(CONNECTION_INTERVAL);
+                    if (peerConnector.test(workerId)) {
+                        connectedIds.add(workerId);
+                        Thread.sleep(CONNECTION_INTERVAL);
+                    }
                 }
             }
+            previousIds = workerIds;
             Thread.sleep(DIRECTORY_POLL_INTERVAL);
         }
     }

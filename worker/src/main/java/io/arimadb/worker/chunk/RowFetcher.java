@@ -61,13 +61,15 @@ final class RowFetcher {
                 .asMap()
                 .forEach((relayId, relayed) ->
                         fetches.add(() -> fetchThroughRelay(template, relayId, List.copyOf(relayed), lease)));
+        // A relay combines the requests of its row, so they should all arrive at once. There are few relays.
+        int maxConcurrentCount = fetches.size() + MAX_CONCURRENT_FETCHES;
         selector.groupSources(sources.stream()
                         .filter(source -> !source.hasRelayWorkerId())
                         .toList())
                 .asMap()
                 .forEach((workerId, grouped) ->
                         fetches.add(() -> fetchGroup(template, workerId, List.copyOf(grouped), lease)));
-        return TaskGroup.mapConcurrently(fetches, MAX_CONCURRENT_FETCHES, Supplier::get);
+        return TaskGroup.mapConcurrently(fetches, maxConcurrentCount, Supplier::get);
     }
 
     /** Fetches {@code sources} in one call on {@code workerId}, and hedges by fetching each from its other replicas. */
