@@ -114,3 +114,17 @@ The generated loops are now the largest part, at about 4 s, of which nearly half
 operations are in its prologue and epilogue. Class loading is another 4 s. Each of a coordinator's three query processes takes 2.8 s to
 start, or 2.1 s with these thresholds, which they do not use.
 The warm-ups of seasonal loops and of drawn values were added after these measurements.
+
+## The first call of `arima_fit_each`
+
+On a worker that is limited to one core, the first call on 1,000 series took 42 CPU seconds, and the second 19. C2 compiled 1,325 methods in 20 s, most of them large callers with streams inlined. The machine was a busy Xeon.
+
+| Option | CPU seconds of the first 1,000 searches, in one process |
+|---|---|
+| As before | 36.8 |
+| Default thresholds for the packages without vectors | 34.9, and later searches 9% slower |
+| No inlining of streams and memos | 34.7 |
+| `MaxInlineLevel=5` | 36.4 |
+
+No option removes more than a tenth, so the work moved instead: after its other warm-ups, an idle worker searches 600 synthetic series. The first call then took 28 s, with 3.2 s of compilation. With other `SearchResources` than a task's it
+took 32 s, on a busier machine. The searches of a long table took the same time with and without it. The warm-up should always have paused during `arima_fit_each`, but that service's calls were not tracked.

@@ -107,7 +107,7 @@ public final class Worker implements AutoCloseable {
         List<BindableService> services = List.of(
                 membership.getWitness(),
                 fragmentService,
-                seriesService,
+                () -> ServerInterceptors.intercept(seriesService, activity),
                 new BlockService(
                         blocks, membership::getDiskId, peers, executor, memoryBudget, chunkService::tryReadBlock),
                 () -> ServerInterceptors.intercept(chunkService, activity));

@@ -11,18 +11,21 @@ import io.arimadb.rpc.WorkerDirectory;
 import io.arimadb.worker.chunk.ChunkStore;
 import io.arimadb.worker.chunk.RedistributionWarmUp;
 import io.arimadb.worker.chunk.SearchActivity;
+import io.arimadb.worker.series.SeriesWarmUp;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Prepares code and memory for long series on background threads, which pause while the worker sorts or searches. */
+/** Prepares code and memory for searches on background threads, which pause while the worker sorts or searches. */
 final class WorkerWarmUp implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(WorkerWarmUp.class);
     private static final long MIN_BLOCK_BYTES = 16 << 20;
     private static final long MIN_REDISTRIBUTION_BLOCK_BYTES = 48 << 20;
     private static final long MIN_FILTER_BLOCK_BYTES = 48 << 20;
+    private static final long MIN_SERIES_BLOCK_BYTES = 256 << 20;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     /** Longer than the usual interval between the calls of one search. */
@@ -58,16 +61,25 @@ final class WorkerWarmUp implements AutoCloseable {
                 "Kernel", MIN_BLOCK_BYTES, () -> KernelWarmUp.compileKernels(SummaryTask::warmUpLoops, idleWait));
         // Every search needs the kernels, and after a restart it needs little else. So they get a single core first.
         Step kernelWait = Runtime.getRuntime().availableProcessors() == 1 ? kernelThread::join : () -> {};
+        CountDownLatch redistributionEnd = new CountDownLatch(1);
         threads = List.of(
                 kernelThread,
                 startStep("Draw", MIN_BLOCK_BYTES, kernelWait.andThen(() -> DrawWarmUp.runRounds(idleWait))),
                 startStep("Filter", MIN_FILTER_BLOCK_BYTES, () -> FilterWarmUp.compileLoops(idleWait)),
                 startStep("Memory", MIN_BLOCK_BYTES, kernelWait.andThen(() -> maintainMemoryReserve(store, activity))),
                 startStep("Redistribution", MIN_REDISTRIBUTION_BLOCK_BYTES, kernelWait.andThen(() -> {
-                    redistribution.runRounds(idleWait);
+                    try {
+                        redistribution.runRounds(idleWait);
+                    } finally {
+                        redistributionEnd.countDown();
+                    }
                     LOGGER.info("Redistribution warm-up finished");
                     redistribution.connectToPeers(idleWait, peers);
-                })));
+                })),
+                startStep("Series", MIN_SERIES_BLOCK_BYTES, () -> {
+                    redistributionEnd.await();
+                    SeriesWarmUp.runSearches(idleWait, redistribution.budget());
+                }));
     }
 
     @Override
