@@ -47,5 +47,6 @@ The residuals of such a series use a filter of rank 32, and I first used it here
 | **Below 1e-4** | 0.013 / 0.065 | 2.1 s | 0.020 / 0.072 | 1.8 s |
 
 Rank 32 raised the fill's mean absolute error in the long gaps from 149 to 197 MW, and listed 703 anomalies instead of 676. Both functions now use the last row, at about 40 microseconds a row for such an order.
+From estimator version 2, so do residuals, their correlogram and backtests, which must agree with the anomalies and with the fit. A stored model carries its version for that.
 
 With 2% of vic_elec deleted at random, the fill's MAPE against the deleted readings was 0.20%, and its 95% intervals covered 95.6% of 1,066.

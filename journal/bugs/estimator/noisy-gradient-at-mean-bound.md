@@ -24,3 +24,14 @@ The largest relative differences between 165 unseeded chunks and the sequential 
 The step tolerance is 1e-7. The checker's own rows were not replayed.
 
 **Test.** `MeanAtBoundTest`, with the two series that exceeded 1e-6.
+
+## Seasonal orders and regressions
+
+These have no arithmetic that removes the noise: the gap solver has no compensated form, and a regression's errors are rounded to doubles at every point. So the sequential and the chunked confirmation
+each followed their own noise for up to three steps. One of 400 seasonal fits of integrated series of 16,500 rows, 83 of them on the bound, missed with 1.3e-6, and a regression reached 7.7e-7.
+
+**Fix.** Where the last step is noise in the best arithmetic that an evaluator has, the run ends as on a ridge: the other evaluators must reproduce its likelihood to 1e-8, and take no step. The estimate of the noise
+covers only the cancellation, and three of 1,000 seasonal fits still differed by 2.8e-7 to 5.1e-7. So a confirmation in doubles also discards steps of less than 1e-5 standard errors. It still takes longer ones, so a wrong gradient shows.
+The coefficients are no nearer to the exact maximum than before. They no longer depend on the chunks.
+
+Centering the gap solver on the values instead of the mean would remove the noise itself. It was not built, since it would change the solver's messages and leave the regressions as they are.

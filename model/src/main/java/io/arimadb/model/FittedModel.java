@@ -14,6 +14,7 @@ import java.util.Arrays;
  * @param lastValues the last {@link Order#getConditioningRowCount} values of the series, oldest first
  * @param lastResiduals the last {@link Order#getMaLag} residuals, oldest first
  * @param regression if it has coefficients, the other components describe its errors
+ * @param version that of the fit, which also selects the arithmetic of its residuals and backtests
  */
 public record FittedModel(
         Order order,
@@ -26,8 +27,9 @@ public record FittedModel(
         int passCount,
         double[] lastValues,
         double[] lastResiduals,
-        RegressionEstimate regression) {
-    /** Creates a model without regressors. */
+        RegressionEstimate regression,
+        EstimatorVersion version) {
+    /** Creates a model of the latest version without regressors. */
     public FittedModel(
             Order order,
             double[] coefficients,
@@ -50,7 +52,8 @@ public record FittedModel(
                 passCount,
                 lastValues,
                 lastResiduals,
-                RegressionEstimate.NONE);
+                RegressionEstimate.NONE,
+                EstimatorVersion.LATEST);
     }
 
     /** Creates the model of a conditional sum of squares on rows without gaps. */
@@ -95,7 +98,8 @@ public record FittedModel(
                 passCount,
                 lastValues,
                 lastResiduals,
-                regression);
+                regression,
+                version);
     }
 
     /** Returns this model for the errors of {@code estimate}, which end with {@code errorValues} and {@code errorResiduals}. */
@@ -111,7 +115,8 @@ public record FittedModel(
                 passCount,
                 errorValues,
                 errorResiduals,
-                estimate);
+                estimate,
+                version);
     }
 
     public FittedModel withCoefficients(double[] values) {
@@ -126,7 +131,24 @@ public record FittedModel(
                 passCount,
                 lastValues,
                 lastResiduals,
-                regression);
+                regression,
+                version);
+    }
+
+    public FittedModel withVersion(EstimatorVersion value) {
+        return new FittedModel(
+                order,
+                coefficients,
+                standardErrors,
+                rowCount,
+                sums,
+                atBoundary,
+                iterationCount,
+                passCount,
+                lastValues,
+                lastResiduals,
+                regression,
+                value);
     }
 
     public ModelSpec getSpec() {

@@ -19,6 +19,7 @@ class SurveyCommandTest {
                 "--cases 1 --kinds LOAD --seed 383 --min-rows 10713 --max-rows 10713 --orders (4,2,4) --chunk-rows 1000 --gaps LONG_RUNS",
                 "--cases 1 --kinds LOAD --seed 301 --min-rows 9563 --max-rows 9563 --orders (3,2,3..4) --chunk-rows 1000 --gaps RUNS",
                 "--cases 1 --kinds TREND --seed 346 --min-rows 5371 --max-rows 5371 --orders (4,0,3) --chunk-rows 1000 --gaps RUNS",
+                "--cases 1 --kinds LEVEL_SHIFTS --seed 250 --min-rows 2645 --max-rows 2645 --orders (1,1,1)(0,1,1)[4] --chunk-rows 500 --gaps RUNS",
                 "--cases 1 --kinds AR --seed 2 --min-rows 3000 --max-rows 3000 --orders (4,2,5) --chunk-rows 250",
                 "--cases 1 --kinds TREND --seed 5 --min-rows 3e4 --max-rows 3e4 --orders (4,0,2) --chunk-rows 2500",
                 "--cases 1 --kinds NEAR_UNIT_MA --seed 806471 --min-rows 39270 --max-rows 39270 --orders (5,1,5) --chunk-rows 827",

@@ -72,6 +72,7 @@ final class CorrectedSearch {
         listener.onPhase(FitPhase.ITERATING);
         LikelihoodIteration summaryIteration = Likelihoods.createIteration(
                 _ -> summary.createApproximateLikelihood(reference, order),
+                pilotErrors,
                 order,
                 transform,
                 options,
@@ -80,6 +81,7 @@ final class CorrectedSearch {
         LikelihoodIteration iteration = Likelihoods.createIteration(
                 passes -> profile.updateAndGet(
                         _ -> new CorrectedProfile(problem, summary, deviations.get(), options, passes)),
+                pilotErrors,
                 order,
                 transform,
                 options,

@@ -41,6 +41,7 @@ final class LikelihoodEstimator {
         SummaryLevels levels = summarizeSeries(reference, order, options);
         LikelihoodIteration iteration = Likelihoods.createIteration(
                 passes -> Likelihoods.createChunked(series, order, options, passes),
+                series,
                 order,
                 levels.getTransform(),
                 options,
@@ -64,6 +65,7 @@ final class LikelihoodEstimator {
         SummaryLevels levels = summarizeSeries(reference, order, options);
         LikelihoodIteration iteration = Likelihoods.createIteration(
                 _ -> Likelihoods.createSequential(series, order, options),
+                series,
                 order,
                 levels.getTransform(),
                 options,

@@ -42,15 +42,19 @@ final class Likelihoods {
 
     static LikelihoodIteration createIteration(
             Function<PassListener, Likelihood> factory,
+            ChunkedSeries series,
             Order order,
             ParameterTransform transform,
             FitOptions options,
             FitListener listener) {
-        return new LikelihoodIteration(factory, transform, getMaxPrecision(order), options.version(), listener);
+        return new LikelihoodIteration(
+                factory, transform, getMaxPrecision(series, order, options), options.version(), listener);
     }
 
     /** The gap solver has no compensated form, and the filter that replaces it takes milliseconds a row for a weekly order. */
-    private static Precision getMaxPrecision(Order order) {
-        return order.isSeasonal() ? Precision.DOUBLE : Precision.COMPENSATED;
+    private static Precision getMaxPrecision(ChunkedSeries series, Order order, FitOptions options) {
+        boolean hasCompensatedKernel = options.isSumOfSquares(series.getFilledRowCount())
+                && options.version().isAtLeast(EstimatorVersion.SECOND);
+        return order.isSeasonal() && !hasCompensatedKernel ? Precision.DOUBLE : Precision.COMPENSATED;
     }
 }

@@ -110,7 +110,7 @@ final class MaximumSearch {
                 : filledSeriesEstimator.explorePlan(series, order);
         listener.onPhase(FitPhase.ITERATING);
         LikelihoodIteration iteration = Likelihoods.createIteration(
-                passes -> factory.apply(order, passes), order, levels.getTransform(), options, listener);
+                passes -> factory.apply(order, passes), series, order, levels.getTransform(), options, listener);
         Start first = plan.starts().candidates().getFirst();
         Result best = iterateFrom(first, iteration, levels);
         Map<Order, Integer> passCounts = new HashMap<>();

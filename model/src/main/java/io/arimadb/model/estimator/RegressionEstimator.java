@@ -154,6 +154,7 @@ final class RegressionEstimator {
         LikelihoodIteration iteration = Likelihoods.createIteration(
                 passes -> profile.updateAndGet(_ -> createProfile(
                         series, reference, order, pilot, passes, isSequential ? Source.SEQUENTIAL : Source.CHUNKS)),
+                pilotErrors,
                 order,
                 levels.getTransform(),
                 options,
@@ -205,7 +206,8 @@ final class RegressionEstimator {
                 reference,
                 Likelihoods.getSpec(order, options),
                 pilot.start.pilot(),
-                hasSummary ? pilot.summary : null);
+                hasSummary ? pilot.summary : null,
+                options.version());
     }
 
     private ProfileLikelihood createProfile(

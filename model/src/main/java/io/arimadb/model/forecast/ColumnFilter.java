@@ -52,11 +52,14 @@ public final class ColumnFilter {
         stationaryRow = Suppliers.memoize(equation::computeStationaryRow);
         hasStationaryStart = spec.hasStationaryStart();
         this.means = means;
-        double arGain = Arrays.stream(LagPolynomials.expandAr(spec.order(), coefficients))
-                .sum();
-        intercepts = MathArrays.scale(arGain, means);
+        intercepts = MathArrays.scale(computeArGain(spec.order(), coefficients), means);
         errors = new double[means.length];
         states = new double[equation.getStateLength()][means.length];
+    }
+
+    /** Returns the factor by which a filter multiplies the means. */
+    public static double computeArGain(Order order, double[] coefficients) {
+        return Arrays.stream(LagPolynomials.expandAr(order, coefficients)).sum();
     }
 
     /** Returns the number of rows after which the errors no longer depend on the filter's start, unless that exceeds 2^18. */

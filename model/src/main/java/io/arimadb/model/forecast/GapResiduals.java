@@ -2,6 +2,7 @@ package io.arimadb.model.forecast;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.likelihood.LikelihoodSpec;
@@ -20,9 +21,13 @@ import java.util.List;
  * @param historyLength the model's {@link ModelEquation#computeWarmUpLength}
  */
 public record GapResiduals(
-        LikelihoodSpec spec, ImmutableDoubleArray coefficients, int historyLength, long seriesRowCount)
+        LikelihoodSpec spec,
+        ImmutableDoubleArray coefficients,
+        int historyLength,
+        long seriesRowCount,
+        EstimatorVersion version)
         implements ChunkTask {
-    /** Over all chunks. A weekly model of half hours runs at full rank on up to 300,000 rows. */
+    /** Over all chunks. A weekly model of half hours drops no small variance on up to 460,000 rows. */
     static final long OPERATION_COUNT = 1L << 36;
 
     /** Returns the task whose output is each chunk's residuals: zero on the lag rows of each segment, and NaN where missing. */
@@ -31,7 +36,8 @@ public record GapResiduals(
                 new LikelihoodSpec(model.order(), false),
                 ImmutableDoubleArray.copyOf(model.coefficients()),
                 ModelEquation.of(model).computeWarmUpLength(),
-                rowCount);
+                rowCount,
+                model.version());
     }
 
     /** Returns this task with the start of {@code method}. */
@@ -40,7 +46,8 @@ public record GapResiduals(
                 new LikelihoodSpec(spec.order(), method == FitOptions.Method.ML),
                 coefficients,
                 historyLength,
-                seriesRowCount);
+                seriesRowCount,
+                version);
     }
 
     @Override
@@ -78,7 +85,7 @@ public record GapResiduals(
                 createEquation(),
                 startsSeries ? spec.hasStationaryStart() : historyLength == ModelEquation.MAX_WARM_UP_LENGTH,
                 conditioningResidual);
-        filter.limitWork(OPERATION_COUNT, seriesRowCount);
+        filter.planResiduals(seriesRowCount, version);
         return filter;
     }
 

@@ -120,7 +120,8 @@ public final class ExpandedModel {
         }
     }
 
-    private DD computeArGain() {
+    /** Returns the AR polynomial at 1. */
+    public DD computeArGain() {
         return Arrays.stream(arWeights).reduce(DD.ONE, DD::subtract);
     }
 

@@ -16,6 +16,11 @@ public interface Likelihood {
      */
     List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision);
 
+    /** Returns whether each evaluation derives its values in doubles, so that compensated arithmetic does not remove their rounding errors. */
+    default boolean roundsValues() {
+        return false;
+    }
+
     default LikelihoodSums evaluate(DD[] coefficients, Precision minPrecision) {
         return evaluateAll(List.<DD[]>of(coefficients), minPrecision).getFirst();
     }

@@ -38,6 +38,12 @@ final class DifferenceHessian {
     /** The indexes of the two candidates of a difference. */
     private record Difference(int startIndex, int endIndex) {}
 
+    /**
+     * @param asymmetry the largest difference between the two estimates of a mixed derivative, relative to the curvatures of its directions. It
+     *     samples the errors of the gradients and of the differences
+     */
+    record Result(DD[][] hessian, double asymmetry) {}
+
     private record Eigenpair(double value, double[] vector) {}
 
     private final ParameterTransform transform;
@@ -53,8 +59,14 @@ final class DifferenceHessian {
      * Plans the differences at the point of {@code model}, for a function that rounds its arguments to {@code precision}.
      *
      * @param cancellation the ratio of the values to the residuals
+     * @param isCentral whether all directions get the longer, central difference
      */
-    DifferenceHessian(ParameterTransform transform, LocalModel model, Precision precision, double cancellation) {
+    DifferenceHessian(
+            ParameterTransform transform,
+            LocalModel model,
+            Precision precision,
+            double cancellation,
+            boolean isCentral) {
         this.transform = transform;
         this.model = model;
         this.precision = precision;
@@ -71,7 +83,7 @@ final class DifferenceHessian {
         candidates.add(roundCoefficients(transform.toPreciseCoefficients(point), precision));
         for (Eigenpair pair : listEigenpairs(model.getObjective().hessian(), stepLengths)) {
             double[] step = Arrays.copyOf(MathArrays.ebeMultiply(pair.vector, stepLengths), point.length);
-            if (Math.abs(pair.value) >= MIN_FORWARD_CURVATURE * STEP_LENGTH * STEP_LENGTH) {
+            if (!isCentral && Math.abs(pair.value) >= MIN_FORWARD_CURVATURE * STEP_LENGTH * STEP_LENGTH) {
                 differences.add(new Difference(0, addCandidate(step, 1)));
             } else {
                 double factor = Math.min(CENTRAL_STEP_FACTOR, MAX_STEP_LENGTH / MathArrays.safeNorm(step));
@@ -102,30 +114,41 @@ final class DifferenceHessian {
         return candidates.subList(1, candidates.size());
     }
 
-    DD[][] computeHessian(DD[] centerGradient, List<DD[]> candidateGradients, EstimatorVersion version) {
+    Result computeHessian(DD[] centerGradient, List<DD[]> candidateGradients, EstimatorVersion version) {
         List<DD[]> gradients = new ArrayList<>(candidateGradients);
         gradients.addFirst(centerGradient);
         if (!transform.hasMean() || !version.isAtLeast(EstimatorVersion.SECOND)) {
             return solveHessian(computeDifferences(candidates), computeDifferences(gradients));
         }
         InterceptCoordinates coordinates = new InterceptCoordinates(transform, candidates.getFirst());
-        DD[][] hessian = solveHessian(
+        Result result = solveHessian(
                 computeDifferences(Lists.transform(candidates, coordinates::convertCoefficients)),
                 computeDifferences(Streams.zip(candidates.stream(), gradients.stream(), coordinates::convertGradient)
                         .toList()));
-        coordinates.restoreHessian(hessian, centerGradient);
-        return hessian;
+        coordinates.restoreHessian(result.hessian, centerGradient);
+        return result;
     }
 
     /** With the steps as the columns of {@code S} and the gradients' changes as those of {@code Y}, symmetrizes {@code S'Y}. */
-    private static DD[][] solveHessian(DD[][] steps, DD[][] changes) {
+    private static Result solveHessian(DD[][] steps, DD[][] changes) {
         int dimension = steps.length;
         DD[][] curvatures = new DD[dimension][dimension];
+        double asymmetry = 0;
         for (int i = 0; i < dimension; i++) {
             for (int j = 0; j < dimension; j++) {
                 curvatures[i][j] = computeDot(steps[i], changes[j])
                         .add(computeDot(steps[j], changes[i]))
                         .multiply(0.5);
+            }
+        }
+        DD[][] variances = DoubleDoubles.invertMatrix(curvatures);
+        for (int i = 0; i < dimension; i++) {
+            for (int j = 0; j < i; j++) {
+                double error = computeDot(steps[i], changes[j])
+                        .subtract(curvatures[i][j])
+                        .hi();
+                asymmetry = Math.max(
+                        asymmetry, Math.abs(error) * Math.sqrt(Math.abs(variances[i][i].hi() * variances[j][j].hi())));
             }
         }
         DD[][] inverse = DoubleDoubles.invertMatrix(steps);
@@ -140,7 +163,7 @@ final class DifferenceHessian {
                 hessian[j][i] = hessian[i][j];
             }
         }
-        return hessian;
+        return new Result(hessian, asymmetry);
     }
 
     private DD[][] computeDifferences(List<DD[]> vectors) {

@@ -13,6 +13,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.commons.numbers.core.DD;
+import org.hipparchus.util.MathArrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ public final class LikelihoodIteration {
     /** Rounding errors separate two evaluators' maxima by less than one Newton step can correct. */
     private static final int MAX_CONFIRMING_STEP_COUNT = 3;
 
+    /** In standard errors. Evaluators in doubles have differed by up to 1e-6, which can exceed the tolerance of a coefficient near 0. */
+    private static final double MAX_NOISE_DISTANCE = 1e-5;
+
     /** Two evaluations of one point on a ridge must agree this closely. */
     private static final double MAX_RELATIVE_ERROR = 1e-8;
 
@@ -35,7 +39,7 @@ public final class LikelihoodIteration {
     public enum Outcome {
         /** The Newton step is negligible. */
         MAXIMUM,
-        /** Further steps gain nothing measurable, so the rows do not determine all coefficients. */
+        /** Further steps gain nothing measurable or consist of rounding errors, so the evaluations do not determine all coefficients. */
         RIDGE,
         FAILED
     }
@@ -129,7 +133,7 @@ public final class LikelihoodIteration {
         if (end.outcome == Outcome.MAXIMUM) {
             for (Precision precision : EnumSet.of(end.precision, maxPrecision)) {
                 Result next = continueFrom(end, precision, precision == maxPrecision ? MAX_CONFIRMING_STEP_COUNT : 0);
-                if (next.outcome == Outcome.MAXIMUM) {
+                if (next.outcome == Outcome.MAXIMUM && !hasFollowedNoise(end, next)) {
                     return next;
                 }
             }
@@ -161,6 +165,21 @@ public final class LikelihoodIteration {
         return expansion.isFinite() ? expansion : null;
     }
 
+    /** Returns whether doubles have moved from {@code end} to {@code next} by no more than two evaluators' rounding errors can differ. */
+    private boolean hasFollowedNoise(Result end, Result next) {
+        if (!version.isAtLeast(EstimatorVersion.SECOND)
+                || next.precision != Precision.DOUBLE
+                || next.stepCount == end.stepCount) {
+            return false;
+        }
+        double[] step = MathArrays.ebeSubtract(next.coefficients, end.coefficients);
+        double[] change = MathArrays.ebeSubtract(end.expansion.moveBy(step).gradient(), end.expansion.gradient());
+        double squaredDistance = MathArrays.linearCombination(step, change)
+                * (double) end.sums.residualCount()
+                / (2 * end.expansion.value());
+        return Math.abs(squaredDistance) <= MAX_NOISE_DISTANCE * MAX_NOISE_DISTANCE;
+    }
+
     private Result continueFrom(Result end, Precision minPrecision, int maxStepCount) {
         // The other evaluator may have found that doubles do not suffice at this point.
         Precision precision = Comparators.max(minPrecision, end.sums.precision());
@@ -186,11 +205,18 @@ public final class LikelihoodIteration {
             Precision precision,
             int maxStepCount,
             @Nullable Result earlier) {
-        NewtonOptimizer.Result end = NewtonOptimizer.minimize(objective, transform, start, maxStepCount);
-        // A step that consists of rounding errors can be negligible by chance, so the higher precision must continue.
-        boolean isMaximum = end.converged() && (precision == maxPrecision || !objective.hasNoisyLastStep());
+        NewtonOptimizer.Result end = NewtonOptimizer.minimize(
+                objective,
+                transform,
+                start,
+                maxStepCount,
+                step -> precision == maxPrecision || objective.canUseDoubles(step));
+        // A step that consists of rounding errors can be negligible by chance, and another evaluator's would differ.
+        boolean hasRoundedValues = rows.roundsValues()
+                || (precision == Precision.DOUBLE && objective.getSums().precision() == Precision.DOUBLE);
+        boolean isMaximum = end.converged() && !(hasRoundedValues && objective.hasNoisyLastStep());
         return new Result(
-                isMaximum ? Outcome.MAXIMUM : objective.isStalled() ? Outcome.RIDGE : Outcome.FAILED,
+                isMaximum ? Outcome.MAXIMUM : end.converged() || objective.isStalled() ? Outcome.RIDGE : Outcome.FAILED,
                 end.point(),
                 end.coefficients(),
                 objective.getSums(),

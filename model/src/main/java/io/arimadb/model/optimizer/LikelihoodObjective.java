@@ -28,6 +28,9 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     /** An estimate of the Hessian that has predicted each change of the gradient this closely needs no differences. */
     private static final double MAX_PREDICTION_ERROR = 0.03;
 
+    /** A Hessian that is less symmetric is computed again with the other kind of difference. Standard errors must be within 1%. */
+    private static final double MAX_ASYMMETRY = 1e-3;
+
     /** With the step's own tolerance, two runs then end within 1e-6 of each other. */
     private static final double MAX_ERROR_PER_TOLERANCE = 4;
 
@@ -61,6 +64,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
 
     private int slowStepCount;
     private boolean updatesHessian;
+    private boolean usesCentralDifferences;
     private double lastStepLength = Double.POSITIVE_INFINITY;
     private double relativeError;
     private double startValue;
@@ -173,11 +177,21 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         return stalledStepCount > MAX_STALLED_STEP_COUNT;
     }
 
-    /** Returns whether the gradient's rounding errors can exceed the tolerance of the step at which the run has converged. */
+    /** Returns whether the rounding errors of a gradient in doubles can exceed the tolerance of the step at which the run has converged. */
     boolean hasNoisyLastStep() {
         return version.isAtLeast(EstimatorVersion.SECOND)
-                && getSums().precision() == Precision.DOUBLE
                 && !createRoundingCheck().isCancellationNegligible(requireNonNull(lastStep));
+    }
+
+    /** Returns false where the values dwarf the residuals so far that a Hessian from differences in doubles is noise. */
+    boolean canUseDoubles(Step step) {
+        LocalModel model = step.model();
+        return !version.isAtLeast(EstimatorVersion.SECOND)
+                || !RoundingCheck.predictsFailure(
+                        transform,
+                        getSums().residualCount(),
+                        model.getPoint(),
+                        model.getSumOfSquares().value());
     }
 
     double getStartValue() {
@@ -210,15 +224,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     private Quadratic computeExpansion(LocalModel model) {
         Sample center = requireNonNull(accepted);
         DD[] gradient = center.expansion.preciseGradient();
-        DD[][] hessian = {};
-        if (gradient.length > 0) {
-            DifferenceHessian differences = new DifferenceHessian(
-                    transform, model, precision, createRoundingCheck().computeCancellation(model));
-            List<DD[]> gradients = likelihood.evaluateAll(differences.getCandidates(), precision).stream()
-                    .map(LikelihoodObjective::computeGradient)
-                    .toList();
-            hessian = differences.computeHessian(gradient, gradients, version);
-        }
+        DD[][] hessian = gradient.length == 0 ? new DD[0][] : computeHessian(model, gradient);
         accepted = new Sample(
                 center.coefficients,
                 center.sums,
@@ -227,6 +233,30 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         hessianPoint = model.getPoint();
         return accepted.expansion.moveBy(
                 subtractVectors(transform.toPreciseCoefficients(hessianPoint), center.coefficients));
+    }
+
+    /** No evaluator bounds the noise of its gradient well enough to choose a step, so the differences measure it. */
+    private DD[][] computeHessian(LocalModel model, DD[] gradient) {
+        DifferenceHessian.Result result = computeDifferences(model, gradient, usesCentralDifferences);
+        if (result.asymmetry() > MAX_ASYMMETRY
+                && precision == Precision.DOUBLE
+                && version.isAtLeast(EstimatorVersion.SECOND)) {
+            DifferenceHessian.Result other = computeDifferences(model, gradient, !usesCentralDifferences);
+            if (other.asymmetry() < result.asymmetry()) {
+                usesCentralDifferences = !usesCentralDifferences;
+                return other.hessian();
+            }
+        }
+        return result.hessian();
+    }
+
+    private DifferenceHessian.Result computeDifferences(LocalModel model, DD[] gradient, boolean isCentral) {
+        DifferenceHessian differences = new DifferenceHessian(
+                transform, model, precision, createRoundingCheck().computeCancellation(model), isCentral);
+        List<DD[]> gradients = likelihood.evaluateAll(differences.getCandidates(), precision).stream()
+                .map(LikelihoodObjective::computeGradient)
+                .toList();
+        return differences.computeHessian(gradient, gradients, version);
     }
 
     private HessianEstimate estimateHessian(DD[] coefficients, DD value, DD[] gradient) {

@@ -4,11 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EvictingQueue;
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitSums;
 import io.arimadb.model.Order;
 import io.arimadb.model.RegressionEstimate;
+import io.arimadb.model.forecast.ColumnFilter;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
@@ -60,7 +63,8 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
             RegressionSeries reference,
             LikelihoodSpec spec,
             LeastSquares pilot,
-            @Nullable SummaryProfile summary) {}
+            @Nullable SummaryProfile summary,
+            EstimatorVersion version) {}
 
     /** The best coefficients of the regressors at some ARIMA coefficients. */
     private record Solution(double[] armaCoefficients, GramMatrix matrix, double[] coefficients) {}
@@ -96,6 +100,11 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
                 gradient,
                 DoubleDoubles.createZeros(gradient.length),
                 0);
+    }
+
+    @Override
+    public boolean roundsValues() {
+        return true;
     }
 
     @Override
@@ -186,7 +195,9 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     /** The sums have an infinite mismatch, which the optimizer never accepts, if the regression has no accurate solution. */
     private LikelihoodSums evaluateOnRows(DD[] candidate, Precision minPrecision) {
         RegressionSeries series = problem.series;
-        Solution solution = solveOnRows(DoubleDoubles.getHighParts(candidate)).orElse(null);
+        Solution solution = solveOnRows(
+                        DoubleDoubles.getHighParts(candidate), roundCoefficients(candidate, minPrecision))
+                .orElse(null);
         RegressionErrors errors =
                 series.createErrors(solution == null ? problem.pilot.coefficients() : solution.coefficients, order);
         LikelihoodSums sums =
@@ -206,14 +217,38 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
         return sums.withBoundaryMismatch(Double.POSITIVE_INFINITY);
     }
 
+    /**
+     * Returns the doubles at which the regression is solved. Next to an AR root of 1 the mean is millions of residuals from the values, and
+     * rounding the AR coefficients would change the intercept by more than a finite difference does. So the mean compensates for that.
+     */
+    private double[] roundCoefficients(DD[] candidate, Precision precision) {
+        double[] rounded = DoubleDoubles.getHighParts(candidate);
+        int meanIndex = order.getCoefficientCount();
+        if (candidate.length > meanIndex
+                && precision == Precision.COMPENSATED
+                && problem.version.isAtLeast(EstimatorVersion.SECOND)) {
+            double center = problem.pilot.mean()[0];
+            DD intercept =
+                    candidate[meanIndex].subtract(center).multiply(new ExpandedModel(order, candidate).computeArGain());
+            double roundedGain = ColumnFilter.computeArGain(order, rounded);
+            rounded[meanIndex] =
+                    roundedGain > 0 ? intercept.divide(roundedGain).add(center).hi() : rounded[meanIndex];
+        }
+        return rounded;
+    }
+
     private static boolean hasSumOfSquares(GramMatrix matrix, double sumOfSquares) {
         return Math.abs(matrix.getSumOfSquares() / sumOfSquares - 1) <= MAX_RELATIVE_MISMATCH;
     }
 
     private Optional<Solution> solveOnRows(double[] armaCoefficients) {
+        return solveOnRows(armaCoefficients, armaCoefficients);
+    }
+
+    private Optional<Solution> solveOnRows(double[] armaCoefficients, double[] filterCoefficients) {
         GramMatrix matrix = source == Source.SEQUENTIAL
-                ? passes.filterAllRows(armaCoefficients, problem.pilot.coefficients(), false)
-                : passes.computeMatrix(armaCoefficients, problem.pilot.coefficients(), false);
+                ? passes.filterAllRows(filterCoefficients, problem.pilot.coefficients(), false)
+                : passes.computeMatrix(filterCoefficients, problem.pilot.coefficients(), false);
         listener.onPass(matrix.hasFullRank() ? matrix.getSumOfSquares() : Double.NaN, 0);
         return matrix.hasFullRank()
                 ? Optional.of(createSolution(armaCoefficients, matrix, matrix.solveCoefficients()))

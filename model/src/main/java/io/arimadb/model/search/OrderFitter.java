@@ -24,7 +24,7 @@ import java.util.function.Supplier;
 public final class OrderFitter {
     private final Estimator estimator;
     private final CommonRows commonRows;
-    private final FitOptions.Method method;
+    private final FitOptions options;
 
     /** A {@code result} that can be ranked but not forecast, and the {@code completion} that computes the complete one. */
     public record Estimate(FitResult result, Supplier<FitResult> completion) {}
@@ -33,7 +33,7 @@ public final class OrderFitter {
     public OrderFitter(List<Order> orders, FitOptions options) {
         estimator = new Estimator(options);
         commonRows = new CommonRows(orders, options);
-        method = options.method();
+        this.options = options;
     }
 
     /**
@@ -54,9 +54,10 @@ public final class OrderFitter {
         boolean canDraw = rows.getFilledRowCount() > 0 && regression == null;
         FitResult result = callWithAdvice(canDraw, () -> {
             FittedModel model = plan.adjustRowCount(
-                    regression == null
-                            ? estimator.fitOrder(rows, order, listener)
-                            : estimator.fitRegression(regression, order, listener));
+                            regression == null
+                                    ? estimator.fitOrder(rows, order, listener)
+                                    : estimator.fitRegression(regression, order, listener))
+                    .withVersion(options.version());
             ChunkedSeries modeledRows = regression == null ? rows : regression.getErrors(model);
             return new FitResult(
                     model,
@@ -75,7 +76,7 @@ public final class OrderFitter {
                         () -> result.withEndState(Forecaster.computeEndState(
                                 result.getForecastModel(),
                                 regression == null ? readings : TimedErrors.of(readings, regression, result.model()),
-                                method))));
+                                options.method()))));
     }
 
     private static FitResult callWithAdvice(boolean canDraw, Supplier<FitResult> step) {

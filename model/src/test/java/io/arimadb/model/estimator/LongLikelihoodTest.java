@@ -83,6 +83,7 @@ class LongLikelihoodTest {
                 new SummaryLevels(series, FitOptions.DEFAULT.getSpec(ORDER), EstimatorVersion.LATEST).getTransform();
         LikelihoodIteration.Result expected = Likelihoods.createIteration(
                         passes -> Likelihoods.createChunked(series, ORDER, FitOptions.DEFAULT, passes),
+                        series,
                         ORDER,
                         transform,
                         FitOptions.DEFAULT,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions.Method;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
@@ -12,9 +13,11 @@ import io.arimadb.model.TestSeries;
 import io.arimadb.model.diagnostics.Correlogram;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.plan.TimedSeries;
+import io.arimadb.model.series.TaskInput;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.hipparchus.util.MathArrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -142,6 +145,19 @@ class MissingReadingsTest {
     }
 
     @Test
+    void residualsOfALongSeriesKeepTheUncertaintyOfAGap() {
+        FittedModel model = createModel("(1,0,0)(0,1,1)[96]", 0.6, -0.8);
+        double[] values = TestSeries.applyFactor(TestSeries.simulateAr1(6000, 1), 96, 1, -0.8);
+        Arrays.fill(values, 2000, 2200, MISSING);
+        double[] expected = computeResiduals(model, values, values.length);
+
+        assertThat(computeResiduals(model, values, 3_000_000_000L)).containsExactly(expected, within(1e-3));
+        assertThat(MathArrays.distanceInf(
+                        computeResiduals(model.withVersion(EstimatorVersion.FIRST), values, 3_000_000_000L), expected))
+                .isGreaterThan(0.1);
+    }
+
+    @Test
     void partialAutocorrelationsEndWhereThePairsContradictEachOther() {
         double[] values = new double[2000];
         Random random = new Random(1);
@@ -172,6 +188,14 @@ class MissingReadingsTest {
             values[row] = random.nextDouble() < missingFraction ? MISSING : values[row];
         }
         return values;
+    }
+
+    /** Returns the residuals of the readings among {@code values}, as the first rows of a series of {@code seriesRowCount}. */
+    private static double[] computeResiduals(FittedModel model, double[] values, long seriesRowCount) {
+        GapResiduals task = GapResiduals.createTask(model, seriesRowCount);
+        return Arrays.stream(task.computeResiduals(values, new TaskInput(task, 0, new double[0], new double[0]), 0))
+                .filter(Double::isFinite)
+                .toArray();
     }
 
     /** Returns a model whose residual variance is 1. */

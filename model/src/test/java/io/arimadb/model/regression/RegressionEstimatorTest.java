@@ -103,6 +103,18 @@ class RegressionEstimatorTest {
         assertSameModel(model, data.fitSequentially("(1,0,0)", FitOptions.DEFAULT));
     }
 
+    /** The MA root cancels the AR root next to 1, so rounding the AR coefficients would change the regression more than a finite difference does. */
+    @Test
+    void trendWithCancelingRootsConverges() {
+        double[] errors = TestSeries.simulateArma22(5000, 2);
+        Arrays.setAll(errors, row -> errors[row] + row);
+
+        FittedModel model = RegressionCase.simulate(errors, "24:1").fitChunked("(3,0,2)", FitOptions.DEFAULT, 1);
+
+        assertThat(model.iterationCount()).isLessThan(40);
+        assertThat(model.regression().coefficients()[0]).isCloseTo(0.7, within(0.02));
+    }
+
     /** Two chunks have lanes that are long enough for the vector path, and 40 have none. */
     @ParameterizedTest
     @CsvSource(

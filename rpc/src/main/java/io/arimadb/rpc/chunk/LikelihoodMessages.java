@@ -88,6 +88,7 @@ final class LikelihoodMessages {
                 .addAllCoefficients(task.coefficients().asList())
                 .setHistoryLength(task.historyLength())
                 .setSeriesRowCount(task.seriesRowCount())
+                .setEstimatorVersion(task.version().toMessage())
                 .build();
     }
 
@@ -96,7 +97,8 @@ final class LikelihoodMessages {
                 toSpec(message.getSpec()),
                 ImmutableDoubleArray.copyOf(message.getCoefficientsList()),
                 message.getHistoryLength(),
-                message.getSeriesRowCount());
+                message.getSeriesRowCount(),
+                EstimatorVersion.fromMessage(message.getEstimatorVersion()));
     }
 
     private static List<ImmutableDoubleArray> toCandidates(List<FilterTaskMessage.Candidate> messages) {

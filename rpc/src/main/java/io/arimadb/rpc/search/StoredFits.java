@@ -7,6 +7,7 @@ import com.google.common.primitives.ImmutableDoubleArray;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitSums;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
@@ -47,6 +48,7 @@ public final class StoredFits {
                 .addAllLastResiduals(Doubles.asList(model.lastResiduals()))
                 .addAllRegressorCoefficients(Doubles.asList(model.regression().coefficients()))
                 .addAllRegressorStandardErrors(Doubles.asList(model.regression().standardErrors()))
+                .setEstimatorVersion(model.version().toMessage())
                 .putAllRankScores(result.rankScores().scoresByStartRow())
                 .setGapCount(rows.gapCount())
                 .setChunkCount(result.chunkCount())
@@ -90,7 +92,8 @@ public final class StoredFits {
                 Doubles.toArray(fit.getLastResidualsList()),
                 new RegressionEstimate(
                         Doubles.toArray(fit.getRegressorCoefficientsList()),
-                        Doubles.toArray(fit.getRegressorStandardErrorsList())));
+                        Doubles.toArray(fit.getRegressorStandardErrorsList())),
+                EstimatorVersion.fromMessage(fit.getEstimatorVersion()));
         FilteredState endState = fit.getGapVariancesCount() == 0
                 ? null
                 : new FilteredState(

@@ -42,7 +42,11 @@ class TaskMessagesTest {
         RecurrenceTask planTask =
                 createTask(DerivativeOrder.VALUE, Precision.DOUBLE).withOutput(Output.RESIDUALS);
         GapResiduals residuals = new GapResiduals(
-                new LikelihoodSpec(ORDER, true), ImmutableDoubleArray.of(-0.0, 0.4, 2.5), 1100, 1L << 33);
+                new LikelihoodSpec(ORDER, true),
+                ImmutableDoubleArray.of(-0.0, 0.4, 2.5),
+                1100,
+                1L << 33,
+                EstimatorVersion.SECOND);
         List<ChunkTask> tasks = List.of(
                 new SummaryTask(differencing, 64, -0.0, null),
                 new SummaryTask(differencing, 1024, 1.5, new FixedPoint(0)),
