@@ -10,7 +10,9 @@ import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.block.BlockMessages;
+import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
+import io.arimadb.rpc.proto.SeriesBatchResponse;
 import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.SeriesResult;
 import io.arimadb.rpc.scheduler.Attempt;
@@ -23,7 +25,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one operation to many series of a table that is keyed by series, a few in each task on a worker. Thread-safe. */
 public final class SeriesBatches {
@@ -32,6 +36,9 @@ public final class SeriesBatches {
 
     private static final long RESULT_BYTES_PER_TASK = 1 << 20;
     private static final int MAX_SERIES_PER_TASK = 256;
+
+    /** The request, the response and the thread of a task whose worker writes the results. */
+    private static final long BYTES_PER_WRITING_TASK = 64 << 10;
 
     /** One task reads while the other computes. */
     private static final int TASKS_PER_CORE = 2;
@@ -46,8 +53,17 @@ public final class SeriesBatches {
      * @param context the caller keeps its snapshot pinned
      * @param template has the operation, the columns and the most rows of a series
      * @param resultBytesPerSeries estimates the heap of a result, and of what the caller makes of it
+     * @param targetReserver null unless the template has an output, whose block it places for the worker with the given id
      */
-    public record Operation(SeriesContext context, SeriesBatchRequest template, long resultBytesPerSeries) {}
+    public record Operation(
+            SeriesContext context,
+            SeriesBatchRequest template,
+            long resultBytesPerSeries,
+            @Nullable IntFunction<BlockTarget> targetReserver) {
+        public Operation(SeriesContext context, SeriesBatchRequest template, long resultBytesPerSeries) {
+            this(context, template, resultBytesPerSeries, null);
+        }
+    }
 
     public SeriesBatches(ChunkCluster cluster, MemoryBudget budget) {
         this.cluster = cluster;
@@ -78,7 +94,9 @@ public final class SeriesBatches {
      */
     public <B, T> Stream<T> mapBatches(
             Operation operation, Iterator<B> batches, boolean isOrdered, Function<B, T> task) {
-        long taskBytes = operation.resultBytesPerSeries * chooseBatchSize(operation);
+        long taskBytes = operation.targetReserver == null
+                ? operation.resultBytesPerSeries * chooseBatchSize(operation)
+                : BYTES_PER_WRITING_TASK;
         int concurrency = Math.clamp(budget.getMaxStepBytes() / 2 / taskBytes, 1, countTaskSlots());
         MemoryBudget.Reservation reservation = budget.reserveBytes(
                 operation.context.getOwner(),
@@ -90,9 +108,12 @@ public final class SeriesBatches {
                 .onClose(reservation::close);
     }
 
-    /** Runs {@code operation} on {@code ordinals}, and applies {@code mapper} to each task's results, in no particular order and from many threads. */
+    /** Runs {@code operation} on {@code ordinals}, and applies {@code mapper} to each task's response, in no particular order and from many threads. */
     public <T> Stream<T> mapSeries(
-            Operation operation, List<Integer> ordinals, Function<List<SeriesResult>, T> mapper) {
+            Operation operation,
+            List<Integer> ordinals,
+            IntFunction<SeriesItem> itemFactory,
+            Function<SeriesBatchResponse, T> mapper) {
         TableSnapshot table = operation.context.getSnapshot();
         BatchQueue queue = new BatchQueue(
                 groupOrdinals(table, ordinals, chooseBatchSize(operation)),
@@ -100,13 +121,9 @@ public final class SeriesBatches {
                 listTaskSlots());
         return mapBatches(operation, queue, false, batch -> {
             try {
-                return mapper.apply(runBatch(
+                return mapper.apply(runTask(
                         operation,
-                        Lists.transform(
-                                batch.ordinals(),
-                                ordinal -> SeriesItem.newBuilder()
-                                        .setOrdinal(ordinal)
-                                        .build()),
+                        batch.ordinals().stream().map(itemFactory::apply).toList(),
                         batch.isLocal() ? batch.workerId() : Attempt.NO_WORKER));
             } finally {
                 queue.releaseSlot(batch);
@@ -148,9 +165,10 @@ public final class SeriesBatches {
 
     /** As {@link #runBatch(Operation, List)}, on the worker {@code ownerId} unless it is slow or down. */
     public List<SeriesResult> runBatch(Operation operation, List<SeriesItem> items, int ownerId) {
-        if (items.isEmpty()) {
-            return List.of();
-        }
+        return items.isEmpty() ? List.of() : runTask(operation, items, ownerId).getResultsList();
+    }
+
+    private SeriesBatchResponse runTask(Operation operation, List<SeriesItem> items, int ownerId) {
         TableSnapshot table = operation.context.getSnapshot();
         TableSchema schema = table.schema();
         List<KeyRange> keys = SeriesRanges.listRanges(
@@ -162,13 +180,13 @@ public final class SeriesBatches {
                 .setKeyCodec(BlockMessages.toMessage(schema.getKeyCodec()))
                 .addAllItems(items)
                 .build();
-        return workers.runTask(
-                        operation.context,
-                        keys,
-                        ownerId,
-                        (stub, rows) ->
-                                stub.runBatch(request.toBuilder().setRows(rows).build()))
-                .getResultsList();
+        return workers.runTask(operation.context, keys, ownerId, (stub, rows) -> {
+            SeriesBatchRequest.Builder attempt = request.toBuilder().setRows(rows);
+            if (operation.targetReserver != null) {
+                attempt.getOutputBuilder().setTarget(operation.targetReserver.apply(rows.getWorkerId()));
+            }
+            return stub.runBatch(attempt.build());
+        });
     }
 
     private int countTaskSlots() {

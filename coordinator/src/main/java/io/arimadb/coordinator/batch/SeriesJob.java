@@ -148,6 +148,10 @@ final class SeriesJob<R> implements Job {
         @Override
         public void acceptFailure(ArimadbException failure) {
             runningWorkerIds.remove(getWorkerId());
+            if (failure.getCode() == ErrorCode.DISK_FULL) {
+                // The spares of the task's block were full too.
+                throw failure;
+            }
             if (failure instanceof NoResponseException) {
                 lostWorkerCount += wasWorkerReachable || !hasLostContact ? 1 : 0;
                 hasLostContact = true;

@@ -6,8 +6,8 @@ import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.rpc.proto.ChosenOrders;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
+import io.arimadb.rpc.search.AutomaticSearch;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +29,6 @@ public record Search(
         @Nullable TableSnapshot regressorTable) {
     /** The option of a search that names a second table to pin. */
     public static final String REGRESSOR_TABLE_OPTION = "regressor_table";
-
-    /** The option whose default the choice of automatic orders can set. */
-    public static final String INCLUDE_MEAN_OPTION = "include_mean";
-
-    /** Stands for the orders of a search whose choice has failed. */
-    public static final ChosenOrders FAILED_CHOICE =
-            ChosenOrders.newBuilder().addOrders(OrderSelector.KEYWORD).build();
 
     public Search(
             long id,
@@ -105,22 +98,11 @@ public record Search(
         return new Search(
                 id,
                 firstFitId,
-                applyChoice(definition, choice),
+                AutomaticSearch.applyChoice(definition, choice),
                 snapshotVersion,
                 submittedMicros,
                 outcomesByFitId,
                 regressorTable);
-    }
-
-    /** Returns {@code definition}, whose orders are automatic, with those of {@code choice}. */
-    public static SearchDefinition applyChoice(SearchDefinition definition, ChosenOrders choice) {
-        return definition.toBuilder()
-                .clearOrders()
-                .addAllOrders(choice.getOrdersList())
-                .clearResolvedOnGap()
-                .addAllResolvedOnGap(definition.getResolvedOnGapList().subList(0, choice.getOrdersCount()))
-                .putAllDefaults(choice.getHasDrift() ? Map.of(INCLUDE_MEAN_OPTION, "true") : Map.of())
-                .build();
     }
 
     /** The first outcome of an automatic search fixes its orders. One without a choice is a failure, and becomes the search's only fit. */
@@ -128,14 +110,14 @@ public record Search(
         if (!outcome.hasChoice()) {
             return hasOrders()
                     ? addOutcome(outcome)
-                    : withChoice(FAILED_CHOICE)
+                    : withChoice(AutomaticSearch.FAILED_CHOICE)
                             .addOutcome(outcome.toBuilder().setFitId(firstFitId).build());
         }
         ChosenOrders choice = outcome.getChoice();
         Search resolved = hasOrders() ? this : withChoice(choice);
         FitOutcome.Builder stored = outcome.toBuilder().clearChoice();
         if (!resolved.definition.getOrdersList().equals(choice.getOrdersList())
-                || resolved.definition.containsDefaults(INCLUDE_MEAN_OPTION) != choice.getHasDrift()) {
+                || resolved.definition.containsDefaults(AutomaticSearch.INCLUDE_MEAN_OPTION) != choice.getHasDrift()) {
             stored.clearResult()
                     .setErrorCode(ErrorCode.INTERNAL_ERROR.name())
                     .setErrorMessage(

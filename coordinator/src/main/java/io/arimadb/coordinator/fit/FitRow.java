@@ -1,11 +1,12 @@
 package io.arimadb.coordinator.fit;
 
-import com.google.common.base.Strings;
+import com.google.common.base.Ascii;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.search.FitResult;
-import io.arimadb.model.selection.OrderSelector;
+import io.arimadb.rpc.search.FitValues;
 import io.arimadb.storage.ColumnType;
 import java.time.Instant;
 import java.util.Optional;
@@ -41,7 +42,8 @@ public record FitRow(
         @Nullable Supplier<FitResult> resultSupplier,
         @Nullable IntSupplier rankSupplier,
         Instant submittedAt,
-        @Nullable Instant finishedAt) {
+        @Nullable Instant finishedAt)
+        implements FitValues {
 
     public SearchRequest request() {
         return requestSupplier.get();
@@ -52,30 +54,32 @@ public record FitRow(
         return findOrder().orElseThrow();
     }
 
+    @Override
     public Optional<Order> findOrder() {
         return Optional.ofNullable(orderSupplier).map(Supplier::get);
     }
 
-    /** Returns the name of this fit in messages. */
-    public String formatOrder() {
-        return findOrder().map(Order::toString).orElse(OrderSelector.KEYWORD);
+    @Override
+    public FitOptions getFitOptions() {
+        return request().fitOptions();
+    }
+
+    @Override
+    public String formatStatus() {
+        return Ascii.toLowerCase(status.name());
     }
 
     public OnGap onGap() {
         return onGapSupplier.get();
     }
 
+    @Override
     public @Nullable FitResult result() {
         return resultSupplier == null ? null : resultSupplier.get();
     }
 
+    @Override
     public @Nullable Integer rank() {
         return rankSupplier == null ? null : rankSupplier.getAsInt();
-    }
-
-    /** Returns what the analyst should know about the rows of a complete fit. */
-    public @Nullable String getWarning() {
-        FitResult result = result();
-        return result == null ? null : Strings.emptyToNull(result.rows().warning());
     }
 }

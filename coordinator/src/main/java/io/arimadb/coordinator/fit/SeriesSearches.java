@@ -1,6 +1,8 @@
 package io.arimadb.coordinator.fit;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
@@ -11,23 +13,30 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.layout.SeriesSchemas;
 import io.arimadb.coordinator.layout.SeriesSelection;
-import io.arimadb.coordinator.option.SearchOptions;
+import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.model.Order;
-import io.arimadb.model.search.FitResult;
 import io.arimadb.model.search.SearchSpec;
 import io.arimadb.model.selection.OrderSelector;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.ChosenOrders;
 import io.arimadb.rpc.proto.FitOutcome;
+import io.arimadb.rpc.proto.FitOutput;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
-import io.arimadb.rpc.proto.SeriesResult;
+import io.arimadb.rpc.proto.SeriesBatchResponse;
+import io.arimadb.rpc.proto.SeriesItem;
 import io.arimadb.rpc.proto.StoredSeriesModel;
 import io.arimadb.rpc.search.FitRecorder;
+import io.arimadb.rpc.search.FitTableRows;
+import io.arimadb.rpc.search.FitTally;
+import io.arimadb.rpc.search.SeriesFits;
 import io.arimadb.rpc.search.SeriesMessages;
-import io.arimadb.rpc.search.StoredFits;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.SeriesDictionary;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.codec.RowBatchCodec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -36,9 +45,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
@@ -55,6 +62,9 @@ public final class SeriesSearches {
     /** Each has a thread for every order on this coordinator. */
     private static final int MAX_CONCURRENT_LONG_SERIES = 4;
 
+    /** Bounds the ids that are objects at once. */
+    private static final int MAX_ADDED_SERIES_COUNT = 1 << 16;
+
     private final SeriesBatches batches;
     private final CatalogFitService fits;
     private final Duration waitTimeout;
@@ -69,30 +79,12 @@ public final class SeriesSearches {
     public record Batch<T>(int seriesCount, int totalSeriesCount, T value) {}
 
     /**
-     * Returns what {@code mapper} makes of the series that have rows, a few at a time and in no particular order. It is called from many
-     * threads. The caller keeps {@code table} pinned until it has closed the stream.
+     * The caller keeps {@code table} pinned until it has closed the run's stream.
+     *
+     * @param callDigest see {@link StoredSeriesModel#getCallDigest}
      */
-    public <T> Stream<Batch<T>> searchSeries(
-            SearchRequest request,
-            TableSnapshot table,
-            BatchRegressors regressors,
-            BitSet skippedOrdinals,
-            Function<List<SeriesFits>, T> mapper) {
-        Run run = new Run(fits.pinEstimatorVersion(request), table, regressors);
-        List<Integer> ordinals =
-                Ints.asList(Arrays.stream(request.series().selection().listOrdinals(table))
-                        .filter(ordinal -> !skippedOrdinals.get(ordinal))
-                        .toArray());
-        return batches.mapSeries(
-                run.operation,
-                ordinals,
-                results -> new Batch<>(
-                        results.size(),
-                        ordinals.size(),
-                        mapper.apply(results.stream()
-                                .filter(result -> result.getRowCount() > 0)
-                                .map(run::toFits)
-                                .toList())));
+    public Run createRun(SearchRequest request, TableSnapshot table, BatchRegressors regressors, long callDigest) {
+        return new Run(fits.pinEstimatorVersion(request), table, regressors, callDigest);
     }
 
     /** Returns {@code failure} if it is a result of the series. One that the cluster's state has caused fails the statement instead. */
@@ -105,22 +97,30 @@ public final class SeriesSearches {
         return failure;
     }
 
-    private final class Run {
+    /** One search on the series of one snapshot. */
+    public final class Run {
         private final SearchRequest request;
         private final TableSnapshot table;
         private final BatchRegressors regressors;
-        private final SearchDefinition definition;
+        private final StoredSeriesModel modelTemplate;
+        private final FitTally tally = new FitTally();
         private final SearchSpec spec;
         private final SeriesBatches.Operation operation;
         private final Semaphore longSeriesPermits = new Semaphore(MAX_CONCURRENT_LONG_SERIES);
         private final Instant startTime = Instant.now();
 
-        Run(SearchRequest request, TableSnapshot table, BatchRegressors regressors) {
+        private Run(SearchRequest request, TableSnapshot table, BatchRegressors regressors, long callDigest) {
             this.regressors = regressors;
 
             this.request = request;
             this.table = table;
-            definition = SearchDefinitions.createDefinition(request.withSelection(SeriesSelection.NONE), table);
+            SearchDefinition definition =
+                    SearchDefinitions.createDefinition(request.withSelection(SeriesSelection.NONE), table);
+            modelTemplate = StoredSeriesModel.newBuilder()
+                    .setDefinition(definition)
+                    .setSnapshotVersion(table.version())
+                    .setCallDigest(callDigest)
+                    .build();
             List<Order> orders = request.listOrders();
             spec = new SearchSpec(
                     orders,
@@ -150,52 +150,104 @@ public final class SeriesSearches {
                     BYTES_PER_FIT * definition.getOrdersCount() + stateBytes);
         }
 
-        SeriesFits toFits(SeriesResult result) {
-            List<FitOutcome> outcomes =
-                    result.getIsTooLong() ? fitLongSeries(result.getOrdinal()) : result.getOutcomesList();
-            SearchDefinition resolved = request.hasAutomaticOrders()
-                    ? Search.applyChoice(
-                            definition,
-                            outcomes.getFirst().hasChoice()
-                                    ? outcomes.getFirst().getChoice()
-                                    : Search.FAILED_CHOICE)
-                    : definition;
-            List<Order> orders = request.hasAutomaticOrders()
-                    ? outcomes.getFirst().getChoice().getOrdersList().stream()
-                            .map(Order::parse)
-                            .toList()
-                    : spec.orders();
-            SearchRequest seriesRequest = outcomes.getFirst().getChoice().getHasDrift()
-                    ? request.withArgument(SearchOptions.INCLUDE_MEAN, true)
-                    : request;
-            List<@Nullable FitResult> results = new ArrayList<>();
-            for (FitOutcome outcome : outcomes) {
-                results.add(
-                        outcome.getErrorCode().isEmpty()
-                                ? StoredFits.toResult(orders.get(results.size()), StoredFits.parseOutcome(outcome))
-                                : null);
-            }
-            int[] ranks = FitResult.computeRanks(results);
-            int modelIndex = Math.max(0, Ints.indexOf(ranks, 1));
-            return new SeriesFits(
-                    SeriesSelection.getId(table, result.getOrdinal()),
-                    IntStream.range(0, ranks.length)
-                            .mapToObj(index -> createRow(
-                                    seriesRequest,
-                                    orders.isEmpty() ? null : orders.get(index),
-                                    outcomes.get(index),
-                                    results.get(index),
-                                    ranks[index]))
-                            .toList(),
-                    StoredSeriesModel.newBuilder()
-                            .setDefinition(resolved.toBuilder()
-                                    .clearOrders()
-                                    .addOrders(resolved.getOrders(modelIndex))
-                                    .clearResolvedOnGap()
-                                    .addResolvedOnGap(definition.getResolvedOnGap(modelIndex)))
-                            .setSnapshotVersion(table.version())
-                            .setOutcome(outcomes.get(modelIndex).toBuilder().clearChoice())
-                            .build());
+        /** Returns the counts of the series that have been fitted. */
+        public FitTally getTally() {
+            return tally;
+        }
+
+        /** Returns a running fit without an order, which has what all fits share. */
+        public FitRow createCommonRow() {
+            return new FitRow(
+                    0,
+                    0,
+                    () -> request,
+                    request.owner().name(),
+                    table.id(),
+                    null,
+                    () -> spec.rowOptions().getFirst().onGap(),
+                    table.schema().getTimeColumn().type(),
+                    table.version(),
+                    FitStatus.RUNNING,
+                    null,
+                    null,
+                    null,
+                    null,
+                    null,
+                    startTime,
+                    null);
+        }
+
+        /** Returns what {@code mapper} makes of the series that have rows, a few at a time and in no particular order. It is called from many threads. */
+        public <T> Stream<Batch<T>> searchSeries(BitSet skippedOrdinals, Function<List<SeriesFits>, T> mapper) {
+            List<Integer> ordinals = listOrdinals(skippedOrdinals);
+            return batches.mapSeries(
+                    operation,
+                    ordinals,
+                    ordinal -> SeriesItem.newBuilder().setOrdinal(ordinal).build(),
+                    response -> new Batch<>(
+                            response.getResultsCount(), ordinals.size(), mapper.apply(collectFits(response))));
+        }
+
+        /**
+         * Has the workers write the fits as blocks of {@code tableName}, which {@code transaction} has just created with {@code schema}. Needs cluster
+         * version 2. The stream has the rows of the series that are too long for a worker, which the caller appends.
+         */
+        public Stream<Batch<RowBatch>> writeSeries(
+                Transaction transaction, String tableName, TableSchema schema, FitTableRows rows) {
+            List<Integer> ordinals = listOrdinals(new BitSet());
+            SeriesDictionary outputSeries = Lists.partition(ordinals, MAX_ADDED_SERIES_COUNT).stream()
+                    .map(part -> transaction.addSeries(
+                            tableName, Lists.transform(part, ordinal -> SeriesSelection.getId(table, ordinal))))
+                    .reduce(SeriesDictionary.EMPTY, (_, latest) -> latest);
+            SeriesBatchRequest template = operation.template().toBuilder()
+                    .setOutput(FitOutput.newBuilder()
+                            .addAllColumnNames(rows.columnNames())
+                            .setCommonRow(ByteString.copyFrom(RowBatchCodec.encode(rows.commonRow())))
+                            .setModel(modelTemplate)
+                            .setKeyCodec(BlockMessages.toMessage(schema.getKeyCodec())))
+                    .build();
+            return batches.mapSeries(
+                    new SeriesBatches.Operation(
+                            operation.context(),
+                            template,
+                            operation.resultBytesPerSeries(),
+                            transaction.createBlockReserver()),
+                    ordinals,
+                    ordinal -> createOutputItem(ordinal, outputSeries),
+                    response -> {
+                        transaction.addBlock(tableName, response.getBlock());
+                        tally.addAll(response.getTally());
+                        return new Batch<>(
+                                response.getResultsCount(), ordinals.size(), rows.createRows(collectFits(response)));
+                    });
+        }
+
+        private List<Integer> listOrdinals(BitSet skippedOrdinals) {
+            return Ints.asList(Arrays.stream(request.series().selection().listOrdinals(table))
+                    .filter(ordinal -> !skippedOrdinals.get(ordinal))
+                    .toArray());
+        }
+
+        private SeriesItem createOutputItem(int ordinal, SeriesDictionary outputSeries) {
+            Object id = SeriesSelection.getId(table, ordinal);
+            SeriesItem.Builder item =
+                    SeriesItem.newBuilder().setOrdinal(ordinal).setOutputOrdinal(outputSeries.findOrdinal(id));
+            return (id instanceof Long number ? item.setIntegerId(number) : item.setTextId((String) id)).build();
+        }
+
+        /** Returns the fits of the series that have outcomes or are too long for a worker, and counts them. */
+        private List<SeriesFits> collectFits(SeriesBatchResponse response) {
+            List<SeriesFits> allSeries = response.getResultsList().stream()
+                    .filter(result ->
+                            result.getOutcomesCount() > 0 || (result.getIsTooLong() && result.getRowCount() > 0))
+                    .map(result -> SeriesFits.of(
+                            SeriesSelection.getId(table, result.getOrdinal()),
+                            result.getIsTooLong() ? fitLongSeries(result.getOrdinal()) : result.getOutcomesList(),
+                            spec,
+                            modelTemplate))
+                    .toList();
+            allSeries.forEach(tally::addSeries);
+            return allSeries;
         }
 
         /** Runs the optimizers on this coordinator, and their passes on the series' chunks. */
@@ -241,32 +293,6 @@ public final class SeriesSearches {
                 }
             }
             return List.copyOf(outcomes.values());
-        }
-
-        private FitRow createRow(
-                SearchRequest seriesRequest,
-                @Nullable Order order,
-                FitOutcome outcome,
-                @Nullable FitResult result,
-                int rank) {
-            return new FitRow(
-                    0,
-                    0,
-                    () -> seriesRequest,
-                    request.owner().name(),
-                    table.id(),
-                    order == null ? null : () -> order,
-                    () -> spec.rowOptions().getFirst().onGap(),
-                    table.schema().getTimeColumn().type(),
-                    table.version(),
-                    result == null ? FitStatus.FAILED : FitStatus.COMPLETE,
-                    null,
-                    result == null ? ErrorCode.valueOf(outcome.getErrorCode()) : null,
-                    result == null ? outcome.getErrorMessage() : null,
-                    result == null ? null : () -> result,
-                    result == null ? null : () -> rank,
-                    startTime,
-                    Instant.now());
         }
     }
 }

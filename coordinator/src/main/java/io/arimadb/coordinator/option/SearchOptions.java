@@ -17,6 +17,7 @@ import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.SeriesMode;
 import io.arimadb.model.regression.FourierTerms;
 import io.arimadb.model.regression.RegressionSpec;
+import io.arimadb.rpc.search.AutomaticSearch;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +28,7 @@ import java.util.Optional;
  */
 public final class SearchOptions {
     public static final SearchOption<Boolean> INCLUDE_MEAN = new SearchOption<>(
-            Search.INCLUDE_MEAN_OPTION,
+            AutomaticSearch.INCLUDE_MEAN_OPTION,
             OptionTypes.BOOLEAN,
             Scope.SEARCH,
             "Fits a mean, which is a drift after differencing. Default: true for an order without differencing.");

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -33,13 +34,16 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeRange;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -49,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 final class BlockTransaction implements Transaction {
     /** An idle transaction keeps this much, so that a slow series of small statements does not cause a block for each. */
     private static final int MAX_IDLE_BUFFER_BYTES = 64 << 10;
+
+    /** A choice of replicas visits every worker, so a worker's blocks share one for this long. */
+    private static final Duration TARGET_LIFETIME = Duration.ofSeconds(5);
 
     private final Catalog catalog;
     private final BlockClient client;
@@ -258,7 +265,28 @@ final class BlockTransaction implements Transaction {
                         block -> tables.getRegistrar().addBlock(tableName, block))
                 .generateBlocks(progressListener)
                 .forEach(block -> addBlock(tableName, block));
+        markKeysChecked(tableName);
+    }
+
+    @Override
+    public synchronized void markKeysChecked(String tableName) {
         getPendingRows(tableName, Privilege.INSERT).markKeysChecked();
+    }
+
+    @Override
+    public IntFunction<BlockTarget> createBlockReserver() {
+        Map<Integer, BlockTarget> targetsByWorker = CacheBuilder.newBuilder()
+                .expireAfterWrite(TARGET_LIFETIME)
+                .<Integer, BlockTarget>build()
+                .asMap();
+        return workerId -> {
+            BlockId id = createBlockId();
+            return targetsByWorker
+                    .computeIfAbsent(workerId, _ -> policy.chooseTarget(id, List.of(workerId), _ -> true))
+                    .toBuilder()
+                    .setId(BlockMessages.toMessage(id))
+                    .build();
+        };
     }
 
     @Override

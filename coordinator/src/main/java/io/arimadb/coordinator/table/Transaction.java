@@ -18,6 +18,7 @@ import io.arimadb.storage.TimeRange;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +127,12 @@ public interface Transaction extends AutoCloseable {
 
     /** As {@link #reserveBlock}, for a task that writes up to {@code count} blocks. All have the same replicas. */
     List<BlockTarget> reserveBlocks(String tableName, int count);
+
+    /** Returns a thread-safe function that does as {@link #reserveBlock} for the worker with the given id, on that worker's own replica set if possible. */
+    IntFunction<BlockTarget> createBlockReserver();
+
+    /** Spares the check of the rows and blocks that were added to the table since the last one. The caller knows that their keys are new and distinct. */
+    void markKeysChecked(String tableName);
 
     /** Adds a block that a worker has written to a target from {@link #reserveBlock}. An empty block is ignored. */
     void addBlock(String tableName, WrittenBlock block);

@@ -2,20 +2,23 @@ package io.arimadb.sql.function;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.fit.BatchRegressors;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.SearchRequest;
-import io.arimadb.coordinator.fit.SeriesFits;
 import io.arimadb.coordinator.fit.SeriesSearches;
 import io.arimadb.coordinator.option.SearchOption;
 import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
-import io.arimadb.sql.query.QueryContext;
+import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.rpc.proto.FitTallyMessage;
+import io.arimadb.rpc.search.FitTableRows;
+import io.arimadb.rpc.search.SeriesFits;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
@@ -23,21 +26,16 @@ import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.view.FitColumns;
+import io.arimadb.storage.Column;
 import io.arimadb.storage.PrimaryKey;
-import io.arimadb.storage.RowBatch;
-import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeResolution;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** {@code arima_fit_each}, which runs a search on each series of a table, and stores the fits in a new table. */
@@ -80,105 +78,47 @@ final class FitEachFunction {
                     .toList(),
             new RowType<Summary>()
                     .withColumn("table_name", PgType.TEXT, Summary::tableName)
-                    .withColumn("row_count", PgType.INT8, summary -> summary.tally.fitCount)
-                    .withColumn("series_count", PgType.INT8, summary -> summary.tally.seriesCount)
-                    .withColumn("failed_series_count", PgType.INT8, summary -> summary.tally.failedSeries.count),
+                    .withColumn("row_count", PgType.INT8, summary -> summary.tally.getFitCount())
+                    .withColumn("series_count", PgType.INT8, summary -> summary.tally.getSeriesCount())
+                    .withColumn(
+                            "failed_series_count",
+                            PgType.INT8,
+                            summary -> summary.tally.getFailedSeries().getCount()),
             FitEachFunction::fitTable);
 
-    record Summary(String tableName, Tally tally) {}
-
-    private record Row(SeriesFits series, int orderIndex) {}
-
-    /** How many series have some property, and the message of the one with the lowest id. */
-    static final class Occurrences {
-        private long count;
-        private byte[] firstId = {};
-        private String firstMessage = "";
-
-        void sendWarning(QueryContext context, long seriesCount, String property) {
-            if (count > 0) {
-                context.sendWarning("%d of %d series %s %s, such as %s"
-                        .formatted(count, seriesCount, count == 1 ? "has" : "have", property, firstMessage));
-            }
-        }
-
-        void addSeries(Object seriesId, String message) {
-            byte[] id = SeriesDictionary.encodeId(seriesId);
-            if (count++ == 0 || Arrays.compareUnsigned(id, firstId) < 0) {
-                firstId = id;
-                firstMessage = "series %s: %s".formatted(seriesId, message);
-            }
-        }
-    }
-
-    /** Counts what a query such as {@code WHERE rank = 1} would hide. Thread-safe. */
-    static final class Tally {
-        private final Occurrences failedSeries = new Occurrences();
-        private final Occurrences partlyFailedSeries = new Occurrences();
-        private final Occurrences warnedSeries = new Occurrences();
-        private long seriesCount;
-        private long fitCount;
-
-        synchronized void addSeries(SeriesFits series) {
-            seriesCount++;
-            fitCount += series.fits().size();
-            FitRow best = series.fits().get(series.getModelIndex());
-            series.fits().stream()
-                    .filter(fit -> fit.error() != null)
-                    .findFirst()
-                    .ifPresent(fit -> (best.error() == null ? partlyFailedSeries : failedSeries)
-                            .addSeries(series.seriesId(), "%s failed: %s".formatted(fit.formatOrder(), fit.error())));
-            Optional.ofNullable(best.getWarning())
-                    .ifPresent(warning -> warnedSeries.addSeries(series.seriesId(), warning));
-        }
-
-        synchronized void sendWarnings(QueryContext context) {
-            failedSeries.sendWarning(context, seriesCount, "no model");
-            partlyFailedSeries.sendWarning(context, seriesCount, "orders that failed");
-            warnedSeries.sendWarning(context, seriesCount, "a warning");
-        }
-    }
+    record Summary(String tableName, FitTallyMessage tally) {}
 
     private FitEachFunction() {}
 
-    /**
-     * Runs {@code request} on each series, and sends the progress and the warnings.
-     *
-     * @param encoder is called from many threads, and {@code writer} with its results on the calling one
-     */
-    static <T> Tally searchSeries(
-            StatementScope scope,
-            SearchRequest request,
-            TableSnapshot source,
-            BitSet skippedOrdinals,
-            Function<List<SeriesFits>, T> encoder,
-            Consumer<T> writer) {
-        Tally tally = new Tally();
-        ProgressNotices notices = new ProgressNotices(scope.getContext());
-        long examinedCount = 0;
-        try (Stream<SeriesSearches.Batch<T>> batches = scope.getCoordinator()
+    static SeriesSearches.Run createRun(
+            StatementScope scope, SearchRequest request, TableSnapshot source, long callDigest) {
+        return scope.getCoordinator()
                 .getSeriesSearches()
-                .searchSeries(
+                .createRun(
                         request,
                         source,
                         new BatchRegressors(
                                 request.series(),
                                 RegressionForecasts.pinRegressorTable(scope, scope.getTables(), request.regression())),
-                        skippedOrdinals,
-                        series -> {
-                            series.forEach(tally::addSeries);
-                            return encoder.apply(series);
-                        })) {
+                        callDigest);
+    }
+
+    /** Passes the values of {@code batches}, which {@code run} has returned, to {@code writer}, closes it, and sends the progress and the warnings. */
+    static <T> void writeBatches(
+            StatementScope scope, SeriesSearches.Run run, Stream<SeriesSearches.Batch<T>> batches, Consumer<T> writer) {
+        ProgressNotices notices = new ProgressNotices(scope.getContext());
+        String sourceName = run.createCommonRow().request().tableName();
+        long examinedCount = 0;
+        try (batches) {
             for (Iterator<SeriesSearches.Batch<T>> iterator = batches.iterator(); iterator.hasNext(); ) {
                 SeriesSearches.Batch<T> batch = iterator.next();
                 writer.accept(batch.value());
                 examinedCount += batch.seriesCount();
                 notices.reportProgress(
-                        "%s: %d of %d series fitted".formatted(source.name(), examinedCount, batch.totalSeriesCount()));
+                        "%s: %d of %d series fitted".formatted(sourceName, examinedCount, batch.totalSeriesCount()));
             }
         }
-        tally.sendWarnings(scope.getContext());
-        return tally;
+        run.getTally().formatWarnings().forEach(scope.getContext()::sendWarning);
     }
 
     /** Returns the statement's snapshot of a table that is keyed by series, and keeps it pinned until the statement ends. */
@@ -205,24 +145,29 @@ final class FitEachFunction {
                 .findValue(SearchOptions.REGRESSOR_TABLE)
                 .ifPresent(name -> FunctionAccess.checkCommitted("arima_fit_each", call, name));
         long callDigest = resumes ? ResumableOutput.computeCallDigest(request, source) : 0;
-        RowType<Row> rowType = createRowType(
-                ColumnTypes.toPgType(source.schema().getSeriesColumn().type()), callDigest);
-        TableSchema schema = new TableSchema(rowType.toTableColumns(), 1, new PrimaryKey(0, TimeResolution.SECOND));
-        Function<List<SeriesFits>, RowBatch> encoder = batch -> rowType.toBatch(batch.stream()
-                .flatMap(series -> IntStream.range(0, series.fits().size()).mapToObj(index -> new Row(series, index)))
-                .toList());
+        RowType<FitRow> rowType = createRowType(
+                ColumnTypes.toPgType(source.schema().getSeriesColumn().type()));
+        TableSchema schema = new TableSchema(
+                rowType.toTableColumns(), FitTableRows.KEY_COLUMN_INDEX, new PrimaryKey(0, TimeResolution.SECOND));
+        SeriesSearches.Run run = createRun(scope, request, source, callDigest);
+        FitTableRows rows = new FitTableRows(
+                Lists.transform(schema.columns(), Column::name), rowType.toBatch(List.of(run.createCommonRow())));
         if (!resumes) {
             Transaction transaction = scope.getTransaction();
             transaction.createTable(tableName, schema);
-            return List.of(new Summary(
-                    tableName,
-                    searchSeries(
-                            scope,
-                            request,
-                            source,
-                            new BitSet(),
-                            encoder,
-                            rows -> transaction.append(tableName, rows))));
+            writeBatches(
+                    scope,
+                    run,
+                    transaction.getClusterVersion().isAtLeast(ClusterVersion.SECOND)
+                            ? run.writeSeries(transaction, tableName, schema, rows)
+                            : run.searchSeries(new BitSet(), rows::createRows),
+                    batch -> {
+                        if (batch.getRowCount() > 0) {
+                            transaction.append(tableName, batch);
+                        }
+                    });
+            transaction.markKeysChecked(tableName);
+            return List.of(new Summary(tableName, run.getTally().toMessage()));
         }
         FunctionAccess.checkCommitted("arima_fit_each with resume", call, source.name());
         FunctionAccess.checkCommitted("arima_fit_each with resume", call, tableName);
@@ -230,30 +175,24 @@ final class FitEachFunction {
             BitSet fittedOrdinals = output.openTable(schema, source, callDigest);
             scope.getContext()
                     .recordCommittedChange("table \"%s\" keeps the series that were committed".formatted(tableName));
-            Tally tally = searchSeries(scope, request, source, fittedOrdinals, encoder, output::appendRows);
+            writeBatches(scope, run, run.searchSeries(fittedOrdinals, rows::createRows), output::appendRows);
             output.commitRows();
-            return List.of(new Summary(tableName, tally));
+            return List.of(new Summary(tableName, run.getTally().toMessage()));
         }
     }
 
-    private static RowType<Row> createRowType(PgType idType, long callDigest) {
+    /** Returns the table's columns, with the values that {@link FitTableRows} does not compute. */
+    private static RowType<FitRow> createRowType(PgType idType) {
         Set<String> otherOptions = SearchOptions.ALL.stream()
                 .filter(option -> !OPTIONS.contains(option))
                 .map(SearchOption::name)
                 .collect(Collectors.toSet());
-        return SeriesIds.appendColumn(new RowType<Row>(), idType, row -> row.series.seriesId())
-                .withColumn("order_number", PgType.INT4, row -> row.orderIndex + 1)
+        return SeriesIds.appendColumn(new RowType<FitRow>(), idType, _ -> null)
+                .withColumn("order_number", PgType.INT4, _ -> null)
                 .withColumns(
                         FitColumns.ROW_TYPE,
                         name -> !OMITTED_COLUMNS.contains(name) && !otherOptions.contains(name),
-                        row -> row.series.fits().get(row.orderIndex))
-                .withColumn(
-                        ModelTable.STATE_COLUMN,
-                        PgType.TEXT,
-                        row -> row.orderIndex == row.series.getModelIndex()
-                                ? ModelTable.encodeState(row.series.model().toBuilder()
-                                        .setCallDigest(callDigest)
-                                        .build())
-                                : null);
+                        fit -> fit)
+                .withColumn(SeriesFits.STATE_COLUMN, PgType.TEXT, _ -> null);
     }
 }

@@ -16,6 +16,7 @@ import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.forecast.VarianceMode;
+import io.arimadb.rpc.search.FitValues;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.RowType;
@@ -89,7 +90,8 @@ final class MadlibFunctions {
             writeFitTable(
                     transaction,
                     summaryTable,
-                    MadlibColumns.createSummaryColumns(MadlibArguments.getIdentifier(call, "timestamp_column")),
+                    MadlibColumns.createSummaryColumns(
+                            fit.request(), MadlibArguments.getIdentifier(call, "timestamp_column"), fit.submittedAt()),
                     fit);
             fits.writeResiduals(scope.getContext().getUserIdentity(), fit.fitId(), transaction, residualTable);
             if (fits.hasChangedRows(fit.fitId())) {
@@ -157,11 +159,12 @@ final class MadlibFunctions {
                 "model_table \"%s\" is not an output of madlib.arima_train".formatted(modelTable));
     }
 
-    private static void writeFitTable(Transaction transaction, String tableName, RowType<FitRow> columns, FitRow fit) {
+    private static void writeFitTable(
+            Transaction transaction, String tableName, RowType<FitValues> columns, FitRow fit) {
         writeTable(
                 transaction,
                 tableName,
-                columns.withColumn(TableColumns.HIDDEN_KEY, PgType.INT8, FitRow::fitId),
+                columns.withColumn(TableColumns.HIDDEN_KEY, PgType.INT8, _ -> fit.fitId()),
                 TableColumns.HIDDEN_KEY,
                 List.of(fit));
     }

@@ -10,7 +10,7 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.fit.Forecast;
 import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.fit.SeriesAnalyses;
-import io.arimadb.coordinator.fit.SeriesFits;
+import io.arimadb.coordinator.fit.SeriesSearches;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.type.ColumnTypes;
@@ -20,6 +20,8 @@ import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.rpc.proto.SeriesResiduals;
+import io.arimadb.rpc.search.SeriesFits;
+import io.arimadb.rpc.search.SeriesOccurrences;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.relation.TableColumns;
@@ -30,6 +32,7 @@ import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeResolution;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
@@ -52,11 +55,11 @@ final class MadlibGroups {
                         MadlibColumns.createModelColumns(request.fitOptions().getSpec(order)),
                         _ -> true,
                         series -> series.fits().getFirst())
-                .withColumn(ModelTable.STATE_COLUMN, PgType.TEXT, series -> ModelTable.encodeState(series.model()))
+                .withColumn(SeriesFits.STATE_COLUMN, PgType.TEXT, SeriesFits::encodeState)
                 .withColumn(TableColumns.HIDDEN_KEY, PgType.INT8, _ -> 0L);
         RowType<SeriesFits> summaries = idColumn.withColumns(
                         MadlibColumns.createSummaryColumns(
-                                schema.getTimeColumn().name()),
+                                request, schema.getTimeColumn().name(), Instant.now()),
                         _ -> true,
                         series -> series.fits().getFirst())
                 .withColumn(TableColumns.HIDDEN_KEY, PgType.INT8, _ -> 0L);
@@ -72,12 +75,11 @@ final class MadlibGroups {
                                 new Column("residual", ColumnType.DOUBLE_PRECISION)),
                         1,
                         new PrimaryKey(0, requireNonNull(schema.primaryKey()).resolution())));
-        var _ = FitEachFunction.searchSeries(
+        SeriesSearches.Run run = FitEachFunction.createRun(scope, request, source, 0);
+        FitEachFunction.writeBatches(
                 scope,
-                request,
-                source,
-                new BitSet(),
-                series -> List.of(models.toBatch(series), summaries.toBatch(series)),
+                run,
+                run.searchSeries(new BitSet(), series -> List.of(models.toBatch(series), summaries.toBatch(series))),
                 batches -> {
                     transaction.append(modelTable, batches.getFirst());
                     transaction.append(summaryTable, batches.getLast());
@@ -110,7 +112,7 @@ final class MadlibGroups {
         if (source == null) {
             return;
         }
-        FitEachFunction.Occurrences failures = new FitEachFunction.Occurrences();
+        SeriesOccurrences failures = new SeriesOccurrences();
         long seriesCount = 0;
         try (Stream<SeriesAnalyses.Result<Forecast>> forecasts = models.analyzeModels(rows -> scope.getCoordinator()
                 .getSeriesAnalyses()
@@ -131,7 +133,7 @@ final class MadlibGroups {
                 }
             }
         }
-        failures.sendWarning(scope.getContext(), seriesCount, "no forecast");
+        failures.formatWarning(seriesCount, "no forecast").ifPresent(scope.getContext()::sendWarning);
     }
 
     private static <T> RowType<T> createIdColumn(Column seriesColumn, Function<T, Object> idGetter) {

@@ -1,10 +1,11 @@
 package io.arimadb.sql.function;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static io.arimadb.rpc.search.SeriesFits.STATE_COLUMN;
+import static io.arimadb.rpc.search.SeriesFits.STATE_PREFIX;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -15,6 +16,7 @@ import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.rpc.proto.StoredSeriesModel;
+import io.arimadb.rpc.search.SeriesFits;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
@@ -27,15 +29,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A table with a model for each series, as a statement reads it. Its first column is the series' id. The column {@value #STATE_COLUMN} of
+ * A table with a model for each series, as a statement reads it. Its first column is the series' id. The column {@value SeriesFits#STATE_COLUMN} of
  * one row of each series has all that its forecasts need, so any copy or part of such a table is one too.
  */
 record ModelTable(ReadView view, TableDescription table) implements SeriesModels {
-    static final String STATE_COLUMN = "model_state";
-
-    /** The rest is a {@link StoredSeriesModel} and its CRC-32C, in Base64. */
-    private static final String FORMAT_PREFIX = "1:";
-
     static ModelTable open(ReadView view, String tableName) {
         TableDescription table = view.getTable(tableName);
         List<Column> columns = table.schema().columns();
@@ -52,14 +49,6 @@ record ModelTable(ReadView view, TableDescription table) implements SeriesModels
     static boolean hasStateColumn(TableSchema schema) {
         return schema.columns().stream()
                 .anyMatch(column -> column.name().equals(STATE_COLUMN) && column.type() == ColumnType.TEXT);
-    }
-
-    static String encodeState(StoredSeriesModel model) {
-        byte[] message = model.toByteArray();
-        return FORMAT_PREFIX
-                + Base64.getEncoder()
-                        .encodeToString(Bytes.concat(
-                                message, Hashing.crc32c().hashBytes(message).asBytes()));
     }
 
     @Override
@@ -93,8 +82,8 @@ record ModelTable(ReadView view, TableDescription table) implements SeriesModels
 
     private SeriesAnalyses.Model decodeModel(Object seriesId, String state) {
         try {
-            checkArgument(state.startsWith(FORMAT_PREFIX));
-            byte[] bytes = Base64.getDecoder().decode(state.substring(FORMAT_PREFIX.length()));
+            checkArgument(state.startsWith(STATE_PREFIX));
+            byte[] bytes = Base64.getDecoder().decode(state.substring(STATE_PREFIX.length()));
             int length = bytes.length - Integer.BYTES;
             checkArgument(length > 0
                     && Arrays.equals(

@@ -8,6 +8,7 @@ import io.arimadb.model.readings.Readings;
 import io.arimadb.model.search.ShortSearch;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.WorkerDirectory;
+import io.arimadb.rpc.block.BlockWriter;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.ActivityRequest;
 import io.arimadb.rpc.proto.ActivityResponse;
@@ -35,6 +36,7 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
     private final ChunkClient peers;
     private final TimeSlicer slicer;
     private final MemoryBudget budget;
+    private final FitBlockWriter fitWriter;
     private final int coreCount;
 
     public SeriesService(ReadingsReader reader, WorkerDirectory directory, FairExecutor executor, MemoryBudget budget) {
@@ -42,6 +44,7 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
         this.reader = reader;
         this.budget = budget;
         slicer = new TimeSlicer(executor);
+        fitWriter = new FitBlockWriter(new BlockWriter(directory), executor, budget);
         coreCount = executor.getThreadCount();
     }
 
@@ -61,11 +64,7 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
 
     @Override
     public void runBatch(SeriesBatchRequest request, StreamObserver<SeriesBatchResponse> observer) {
-        RpcCalls.respondInterruptibly(
-                observer,
-                () -> request.hasDescribeExtent()
-                        ? new ExtentBatch(request, reader.getCopies(), budget).computeResponse(peers)
-                        : new SeriesBatch(request, reader, slicer, budget).computeResponse(peers));
+        RpcCalls.respondInterruptibly(observer, () -> computeBatch(request));
     }
 
     @Override
@@ -80,6 +79,14 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
     @Override
     public void close() {
         slicer.close();
+    }
+
+    private SeriesBatchResponse computeBatch(SeriesBatchRequest request) {
+        if (request.hasDescribeExtent()) {
+            return new ExtentBatch(request, reader.getCopies(), budget).computeResponse(peers);
+        }
+        SeriesBatchResponse response = new SeriesBatch(request, reader, slicer, budget).computeResponse(peers);
+        return request.hasOutput() ? fitWriter.writeFits(request, response) : response;
     }
 
     private List<FitOutcome> fitOrders(ShortSearchRequest request) {
