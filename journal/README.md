@@ -66,6 +66,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [One scheduler, and its simulation](scheduler.md)
 - [Searches on drivers](drivers.md)
 - [Many analysts at once](analysts-under-load.md)
+- [The driver at 50,000 chunks, and the queue of scans](scan-queue.md)
 - [Searches whose chunks exceed the workers' memory](search-admission.md)
 - [From 100 to 1,000 machines](scaling.md)
 - [Where the time goes](where-the-time-goes.md)

@@ -1,14 +1,15 @@
 package io.arimadb.coordinator.chunk;
 
 import io.arimadb.coordinator.membership.WorkerStatus;
+import io.arimadb.model.readings.ReadingStatistics;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.ChunkId;
+import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +18,16 @@ import org.jspecify.annotations.Nullable;
  * guarded by the {@link ChunkRegistry}.
  */
 public final class Chunk {
-    /** The record, its id, its holders and its entry in the registry. */
-    private static final int BASE_BYTES = 900;
+    /** The record, its id, view and statistics, its holders and its entry in the registry. */
+    private static final int BASE_BYTES = 1100;
 
     final ChunkId id;
     final KeyRange interval;
     /** The boot id of each worker at the time it received the chunk. A restart loses all chunks. */
     final Map<Integer, Long> bootIdsByHolder = new LinkedHashMap<>();
+
+    /** The view of all rows, which every series shares. */
+    final ChunkReference wholeReference;
 
     final ReadResults results = new ReadResults();
     /** The worker that computes on this chunk when all is well, chosen to balance the series. */
@@ -55,10 +59,23 @@ public final class Chunk {
     /** Whether the interval has changed since {@link #validVersion}, which no later commit undoes. */
     private boolean isOutdated;
 
+    private volatile @Nullable ReadingStatistics statistics;
+
     Chunk(ChunkId id) {
         this.id = id;
         this.interval = BlockMessages.fromMessage(id.getInterval());
         this.validVersion = id.getVersion();
+        wholeReference =
+                new ChunkReference(this, ChunkView.newBuilder().setId(id).build());
+    }
+
+    /** Returns the description of all rows, or null until a series has read it. Needs no lock. */
+    public @Nullable ReadingStatistics getStatistics() {
+        return statistics;
+    }
+
+    public void setStatistics(ReadingStatistics value) {
+        statistics = value;
     }
 
     /** Returns whether the registry has removed this chunk, so that no later series has it. Needs no lock. */
@@ -89,8 +106,15 @@ public final class Chunk {
         return holders;
     }
 
+    /** Returns whether the primary worker is preferred and holds the chunk, as it does for nearly all chunks of a warm series. */
+    boolean isReadyOnPrimary(WorkerSet workers) {
+        return primaryWorkerId != null
+                && workers.isPreferred(primaryWorkerId)
+                && isHeldBy(workers.getStatus(primaryWorkerId));
+    }
+
     boolean isHeldBy(WorkerStatus worker) {
-        return Objects.equals(bootIdsByHolder.get(worker.id()), worker.bootId());
+        return bootIdsByHolder.get(worker.id()) instanceof Long bootId && bootId == worker.bootId();
     }
 
     void addHolder(WorkerStatus worker) {

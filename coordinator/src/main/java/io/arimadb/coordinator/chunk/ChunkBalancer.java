@@ -29,6 +29,9 @@ final class ChunkBalancer {
     /** The time after a search until the cluster is idle, and between rounds unless an idle cluster is building. */
     private static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** A round holds the registry's lock for about a microsecond for each chunk, and searches wait for it. */
+    private static final long INTERVAL_NANOS_PER_CHUNK = 100_000;
+
     private static final int IDLE_BATCH_ROWS = 1 << 22;
     private static final int BUSY_BATCH_ROWS = 1 << 19;
     private static final int MAX_BATCH_CHUNKS = 256;
@@ -79,7 +82,12 @@ final class ChunkBalancer {
             }
             startBuilds(layout, batches, workers);
         }
-        nextRoundNanos = isIdle && !buildingWorkerIds.isEmpty() ? nanos : nanos + QUIET_NANOS;
+        nextRoundNanos = isIdle && !buildingWorkerIds.isEmpty() ? nanos : nanos + chooseIntervalNanos(activeSeries);
+    }
+
+    private long chooseIntervalNanos(List<Series> activeSeries) {
+        long chunkCount = activeSeries.stream().mapToLong(series -> series.chunks.size()).sum();
+        return buildingWorkerIds.isEmpty() ? Math.max(QUIET_NANOS, INTERVAL_NANOS_PER_CHUNK * chunkCount) : QUIET_NANOS;
     }
 
     /** Returns the built, current chunks of each series in use, in key order. Others lose their second copies. */
@@ -146,6 +154,7 @@ final class ChunkBalancer {
     /** A worker's primary chunks precede its second copies. A chunk that no search has built yet is left to the search. */
     private Map<Integer, List<Chunk>> selectBatches(List<Chunk> chunks, WorkerSet workers, boolean isIdle) {
         Map<Integer, List<Chunk>> batches = new LinkedHashMap<>();
+        Map<Integer, Long> bytesByWorker = new HashMap<>();
         for (boolean isPrimary : new boolean[] {true, false}) {
             for (Chunk chunk : chunks) {
                 Integer workerId = isPrimary ? chunk.primaryWorkerId : chunk.standbyWorkerId;
@@ -159,15 +168,17 @@ final class ChunkBalancer {
                     continue;
                 }
                 List<Chunk> batch = batches.computeIfAbsent(workerId, _ -> new ArrayList<>());
-                long byteCount = sumBytes(batch);
+                long byteCount = bytesByWorker.getOrDefault(workerId, 0L);
+                long grownByteCount = byteCount + (long) Double.BYTES * chunk.storedRowCount;
                 // A move shortens every later pass, so it keeps its pace during searches.
                 int maxRowCount = isIdle || (isPrimary && chunk.replicaIds.contains(workerId))
                         ? IDLE_BATCH_ROWS
                         : BUSY_BATCH_ROWS;
                 if (byteCount < (long) Double.BYTES * maxRowCount
                         && batch.size() < MAX_BATCH_CHUNKS
-                        && hasFreeMemory(workers.getStatus(workerId), byteCount + sumBytes(List.of(chunk)))) {
+                        && hasFreeMemory(workers.getStatus(workerId), grownByteCount)) {
                     batch.add(chunk);
+                    bytesByWorker.put(workerId, grownByteCount);
                 }
             }
         }

@@ -35,6 +35,7 @@ final class ChunkPlacement {
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
     private final SortedRanges sortedRanges;
+    private final RecentAssignments recentAssignments;
 
     private int nextTargetIndex;
 
@@ -60,6 +61,7 @@ final class ChunkPlacement {
         this.cluster = cluster;
         this.registry = registry;
         this.sortedRanges = sortedRanges;
+        recentAssignments = new RecentAssignments(cluster.getScheduler().getClock()::getNanos);
     }
 
     void prepareChunks(SeriesContext context, List<Chunk> chunks, List<Differencing> differencings) {
@@ -97,7 +99,7 @@ final class ChunkPlacement {
     /**
      * Assigns the chunks at the ascending {@code indexes}, or throws {@code UNAVAILABLE}.
      *
-     * @param helperRates the speeds of idle workers, which divide the chunks that they hold
+     * @param helperRates the speed of a worker if it is idle, and otherwise 0. Idle workers divide the chunks that they hold
      * @param repeatsSummary whether a chunk stays on the worker that summarized it, even if it has a new primary one
      */
     List<Assignment> assignChunks(
@@ -105,15 +107,34 @@ final class ChunkPlacement {
             List<Chunk> chunks,
             List<Integer> indexes,
             WorkerSet workers,
-            Map<Integer, Double> helperRates,
+            IntToDoubleFunction helperRates,
             boolean repeatsSummary) {
-        if (workers.getLiveWorkers().isEmpty()) {
-            throw new ArimadbException(ErrorCode.UNAVAILABLE, "no worker is reachable");
-        }
-        List<Chunk> selected = Lists.transform(indexes, chunks::get);
+        Supplier<List<Assignment>> assigner =
+                () -> computeAssignments(context, chunks, indexes, workers, helperRates, repeatsSummary);
+        return indexes.size() < chunks.size()
+                ? assigner.get()
+                : recentAssignments.getAssignments(
+                        chunks,
+                        worker -> workers.isPreferred(worker.id())
+                                && workers.getStatus(worker.id()).bootId() == worker.bootId()
+                                && !context.isEvictingWorker(worker.id()),
+                        assigner);
+    }
+
+    private List<Assignment> computeAssignments(
+            SeriesContext context,
+            List<Chunk> chunks,
+            List<Integer> indexes,
+            WorkerSet workers,
+            IntToDoubleFunction helperRates,
+            boolean repeatsSummary) {
+        List<Chunk> selected = indexes.stream().map(chunks::get).toList();
         // A layout visits the whole manifest, so it is not used under the lock that every pass needs.
         Supplier<BlockLayout> layout = Suppliers.memoize(() -> sortedRanges.getLayout(context.getSnapshot(), cluster));
         List<Chunk> unheld = listChunksWithoutHolder(selected, workers, workers::isPreferred);
+        if (!unheld.isEmpty() && workers.getLiveWorkers().isEmpty()) {
+            throw new ArimadbException(ErrorCode.UNAVAILABLE, "no worker is reachable");
+        }
         Map<Chunk, List<Integer>> replicas =
                 unheld.isEmpty() ? Map.of() : layout.get().findReplicas(unheld);
         Map<Integer, Assignment> assignments = new LinkedHashMap<>();
@@ -121,23 +142,27 @@ final class ChunkPlacement {
             unheld.forEach(chunk -> chunk.replicaIds = replicas.getOrDefault(chunk, List.of()));
             int[] workerIds = divideBetweenHelpers(selected, workers, helperRates)
                     .orElseGet(() -> chooseWorkers(selected, workers, repeatsSummary));
-            for (int i = 0; i < workerIds.length; i++) {
-                Chunk chunk = selected.get(i);
+            for (int i = 0; i < workerIds.length; ) {
+                int workerId = workerIds[i];
                 Assignment assignment = assignments.computeIfAbsent(
-                        workerIds[i],
+                        workerId,
                         id -> new Assignment(
                                 workers.getStatus(id),
                                 new ArrayList<>(),
                                 new LinkedHashSet<>(),
                                 new HashSet<>(),
                                 null));
-                assignment.indexes.add(indexes.get(i));
-                assignment.holderIds.addAll(chunk.bootIdsByHolder.keySet());
-                if (!chunk.isHeldBy(assignment.worker)) {
-                    assignment.absentChunks.add(chunk);
-                    recordBuilder(chunk, workerIds[i]);
-                } else if (context.isEvictingWorker(workerIds[i])) {
-                    assignment.absentChunks.add(chunk);
+                boolean isEvicting = context.isEvictingWorker(workerId);
+                for (; i < workerIds.length && workerIds[i] == workerId; i++) {
+                    Chunk chunk = selected.get(i);
+                    assignment.indexes.add(indexes.get(i));
+                    assignment.holderIds.addAll(chunk.bootIdsByHolder.keySet());
+                    if (!chunk.isHeldBy(assignment.worker)) {
+                        assignment.absentChunks.add(chunk);
+                        recordBuilder(chunk, workerId);
+                    } else if (isEvicting) {
+                        assignment.absentChunks.add(chunk);
+                    }
                 }
             }
         }
@@ -218,12 +243,15 @@ final class ChunkPlacement {
         synchronized (registry) {
             chunk.bootIdsByHolder.remove(workerId);
         }
+        recentAssignments.removeAllAssignments();
     }
 
+    /** {@code filter} accepts at least the preferred workers. */
     private List<Chunk> listChunksWithoutHolder(List<Chunk> chunks, WorkerSet workers, Predicate<Integer> filter) {
         synchronized (registry) {
             return chunks.stream()
-                    .filter(chunk -> chunk.getHolders(workers).stream().noneMatch(filter))
+                    .filter(chunk -> !chunk.isReadyOnPrimary(workers)
+                            && chunk.getHolders(workers).stream().noneMatch(filter))
                     .distinct()
                     .toList();
         }
@@ -231,25 +259,26 @@ final class ChunkPlacement {
 
     /** Returns nothing if some chunk has no holder among the helpers. */
     private static Optional<int[]> divideBetweenHelpers(
-            List<Chunk> chunks, WorkerSet workers, Map<Integer, Double> helperRates) {
+            List<Chunk> chunks, WorkerSet workers, IntToDoubleFunction helperRates) {
         List<List<Integer>> candidates = new ArrayList<>();
         for (Chunk chunk : chunks) {
             List<Integer> helperIds = chunk.getHolders(workers).stream()
-                    .filter(id -> helperRates.containsKey(id) && workers.isPreferred(id))
+                    .filter(id -> helperRates.applyAsDouble(id) > 0 && workers.isPreferred(id))
                     .toList();
             if (helperIds.isEmpty()) {
                 return Optional.empty();
             }
             candidates.add(helperIds);
         }
-        return Optional.of(
-                RunSplitter.assignWorkers(chunks, candidates, id -> Objects.requireNonNull(helperRates.get(id))));
+        return Optional.of(RunSplitter.assignWorkers(chunks, candidates, helperRates));
     }
 
     private int[] chooseWorkers(List<Chunk> chunks, WorkerSet workers, boolean repeatsSummary) {
         List<List<Integer>> candidates =
                 new ArrayList<>(Lists.transform(chunks, chunk -> listCandidates(chunk, workers, repeatsSummary)));
-        spreadChunks(chunks, candidates, workers.getPlacementTargets());
+        if (candidates.contains(List.of())) {
+            spreadChunks(chunks, candidates, workers.getPlacementTargets());
+        }
         IntToDoubleFunction capacities = id -> cluster.speeds().getCapacity(workers.getStatus(id));
         int[] workerIds = RunSplitter.assignWorkers(chunks, candidates, capacities);
         Set<Integer> overfullIds = findOverfullWorkers(chunks, workerIds, workers);
@@ -272,8 +301,13 @@ final class ChunkPlacement {
     /** Returns the workers whose chunks exceed their memory. A worker's memory is 0 before its first heartbeat. */
     private static Set<Integer> findOverfullWorkers(List<Chunk> chunks, int[] workerIds, WorkerSet workers) {
         Map<Integer, Long> bytesByWorker = new HashMap<>();
-        for (int i = 0; i < workerIds.length; i++) {
-            bytesByWorker.merge(workerIds[i], (long) Double.BYTES * chunks.get(i).storedRowCount, Long::sum);
+        for (int i = 0; i < workerIds.length; ) {
+            int workerId = workerIds[i];
+            long rowCount = 0;
+            for (; i < workerIds.length && workerIds[i] == workerId; i++) {
+                rowCount += chunks.get(i).storedRowCount;
+            }
+            bytesByWorker.merge(workerId, Double.BYTES * rowCount, Long::sum);
         }
         bytesByWorker.entrySet().removeIf(entry -> {
             long memoryBytes = workers.getStatus(entry.getKey()).getMemoryBudgetBytes();
@@ -284,6 +318,9 @@ final class ChunkPlacement {
 
     /** Returns the workers that are equally good for the chunk, or none if any worker is. */
     private static List<Integer> listCandidates(Chunk chunk, WorkerSet workers, boolean repeatsSummary) {
+        if (!repeatsSummary && chunk.isReadyOnPrimary(workers)) {
+            return List.of(Objects.requireNonNull(chunk.primaryWorkerId));
+        }
         List<Integer> holderIds = chunk.getHolders(workers);
         List<Integer> preferredIds =
                 holderIds.stream().filter(workers::isPreferred).toList();

@@ -7,7 +7,7 @@ import io.arimadb.rpc.proto.RowSelection;
 /** A chunk, and the view of it that a series uses. */
 public record ChunkReference(Chunk chunk, ChunkView view) {
     public static ChunkReference ofWholeChunk(Chunk chunk) {
-        return new ChunkReference(chunk, ChunkView.newBuilder().setId(chunk.id).build());
+        return chunk.wholeReference;
     }
 
     public ChunkReference withSelection(RowSelection selection) {

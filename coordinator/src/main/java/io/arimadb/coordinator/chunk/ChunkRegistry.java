@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.chunk;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ListMultimap;
@@ -35,11 +36,16 @@ import java.util.stream.Stream;
  * Thread-safe.
  */
 public final class ChunkRegistry implements AutoCloseable {
+    private static final long UNCHECKED = -1;
+
     private final Catalog catalog;
     private final ListMultimap<Position, Chunk> chunks =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
     /** The chunks that no series uses, least recently used first, with the bytes that are reserved for each. */
     private final SequencedMap<Chunk, Long> idleChunks = new LinkedHashMap<>();
+
+    /** For each table that has had chunks, the version at which all were current, or {@link #UNCHECKED}. */
+    private final Map<Long, Long> checkedVersionsByTable = new HashMap<>();
 
     private final MemoryBudget.Reservation reservation;
     private final long maxIdleBytes;
@@ -74,20 +80,26 @@ public final class ChunkRegistry implements AutoCloseable {
                     interval.derivation() == null
                             ? ByteString.EMPTY
                             : interval.derivation().digest());
-            // A chunk that was found on a worker needs its series for the comparison of versions.
-            chunks.get(position).stream()
-                    .filter(candidate -> candidate.derivation == null)
-                    .forEach(candidate -> candidate.derivation = interval.derivation());
-            Chunk chunk = chunks.get(position).stream()
-                    .filter(candidate -> candidate.id.getVersion() <= snapshot.version()
-                            ? untilSnapshot.isUnchanged(candidate, candidate.validVersion)
-                            : candidate.id.getVersion() <= current.version()
-                                    && untilNow.isUnchanged(candidate, snapshot.version()))
-                    .findFirst()
-                    .orElseGet(() -> addChunk(position, createChunkId(position, snapshot.version())));
+            Chunk chunk = null;
+            for (Chunk candidate : chunks.get(position)) {
+                // A chunk that was found on a worker needs its series for the comparison of versions.
+                if (candidate.derivation == null) {
+                    candidate.derivation = interval.derivation();
+                }
+                if (chunk == null
+                        && (candidate.id.getVersion() <= snapshot.version()
+                                ? untilSnapshot.isUnchanged(candidate, candidate.validVersion)
+                                : candidate.id.getVersion() <= current.version()
+                                        && untilNow.isUnchanged(candidate, snapshot.version()))) {
+                    chunk = candidate;
+                }
+            }
+            if (chunk == null) {
+                chunk = addChunk(position, createChunkId(position, snapshot.version()));
+            }
             chunk.derivation = interval.derivation();
             if (interval.derivation() != null && chunk.bootIdsByHolder.isEmpty()) {
-                interval.derivation().findOwnerId().ifPresent(workerId -> chunk.primaryWorkerId = workerId);
+                chunk.primaryWorkerId = interval.derivation().findOwnerId().orElse(chunk.primaryWorkerId);
             }
             chunk.storedRowCount = Math.toIntExact(interval.rowCount());
             chunk.useCount++;
@@ -135,7 +147,23 @@ public final class ChunkRegistry implements AutoCloseable {
 
     /** Forgets the unused chunks whose rows have changed or whose table is gone, and returns all forgotten ids by holder. */
     synchronized ListMultimap<Integer, ChunkId> removeOutdatedChunks() {
-        Map<Long, Changes> changesByTable = Map.copyOf(Maps.transformValues(getCurrentTables(), Changes::new));
+        Map<Long, TableSnapshot> tables = getCurrentTables();
+        if (!checkedVersionsByTable.entrySet().stream()
+                .allMatch(entry ->
+                        tables.get(entry.getKey()) instanceof TableSnapshot table && table.version() == entry.getValue())) {
+            listOutdatedChunks(tables).forEach(this::removeChunk);
+        }
+        evictChunks();
+        ListMultimap<Integer, ChunkId> removed = ArrayListMultimap.create(removedIds);
+        removedIds.clear();
+        return removed;
+    }
+
+    /** Returns the unused chunks whose rows have changed or whose table is gone. */
+    private List<Chunk> listOutdatedChunks(Map<Long, TableSnapshot> tables) {
+        Map<Long, Changes> changesByTable = Map.copyOf(Maps.transformValues(tables, Changes::new));
+        checkedVersionsByTable.keySet().retainAll(tables.keySet());
+        checkedVersionsByTable.replaceAll((tableId, _) -> Objects.requireNonNull(tables.get(tableId)).version());
         List<Chunk> outdated = new ArrayList<>();
         for (Chunk chunk : chunks.values()) {
             Changes changes = changesByTable.get(chunk.id.getTableId());
@@ -145,13 +173,11 @@ public final class ChunkRegistry implements AutoCloseable {
                             changes.table.version(), version -> changes.isUnchanged(chunk, version));
             if (!isCurrent && chunk.useCount == 0) {
                 outdated.add(chunk);
+            } else if (!isCurrent) {
+                checkedVersionsByTable.put(chunk.id.getTableId(), UNCHECKED);
             }
         }
-        outdated.forEach(this::removeChunk);
-        evictChunks();
-        ListMultimap<Integer, ChunkId> removed = ArrayListMultimap.create(removedIds);
-        removedIds.clear();
-        return removed;
+        return outdated;
     }
 
     /** Forgets the unused chunks of the tables that another driver has taken over. Their holders keep them. Returns whether there were any. */
@@ -198,6 +224,7 @@ public final class ChunkRegistry implements AutoCloseable {
         List<Chunk> versions = chunks.get(position);
         chunk.primaryWorkerId = versions.isEmpty() ? null : versions.getLast().primaryWorkerId;
         versions.add(chunk);
+        checkedVersionsByTable.put(id.getTableId(), UNCHECKED);
         return chunk;
     }
 
@@ -248,6 +275,21 @@ public final class ChunkRegistry implements AutoCloseable {
                     ChunkColumns.of(id),
                     BlockMessages.fromMessage(id.getInterval()),
                     id.getDerivationDigest());
+        }
+
+        /** The aligned keys of intervals differ only in high bits, which the default hash would mostly cancel. */
+        @Override
+        public int hashCode() {
+            return Long.hashCode((interval.firstKey() + tableId) * 0x9E3779B97F4A7C15L);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Position position
+                    && tableId == position.tableId
+                    && interval.equals(position.interval)
+                    && columns.equals(position.columns)
+                    && derivationDigest.equals(position.derivationDigest);
         }
     }
 

@@ -23,10 +23,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ChunkJob} as the scheduler runs it: a task is a chunk, and an attempt is one worker's share of them. */
@@ -94,7 +94,7 @@ final class ScheduledChunkJob implements Job {
             return List.of();
         }
         WorkerSet workers = selectWorkers(state);
-        Map<Integer, Double> helperRates = Map.copyOf(sharing.getHelperRates());
+        IntToDoubleFunction helperRates = sharing.getHelperRates();
         // A summary of most of a series is a new one, which the primary workers compute fastest.
         boolean repeatsSummary = job.isSummary() && 2 * candidates.size() < chunks.size();
         List<ChunkAttempt> attempts;
@@ -106,7 +106,9 @@ final class ScheduledChunkJob implements Job {
                             .map(assignment -> new ChunkAttempt(
                                     assignment,
                                     state,
-                                    helperRates.containsKey(assignment.worker().id())
+                                    helperRates.applyAsDouble(
+                                                            assignment.worker().id())
+                                                    > 0
                                             || (isFirstAssignment
                                                     && assignment.absentChunks().isEmpty())))
                             .toList();

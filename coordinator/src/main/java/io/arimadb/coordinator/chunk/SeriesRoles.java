@@ -1,15 +1,18 @@
 package io.arimadb.coordinator.chunk;
 
+import com.google.common.base.Suppliers;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Supplier;
 
 /**
  * Chooses the primary and standby workers of one series' chunks. The caller holds the registry's lock.
@@ -27,8 +30,7 @@ record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities, int replic
 
     /** {@code chunks} are in key order. */
     void assignRoles(List<Chunk> chunks) {
-        assignPrimaries(
-                chunks.stream().filter(chunk -> !listReplicas(chunk).isEmpty()).toList());
+        assignPrimaries(chunks);
         Map<Integer, List<Chunk>> chunksByWorker = new LinkedHashMap<>();
         for (Chunk chunk : chunks) {
             Optional.ofNullable(chunk.primaryWorkerId)
@@ -41,8 +43,18 @@ record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities, int replic
         chunksByWorker.forEach(this::assignStandbys);
     }
 
-    private void assignPrimaries(List<Chunk> chunks) {
-        List<List<Integer>> candidates = chunks.stream().map(this::listReplicas).toList();
+    /** Skips the chunks without an available replica. */
+    private void assignPrimaries(List<Chunk> allChunks) {
+        List<Chunk> chunks = new ArrayList<>();
+        List<List<Integer>> candidates = new ArrayList<>();
+        Map<List<Integer>, List<Integer>> availableIdsByReplicas = new HashMap<>();
+        for (Chunk chunk : allChunks) {
+            List<Integer> availableIds = availableIdsByReplicas.computeIfAbsent(chunk.replicaIds, this::listReplicas);
+            if (!availableIds.isEmpty()) {
+                chunks.add(chunk);
+                candidates.add(availableIds);
+            }
+        }
         int[] balancedIds = RunSplitter.assignWorkers(chunks, candidates, capacities);
         int[] currentIds = new int[chunks.size()];
         Arrays.setAll(currentIds, i -> {
@@ -63,17 +75,22 @@ record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities, int replic
     private void assignStandbys(int workerId, List<Chunk> chunks) {
         List<Chunk> covered = new ArrayList<>();
         List<List<Integer>> candidates = new ArrayList<>();
-        List<Integer> peerIds = listPeers(workerId);
-        Set<Integer> otherWorkerIds = Set.copyOf(selectOtherWorkers(
+        // These visit all workers, and the chunks of a clustered table need neither.
+        Supplier<List<Integer>> peerIds = Suppliers.memoize(() -> listPeers(workerId));
+        Supplier<Set<Integer>> otherWorkerIds = Suppliers.memoize(() -> Set.copyOf(selectOtherWorkers(
                 workerId,
-                workers.getLiveWorkers().stream().map(WorkerStatus::id).toList()));
+                workers.getLiveWorkers().stream().map(WorkerStatus::id).toList())));
+        Map<List<Integer>, List<Integer>> otherIdsByReplicas = new HashMap<>();
         for (Chunk chunk : chunks) {
             boolean usesPeers = chunk.replicaIds.isEmpty() || replicationFactor == 1;
-            List<Integer> otherIds = usesPeers ? peerIds : selectOtherWorkers(workerId, listReplicas(chunk));
+            List<Integer> otherIds = usesPeers
+                    ? peerIds.get()
+                    : otherIdsByReplicas.computeIfAbsent(
+                            chunk.replicaIds, ids -> selectOtherWorkers(workerId, listReplicas(ids)));
             Integer currentId = chunk.standbyWorkerId;
             if (currentId != null
                     && currentId != workerId
-                    && (usesPeers ? otherWorkerIds.contains(currentId) : otherIds.contains(currentId))) {
+                    && (usesPeers ? otherWorkerIds.get().contains(currentId) : otherIds.contains(currentId))) {
                 otherIds = List.of(currentId);
             }
             if (otherIds.isEmpty()) {
@@ -90,8 +107,8 @@ record SeriesRoles(WorkerSet workers, IntToDoubleFunction capacities, int replic
     }
 
     /** The first replica is in the middle, so the pieces that it gives away are next to the others' second copies. */
-    private List<Integer> listReplicas(Chunk chunk) {
-        List<Integer> workerIds = new ArrayList<>(chunk.replicaIds);
+    private List<Integer> listReplicas(List<Integer> replicaIds) {
+        List<Integer> workerIds = new ArrayList<>(replicaIds);
         workerIds.removeIf(id -> !workers.isAvailable(id));
         if (!workerIds.isEmpty()) {
             Collections.swap(workerIds, 0, RunSplitter.getPrimaryIndex(workerIds.size()));

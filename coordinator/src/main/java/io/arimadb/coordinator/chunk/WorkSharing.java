@@ -1,16 +1,18 @@
 package io.arimadb.coordinator.chunk;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.arimadb.coordinator.chunk.ChunkPlacement.Assignment;
 import io.arimadb.rpc.proto.PassId;
 import io.arimadb.rpc.proto.PreemptRequest;
 import io.micrometer.core.instrument.Metrics;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 
 /**
@@ -22,7 +24,10 @@ final class WorkSharing {
 
     private final ChunkCluster cluster;
     private final IntPredicate isBusy;
-    private final Map<Integer, Candidate> candidatesByWorker = new LinkedHashMap<>();
+    private final Map<Integer, Candidate> candidatesByWorker = new HashMap<>();
+
+    /** For each worker, the workers whose attempts have had a chunk that it holds. */
+    private final SetMultimap<Integer, Integer> workerIdsByHolder = LinkedHashMultimap.create();
 
     /** In rows per nanosecond, for each worker whose latest attempt has ended. */
     private final Map<Integer, Double> ratesByWorker = new HashMap<>();
@@ -47,6 +52,9 @@ final class WorkSharing {
         if (assignment.indexes().size() >= MIN_CHUNK_COUNT
                 && assignment.absentChunks().isEmpty()) {
             candidatesByWorker.put(assignment.worker().id(), new Candidate(assignment, passId));
+            assignment
+                    .holderIds()
+                    .forEach(id -> workerIdsByHolder.put(id, assignment.worker().id()));
         }
     }
 
@@ -61,7 +69,9 @@ final class WorkSharing {
         if (isBusy.test(workerId)) {
             return;
         }
-        candidatesByWorker.values().stream()
+        workerIdsByHolder.get(workerId).stream()
+                .map(candidatesByWorker::get)
+                .filter(Objects::nonNull)
                 .filter(candidate -> candidate.assignment.holderIds().contains(workerId)
                         && candidate.passId.get().isPresent())
                 .max(Comparator.comparingDouble(
@@ -70,9 +80,14 @@ final class WorkSharing {
                 .ifPresent(this::preemptAttempt);
     }
 
-    /** Returns the rates of the idle workers, between which the remaining chunks may be divided. */
-    Map<Integer, Double> getHelperRates() {
-        return hasPreempted ? Maps.filterKeys(ratesByWorker, workerId -> !isBusy.test(workerId)) : Map.of();
+    /**
+     * Returns the rate of a worker that is idle and so may share the remaining chunks, and otherwise 0. The function repeats its first
+     * result for each worker.
+     */
+    IntToDoubleFunction getHelperRates() {
+        Map<Integer, Double> rates = new HashMap<>();
+        return workerId -> rates.computeIfAbsent(
+                workerId, id -> hasPreempted && !isBusy.test(id) ? ratesByWorker.getOrDefault(id, 0.0) : 0);
     }
 
     /** A lost request only leaves the attempt running. */

@@ -2,6 +2,11 @@ package io.arimadb.coordinator.layout;
 
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.common.BudgetedCache;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.Objects;
+import io.arimadb.storage.TableSchema;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -50,6 +55,11 @@ import org.jspecify.annotations.Nullable;
  * leave as it is gets no view, and one whose rows are at consecutive grid times is not scanned. Thread-safe.
  */
 final class SeriesAssembler {
+    /** A shorter series is assembled in well under a millisecond. */
+    private static final int MIN_CACHED_CHUNK_COUNT = 256;
+
+    /** A chunk's elements in the lists of an {@link Assembly} and of its key. */
+    private static final long CACHED_BYTES_PER_CHUNK = 256;
 
     private final ChunkDispatcher dispatcher;
     private final SeriesContext context;
@@ -62,8 +72,39 @@ final class SeriesAssembler {
     private final List<SelectedChunk> chunks;
 
     private final SeriesPlan plan;
+    private final Supplier<ChunkSequence> unalteredSequence;
 
     private record SelectedChunk(ChunkReference reference, ReadingStatistics statistics) {}
+
+    /**
+     * What the searches of the same chunks share.
+     *
+     * @param unalteredSequence the rows of {@code chunks}, with none omitted or filled
+     */
+    private record Assembly(List<SelectedChunk> chunks, SeriesPlan plan, Supplier<ChunkSequence> unalteredSequence) {}
+
+    /** Determines an {@link Assembly}. A comparison of the lists reads only their references. */
+    private record AssemblyKey(
+            TableSchema schema,
+            SeriesDescriptor series,
+            @Nullable TimeGrid modelGrid,
+            boolean checksRows,
+            List<Chunk> chunks) {
+        @Override
+        public int hashCode() {
+            return Objects.hash(series, chunks.size(), chunks.getLast());
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof AssemblyKey key
+                    && series.equals(key.series)
+                    && schema.equals(key.schema)
+                    && Objects.equals(modelGrid, key.modelGrid)
+                    && checksRows == key.checksRows
+                    && chunks.equals(key.chunks);
+        }
+    }
 
     /** Builds the chunks that do not exist yet. Throws {@code INVALID_SERIES} if the options reject the rows. */
     SeriesAssembler(
@@ -83,18 +124,51 @@ final class SeriesAssembler {
         columns = merged != null
                 ? MergedRows.COLUMNS
                 : SeriesSchemas.describeColumns(context.getSnapshot().schema(), request.valueColumnIndex());
-        chunks = selectRows(storedChunks);
+        AssemblyKey key = new AssemblyKey(
+                request.snapshot().schema(), request.key(), request.modelGrid(), request.checksRows(), storedChunks);
+        boolean isCached = storedChunks.size() >= MIN_CACHED_CHUNK_COUNT;
+        Assembly assembly = isCached ? (Assembly) memory.getSharedCache().findValue(key).orElse(null) : null;
+        chunks = assembly == null ? selectRows(storedChunks) : assembly.chunks;
+        if (assembly == null) {
+            assembly = new Assembly(chunks, createPlan(request), memoizeSequence(chunks));
+            if (isCached) {
+                memory.getSharedCache().putValue(key, CACHED_BYTES_PER_CHUNK * storedChunks.size(), assembly);
+            }
+        }
+        plan = merged == null ? assembly.plan : merged.describePlan(assembly.plan);
+        unalteredSequence = assembly.unalteredSequence;
+    }
+
+    /** Evicts the assemblies of the series that can no longer be opened. */
+    static void removeObsoleteAssemblies(BudgetedCache cache) {
+        cache.removeValues(key ->
+                key instanceof AssemblyKey assembly && assembly.chunks.stream().anyMatch(Chunk::isRemoved));
+    }
+
+    private static Supplier<ChunkSequence> memoizeSequence(List<SelectedChunk> chunks) {
+        return Suppliers.memoize(() -> toSequence(listUnalteredParts(chunks), 0));
+    }
+
+    private static List<SeriesPart> listUnalteredParts(List<SelectedChunk> chunks) {
+        return Lists.transform(chunks, chunk -> SeriesPart.of(chunk.reference, chunk.statistics));
+    }
+
+    private static ChunkSequence toSequence(List<SeriesPart> parts, long filledRowCount) {
+        return new ChunkSequence(
+                Lists.transform(parts, SeriesPart::reference),
+                Lists.transform(parts, SeriesPart::rowCount),
+                filledRowCount);
+    }
+
+    private SeriesPlan createPlan(SeriesRequest request) {
         ReadingStatistics statistics = chunks.stream()
                 .map(SelectedChunk::statistics)
                 .reduce(ReadingStatistics.EMPTY, ReadingStatistics::append);
         if (request.checksRows()) {
             statistics.check(options.onDuplicate(), columns);
         }
-        KeyReader keys = new KeyReader(
-                dispatcher,
-                context,
-                Lists.transform(chunks, chunk -> SeriesPart.of(chunk.reference, chunk.statistics)));
-        SeriesPlan keyPlan = SeriesPlan.create(
+        KeyReader keys = new KeyReader(dispatcher, context, listUnalteredParts(chunks));
+        return SeriesPlan.create(
                 statistics,
                 keys::readKeys,
                 options,
@@ -102,7 +176,6 @@ final class SeriesAssembler {
                 request.modelGrid(),
                 (grid, fill) -> scanChunks(grid, fill).stream()
                         .reduce(GridStatistics.EMPTY, (first, next) -> first.append(next, grid, fill)));
-        plan = merged == null ? keyPlan : merged.describePlan(keyPlan);
     }
 
     SeriesPlan getPlan() {
@@ -111,11 +184,10 @@ final class SeriesAssembler {
 
     /** Returns the chunks with one row for each grid time that has a reading, and with their gaps filled. */
     ChunkSequence createSequence(GapFill fill) {
-        List<SeriesPart> parts = createParts(fill);
-        return new ChunkSequence(
-                Lists.transform(parts, SeriesPart::reference),
-                Lists.transform(parts, SeriesPart::rowCount),
-                fill.kind() == GapFill.Kind.MASK ? plan.getMaskedRowCount() : 0);
+        long filledRowCount = fill.kind() == GapFill.Kind.MASK ? plan.getMaskedRowCount() : 0;
+        return filledRowCount == 0 && isUnaltered(fill)
+                ? unalteredSequence.get()
+                : toSequence(createParts(fill), filledRowCount);
     }
 
     /** Returns how many rows of the plan's sequence each chunk of {@code table} has, without the empty ones. */
@@ -201,7 +273,15 @@ final class SeriesAssembler {
     }
 
     private List<SelectedChunk> selectRows(List<Chunk> storedChunks) {
-        List<SelectedChunk> whole = describeChunks(Lists.transform(storedChunks, ChunkReference::ofWholeChunk));
+        describeChunks(storedChunks.stream()
+                        .filter(chunk -> chunk.getStatistics() == null)
+                        .map(ChunkReference::ofWholeChunk)
+                        .toList())
+                .forEach(chunk -> chunk.reference.chunk().setStatistics(chunk.statistics));
+        List<SelectedChunk> whole = storedChunks.stream()
+                .map(chunk ->
+                        new SelectedChunk(ChunkReference.ofWholeChunk(chunk), requireNonNull(chunk.getStatistics())))
+                .toList();
         var altered = describeChunks(whole.stream()
                         .filter(this::needsSelection)
                         .map(chunk -> chunk.reference.withSelection(
@@ -232,10 +312,14 @@ final class SeriesAssembler {
                 .setOnDuplicate(options.onDuplicate().name());
     }
 
+    private boolean isUnaltered(GapFill fill) {
+        return plan.statistics().getOmittedCount() == 0
+                && fill.getLength(plan.statistics().missingCount()) == 0;
+    }
+
     private List<SeriesPart> createParts(GapFill fill) {
-        if (plan.statistics().getOmittedCount() == 0
-                && fill.getLength(plan.statistics().missingCount()) == 0) {
-            return Lists.transform(chunks, chunk -> SeriesPart.of(chunk.reference, chunk.statistics));
+        if (isUnaltered(fill)) {
+            return listUnalteredParts(chunks);
         }
         List<GridStatistics> scans = scanChunks(plan.grid(), fill);
         Iterator<DrawInputs> drawInputs = planDraws(fill, scans).iterator();

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.layout;
 
+import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
 import io.arimadb.common.ErrorCode;
@@ -20,6 +21,9 @@ import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.pass.ChunkSequence;
 import io.arimadb.coordinator.pass.PassBatcher;
 import io.arimadb.coordinator.pass.PassRunner;
+import io.arimadb.coordinator.pass.PassRunner.PassResult;
+import io.arimadb.coordinator.pass.PassTask;
+import io.arimadb.coordinator.pass.ScanQueue;
 import io.arimadb.coordinator.pass.SharedScans;
 import io.arimadb.model.regression.RegressionSeries;
 import io.arimadb.model.regression.RegressorTable;
@@ -46,6 +50,10 @@ public final class SeriesProvider implements SeriesSource {
     private static final long ROUND_TRIP_NANOS = Duration.ofMillis(8).toNanos();
 
     private static final long MESSAGE_NANOS = 100_000;
+
+    /** A shorter pass leaves most cores idle, so the scans of its table do not queue. */
+    private static final Duration MIN_QUEUED_PASS_DURATION = Duration.ofMillis(50);
+
     private static final Duration WORKER_JOIN_TIMEOUT = Duration.ofSeconds(20);
 
     private final SeriesLedger ledger;
@@ -58,6 +66,7 @@ public final class SeriesProvider implements SeriesSource {
     private final DerivedLayouts derivedLayouts;
     private final SortedRanges sortedRanges;
     private final SharedScans scans = new SharedScans();
+    private final ScanQueue scanQueue;
 
     /** Makes the ids of this driver's passes differ from those of all others. */
     private final long nonce = new SecureRandom().nextLong();
@@ -70,6 +79,8 @@ public final class SeriesProvider implements SeriesSource {
         this.cluster = cluster;
         this.plans = plans;
         startNanos = cluster.getScheduler().getClock().getNanos();
+        scanQueue = new ScanQueue(
+                cluster.getScheduler().getClock(), cluster.getScheduler().getExecutor());
         statistics = new BudgetedCache(budget, "the summaries of series", budget.getMaxShareBytes() / 4);
 
         derivedLayouts = new DerivedLayouts(cluster, budget, statistics);
@@ -79,6 +90,7 @@ public final class SeriesProvider implements SeriesSource {
 
         maintenance = new ChunkMaintenance(cluster, registry, sortedRanges, derivedLayouts::trackChanges, () -> {
             SeriesMemory.removeObsoleteStatistics(statistics);
+            SeriesAssembler.removeObsoleteAssemblies(statistics);
             plans.removeDroppedTables();
         });
     }
@@ -170,8 +182,7 @@ public final class SeriesProvider implements SeriesSource {
                         return new DistributedSeries.Shared(
                                 runner,
                                 new PassBatcher(
-                                        tasks -> scans.startPass(
-                                                sequence.getDigest(), context.getQueueKey(), tasks, runner::startPass),
+                                        tasks -> startSharedPass(runner, tasks, passDuration),
                                         passDuration,
                                         () -> 2 * dispatcher.countContendedWorkers(context) >= workers.size()),
                                 memory,
@@ -194,6 +205,20 @@ public final class SeriesProvider implements SeriesSource {
             closeAction.run();
             throw e;
         }
+    }
+
+    private ListenableFuture<PassResult> startSharedPass(
+            PassRunner runner, List<PassTask> tasks, Duration passDuration) {
+        SeriesContext context = runner.context();
+        long digest = runner.sequence().getDigest();
+        ScanQueue.Key key = new ScanQueue.Key(context.getSnapshot().id(), context.getPriority());
+        return scans.startPass(
+                digest,
+                context.getQueueKey(),
+                tasks,
+                ownTasks -> passDuration.compareTo(MIN_QUEUED_PASS_DURATION) < 0
+                        ? runner.startPass(ownTasks)
+                        : scanQueue.startPass(key, digest, ownTasks, runner::startPass));
     }
 
     /** Describing many series is an exchange, to which clustering yields as to passes. */

@@ -65,7 +65,7 @@ final class PartialSumJob implements ChunkJob {
     @Override
     public ListenableFuture<ProcessChunksRequest.Builder> createRequest(List<Integer> indexes) {
         return Futures.transform(
-                runner.createSummaryRequest(task, indexes, index -> !earlierFailures.get(index)),
+                runner.createTaskRequest(task, indexes, index -> !earlierFailures.get(index)),
                 this::addPartialSums,
                 directExecutor());
     }

@@ -25,9 +25,13 @@ import java.util.function.Supplier;
  * share the scan of those that needed none. Thread-safe.
  */
 public final class PassBatcher {
-    private static final int MAX_TASK_COUNT = 32;
+    static final int MAX_TASK_COUNT = 32;
+
     /** Keeps messages small when tasks carry the long states of seasonal models. */
     private static final long MAX_INPUT_VALUE_COUNT = 1 << 20;
+
+    /** Allows the states of all plain orders, however many chunks a series has. */
+    private static final long MAX_INPUT_VALUES_PER_CHUNK = 256;
 
     /** A response has the results of at least one chunk, for all tasks. */
     private static final long MAX_CHUNK_RESULT_BYTES = 4 << 20;
@@ -108,11 +112,14 @@ public final class PassBatcher {
             batch.waiterCount++;
             batch.inputValueCount +=
                     task.chunkInputs().stream().mapToLong(input -> input.length).sum();
+            batch.maxInputValueCount = Math.max(
+                    batch.maxInputValueCount,
+                    MAX_INPUT_VALUES_PER_CHUNK * task.chunkInputs().size());
             TaskSize size = task.task().estimateSize(1, 0);
             batch.chunkResultBytes += size.sumBytes() + size.outputBytes();
             if (batch.tasks.size() >= MAX_TASK_COUNT
                     || batch.chunkResultBytes >= MAX_CHUNK_RESULT_BYTES
-                    || batch.inputValueCount >= MAX_INPUT_VALUE_COUNT) {
+                    || batch.inputValueCount >= batch.maxInputValueCount) {
                 closeBatch(batch);
             }
             closeBatchIfAllWait();
@@ -175,6 +182,7 @@ public final class PassBatcher {
         final CountDownLatch ended = new CountDownLatch(1);
         final FutureTask<PassResult> result = new FutureTask<>(this::run);
         long inputValueCount;
+        long maxInputValueCount = MAX_INPUT_VALUE_COUNT;
         long chunkResultBytes;
         int waiterCount;
 

@@ -21,6 +21,7 @@ import io.arimadb.rpc.chunk.TaskMessages;
 import io.arimadb.rpc.proto.BlockTarget;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ChunkItemResult;
+import io.arimadb.rpc.proto.ChunkTaskMessage;
 import io.arimadb.rpc.proto.PassId;
 import io.arimadb.rpc.proto.PassInput;
 import io.arimadb.rpc.proto.PeerRead;
@@ -54,6 +55,12 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     private static final int SHORT_READ_LENGTH = 512;
     private static final int LONG_READ_LENGTH = 4096;
 
+    /** In a series of at least this many chunks, an evaluation's history above {@link #SHORT_READ_LENGTH} can go between workers too. */
+    private static final int MIN_PEER_CHUNK_COUNT = 1024;
+
+    /** A worker reads such histories one after another, so a request with more runs carries them. */
+    private static final int MAX_PEER_RUN_COUNT = 2;
+
     /** One result for each task of a pass. */
     public record PassResult(List<TaskResult> results, PassReport report) {}
 
@@ -80,6 +87,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 tasks.getFirst().task().isEvaluation() && historyLength >= MIN_PEER_HISTORY_LENGTH,
                 index -> findPeerReads(sequence.getFirstRowIndex(index), historyLength)
                         .isPresent());
+        List<ChunkTaskMessage> taskMessages = toMessages(tasks);
         PassJob job = new PassJob(
                 passId,
                 sequence,
@@ -88,7 +96,8 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 windowLength,
                 historyWindow,
                 tree,
-                (indexes, isHeld) -> createRequest(tasks, handoffs, indexes, historyWindow::claimPeerRead, isHeld));
+                (indexes, isHeld) ->
+                        createRequest(tasks, taskMessages, handoffs, indexes, historyWindow::claimPeerRead, isHeld));
         return Futures.transform(
                 Futures.transformAsync(
                         prefetchHistories(historyLength, tree),
@@ -125,17 +134,17 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
         return dispatcher.startReads(context, Lists.transform(reads, Read::chunk), Lists.transform(reads, Read::item));
     }
 
-    /** Returns a request for a summary task, whose long histories the worker reads from its peers where {@code readsFromPeers} holds. */
-    ListenableFuture<ProcessChunksRequest.Builder> createSummaryRequest(
+    /** Returns a request for one task, whose long histories the worker reads from its peers where {@code readsFromPeers} holds. */
+    ListenableFuture<ProcessChunksRequest.Builder> createTaskRequest(
             PassTask task, List<Integer> indexes, IntPredicate readsFromPeers) {
-        return createRequest(List.of(task), new Handoffs(List.of(task)), indexes, readsFromPeers, _ -> false);
+        List<PassTask> tasks = List.of(task);
+        return createRequest(tasks, toMessages(tasks), new Handoffs(tasks), indexes, readsFromPeers, _ -> false);
     }
 
     /** Returns whether peers can supply all histories of a request for the ascending {@code indexes}. */
     boolean arePeerHistoriesHeld(List<Integer> indexes, int historyLength) {
-        return IntStream.range(0, indexes.size())
-                .filter(i -> i == 0 || indexes.get(i - 1) != indexes.get(i) - 1)
-                .allMatch(i -> findPeerReads(sequence.getFirstRowIndex(indexes.get(i)), historyLength)
+        return listRunStarts(indexes)
+                .allMatch(index -> findPeerReads(sequence.getFirstRowIndex(index), historyLength)
                         .isPresent());
     }
 
@@ -150,7 +159,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                 context,
                 sequence.getChunks(),
                 indexes -> Futures.transformAsync(
-                        createRequest(List.of(task), new Handoffs(List.of(task)), indexes, _ -> false, _ -> false),
+                        createTaskRequest(task, indexes, _ -> false),
                         request -> scheduler.startBlockingCall(() -> addOutputTargets(request, targetSupplier)),
                         directExecutor()));
         return Blocking.awaitOrCancel(results).stream()
@@ -204,13 +213,14 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
      */
     private ListenableFuture<ProcessChunksRequest.Builder> createRequest(
             List<PassTask> tasks,
+            List<ChunkTaskMessage> taskMessages,
             Handoffs handoffs,
             List<Integer> indexes,
             IntPredicate readsFromPeers,
             Predicate<Chunk> isHeld) {
-        ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
-        tasks.forEach(task -> request.addTasks(TaskMessages.toMessage(task.task())));
+        ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder().addAllTasks(taskMessages);
         int historyLength = getHistoryLength(tasks);
+        int peerHistoryLength = choosePeerHistoryLength(tasks.getFirst().task(), historyLength, indexes);
         List<ListenableFuture<ChunkItem>> items = new ArrayList<>();
         long byteCount = 0;
         int previousIndex = -1;
@@ -234,8 +244,8 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             int sentHistoryLength = hasPredecessor || pass.hasHistoryChunk() ? 0 : historyLength;
             if (sentHistoryLength == 0) {
                 items.add(Futures.immediateFuture(item));
-            } else if (historyLength >= MIN_PEER_HISTORY_LENGTH && readsFromPeers.test(index)) {
-                items.add(addPeerReads(item, historyLength));
+            } else if (peerHistoryLength > 0 && readsFromPeers.test(index)) {
+                items.add(addPeerReads(item, peerHistoryLength));
             } else {
                 items.add(addHistory(item, historyLength));
             }
@@ -246,6 +256,33 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             previousIndex = index;
         }
         return Futures.transform(Scheduler.collectResults(items), request::addAllItems, directExecutor());
+    }
+
+    private static List<ChunkTaskMessage> toMessages(List<PassTask> tasks) {
+        return tasks.stream().map(task -> TaskMessages.toMessage(task.task())).toList();
+    }
+
+    /**
+     * Returns how many rows the worker of {@code indexes} reads from its peers and caches for each history, or 0 if the request carries them.
+     * The histories of a warm pass would be most of what the coordinator sends to a large cluster.
+     */
+    private int choosePeerHistoryLength(ChunkTask task, int historyLength, List<Integer> indexes) {
+        if (historyLength >= MIN_PEER_HISTORY_LENGTH) {
+            return historyLength;
+        }
+        return task.isEvaluation()
+                        && historyLength > SHORT_READ_LENGTH
+                        && sequence.getChunks().size() >= MIN_PEER_CHUNK_COUNT
+                        && listRunStarts(indexes).count() <= MAX_PEER_RUN_COUNT
+                ? chooseReadCount(Long.MAX_VALUE, historyLength)
+                : 0;
+    }
+
+    /** Returns those of the ascending {@code indexes} that do not follow their predecessor. */
+    private static IntStream listRunStarts(List<Integer> indexes) {
+        return IntStream.range(0, indexes.size())
+                .filter(i -> i == 0 || indexes.get(i - 1) != indexes.get(i) - 1)
+                .map(indexes::get);
     }
 
     private static int getHistoryLength(List<PassTask> tasks) {

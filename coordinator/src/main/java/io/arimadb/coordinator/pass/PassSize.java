@@ -15,6 +15,9 @@ public record PassSize(long byteCount, int windowLength) {
     /** Inputs and results exist as arrays and as messages. */
     private static final int COPY_COUNT = 2;
 
+    /** Such tasks share the items of one pass, which the memory that their series holds for each chunk covers. */
+    private static final long LIGHT_BYTES_PER_CHUNK = TaskSize.BYTES_PER_CHUNK / 4;
+
     /** Halves the window until the sums and histories in flight take at most {@code targetBytes}. */
     public static PassSize estimate(
             ChunkTask task, List<double[]> chunkInputs, int chunkCount, int workerCount, long targetBytes) {
@@ -36,7 +39,7 @@ public record PassSize(long byteCount, int windowLength) {
                 Math.ceilDiv(windowLength, runLength) * runBytes
                         + (hasHistoryWindow ? Math.min(chunkCount, HistoryWindow.MAX_HISTORY_COUNT) * historyBytes : 0)
                         + COPY_COUNT * (inputBytes + size.outputBytes())
-                        + chunkCount * TaskSize.BYTES_PER_CHUNK,
+                        + chunkCount * (task.isLight() ? LIGHT_BYTES_PER_CHUNK : TaskSize.BYTES_PER_CHUNK),
                 windowLength);
     }
 }

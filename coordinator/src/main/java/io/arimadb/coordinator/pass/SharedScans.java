@@ -49,7 +49,7 @@ public final class SharedScans {
                     passResult -> {
                         TaskResult result = passResult.results().get(index);
                         List<double[]> outputs = result.chunkOutputs().stream()
-                                .map(double[]::clone)
+                                .map(output -> output.length == 0 ? output : output.clone())
                                 .toList();
                         return new PassResult(
                                 List.of(new TaskResult(result.sums().clone(), outputs)), passResult.report());

@@ -92,7 +92,7 @@ public final class ChunkedObjective implements Objective {
         RecurrenceTask task = createTask(coefficients, derivativeOrder, precision);
         task = prefersOneLane(precision) ? task.withSeeding(Seeding.ONE_LANE) : task;
         StateLayout layout = new StateLayout(derivativeOrder, precision);
-        GroupedChunks groups = new GroupedChunks(series, GroupedChunks.chooseGroupLength(series, task));
+        GroupedChunks groups = groupChunks(task);
         CheckedPass pass = convergeStates(task, groups, laggedStates.getOrDefault(layout, List.of()));
         laggedStates = pass.sums()[0].isFinite() && groups.getStateBytes(task) <= MAX_LAGGED_STATE_BYTES
                 ? Map.of(layout, pass.chunkInputs())
@@ -106,7 +106,7 @@ public final class ChunkedObjective implements Objective {
         RecurrenceTask task =
                 createTask(DoubleDoubles.fromDoubles(coefficients), DerivativeOrder.GRADIENT, Precision.DOUBLE);
         if (!hasShortHistory(task.withSeeding(Seeding.CHUNKS))) {
-            var _ = predictStates(task, new GroupedChunks(series, GroupedChunks.chooseGroupLength(series, task)));
+            var _ = predictStates(task, groupChunks(task));
         }
     }
 
@@ -132,6 +132,10 @@ public final class ChunkedObjective implements Objective {
         Recurrence recurrence = new Recurrence(order, coefficients, derivativeOrder, precision);
         Seeding seeding = options.seedStates() ? Seeding.LANES : Seeding.NONE;
         return RecurrenceTask.of(recurrence, series.getRowCount(), seeding);
+    }
+
+    private GroupedChunks groupChunks(RecurrenceTask task) {
+        return new GroupedChunks(series, GroupedChunks.chooseGroupLength(series, task, options.version()));
     }
 
     /** On one short chunk, correcting the seasonal states of the lanes takes longer than the scalar recurrence. */

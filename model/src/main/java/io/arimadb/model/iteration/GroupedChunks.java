@@ -2,6 +2,7 @@ package io.arimadb.model.iteration;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.series.ChunkChain;
@@ -21,6 +22,9 @@ import java.util.stream.IntStream;
 final class GroupedChunks {
     /** States of this total size cost less to transfer than the parallelism that longer groups lose. */
     private static final long MAX_STATE_BYTES = 2 << 20;
+
+    /** Such a state is no larger than the rest of its chunk's request, and without groups it can be predicted. */
+    private static final long MAX_UNGROUPED_STATE_BYTES = 128;
 
     /** Groups never reduce a pass to half as many parallel tasks as this. */
     private static final int TARGET_GROUP_COUNT = 128;
@@ -47,8 +51,11 @@ final class GroupedChunks {
     }
 
     /** Returns a group length that depends on the chunks and on the shape of the task, not on its coefficients. */
-    static int chooseGroupLength(ChunkedSeries series, RecurrenceTask task) {
+    static int chooseGroupLength(ChunkedSeries series, RecurrenceTask task, EstimatorVersion version) {
         long stateBytes = (long) task.getChunkOutputLength(Long.MAX_VALUE) * Double.BYTES;
+        if (version.isAtLeast(EstimatorVersion.SECOND) && stateBytes <= MAX_UNGROUPED_STATE_BYTES) {
+            return 1;
+        }
         long maxGroupCount = Math.max(TARGET_GROUP_COUNT, MAX_STATE_BYTES / Math.max(1, stateBytes));
         long maxChunkRowCount = IntStream.range(0, series.getChunkCount())
                 .map(series::getChunkRowCount)

@@ -1,11 +1,11 @@
 package io.arimadb.model.kernel;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.arimadb.model.kernel.FilterGraph.StateBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.numbers.core.DD;
 
 /**
@@ -31,10 +31,7 @@ final class FactorTransfer {
     /** Element {@code i} is {@code x^(2^i)}. */
     private final List<DD[][]> squares = new ArrayList<>();
 
-    private final Cache<Integer, DD[][][]> weightsByRowCount = Caffeine.newBuilder()
-            .maximumSize(MAX_CACHED_LENGTH_COUNT)
-            .executor(Runnable::run)
-            .build();
+    private final Map<Integer, DD[][][]> weightsByRowCount = new ConcurrentHashMap<>();
 
     /** Creates the transfer for {@code blocks}, the state blocks of the filters that invert {@code theta}. */
     FactorTransfer(DD[] theta, int period, List<StateBlock> blocks, Precision precision) {
@@ -106,8 +103,16 @@ final class FactorTransfer {
         return Math.max(0, rowCount - maxBlockLength) / period;
     }
 
-    private synchronized DD[][][] getWeights(int rowCount) {
-        return weightsByRowCount.get(rowCount, this::computeWeights);
+    private DD[][][] getWeights(int rowCount) {
+        DD[][][] weights = weightsByRowCount.get(rowCount);
+        return weights != null ? weights : addWeights(rowCount);
+    }
+
+    private synchronized DD[][][] addWeights(int rowCount) {
+        if (weightsByRowCount.size() >= MAX_CACHED_LENGTH_COUNT) {
+            weightsByRowCount.clear();
+        }
+        return weightsByRowCount.computeIfAbsent(rowCount, this::computeWeights);
     }
 
     private DD[][][] computeWeights(int rowCount) {

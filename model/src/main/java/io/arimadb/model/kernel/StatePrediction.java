@@ -2,6 +2,7 @@ package io.arimadb.model.kernel;
 
 import static io.arimadb.model.kernel.ChunkMomentsTask.OUTPUT_LENGTH;
 import static io.arimadb.model.kernel.LagNodes.MIN_LAG;
+import static io.arimadb.model.series.ChunkValues.SPECIES;
 
 import io.arimadb.model.Order;
 import io.arimadb.model.series.ChunkedSeries;
@@ -12,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import jdk.incubator.vector.DoubleVector;
 
 /**
  * Computes the start state of every chunk without a pass, if all slow MA roots are near 1 (journal/one-pass.md). A state is
@@ -27,8 +29,10 @@ public final class StatePrediction {
     /** The interpolant is tested after every node whose index is a multiple of this. */
     private static final int PROBE_INTERVAL = 6;
 
-    /** The outputs of this many chunks stay in the second-level cache. */
-    private static final int CHUNKS_PER_TILE = 256;
+    /** The sums of this many chunks hide the latency of an addition. */
+    private static final int CHUNKS_PER_TILE = 4;
+
+    private static final int WIDTH = SPECIES.length();
 
     private final RecurrenceTask task;
     private final ChunkedSeries series;
@@ -84,7 +88,9 @@ public final class StatePrediction {
         ChunkMomentsTask momentsTask = new ChunkMomentsTask(order.getDifferencingLag());
         int chunkCount = series.getChunkCount();
         double[][] moments = series.memoize(
-                new MomentsKey(momentsTask, chunkCount), double[][].class, () -> readMoments(momentsTask));
+                new MomentsKey(momentsTask, chunkCount),
+                double[][].class,
+                () -> series.runTask(momentsTask, List.of()).chunkOutputs().toArray(double[][]::new));
         int[] stateLengths = new int[chunkCount];
         long firstRowIndex = 0;
         for (int chunk = 0; chunk < chunkCount; chunk++) {
@@ -106,36 +112,50 @@ public final class StatePrediction {
         return states;
     }
 
-    /** Returns the outputs of {@code momentsTask}, indexed by element and then by chunk. */
-    private double[][] readMoments(ChunkMomentsTask momentsTask) {
-        List<double[]> outputs = series.runTask(momentsTask, List.of()).chunkOutputs();
-        double[][] moments = new double[OUTPUT_LENGTH][outputs.size()];
-        for (int chunk = 0; chunk < outputs.size(); chunk++) {
-            for (int element = 0; element < OUTPUT_LENGTH; element++) {
-                moments[element][chunk] = outputs.get(chunk)[element];
+    /** Returns, for each chunk, the effect of a range of its output elements on its end state. */
+    private List<double[]> multiplyOutputs(double[][] outputs, int firstElement, int endElement, int[] stateLengths) {
+        // For each vector of the state, its responses to all elements.
+        double[][] weights = new double[Math.ceilDiv(graph.getStateLength(), WIDTH)][endElement * WIDTH];
+        for (int element = firstElement; element < endElement; element++) {
+            for (int i = 0; i < graph.getStateLength(); i++) {
+                weights[i / WIDTH][element * WIDTH + i % WIDTH] = responses[element][i];
             }
         }
-        return moments;
-    }
-
-    /** Returns, for each chunk, the effect of a range of its output elements on its end state. */
-    private List<double[]> multiplyOutputs(double[][] moments, int firstElement, int endElement, int[] stateLengths) {
-        List<double[]> states = new ArrayList<>();
-        Arrays.stream(stateLengths).forEach(length -> states.add(new double[length]));
-        double[] sums = new double[states.size()];
-        for (int firstChunk = 0; firstChunk < sums.length; firstChunk += CHUNKS_PER_TILE) {
-            int endChunk = Math.min(sums.length, firstChunk + CHUNKS_PER_TILE);
-            for (int i = 0; i < stateLengths[firstChunk]; i++) {
-                Arrays.fill(sums, firstChunk, endChunk, 0);
-                for (int element = firstElement; element < endElement; element++) {
-                    addScaled(moments[element], responses[element][i], sums, firstChunk, endChunk);
-                }
-                for (int chunk = firstChunk; chunk < endChunk && i < stateLengths[chunk]; chunk++) {
-                    states.get(chunk)[i] = sums[chunk];
-                }
+        List<double[]> states = new ArrayList<>(outputs.length);
+        double[][] sums = new double[CHUNKS_PER_TILE][weights.length * WIDTH];
+        for (int firstChunk = 0; firstChunk < outputs.length; firstChunk += CHUNKS_PER_TILE) {
+            for (int offset = 0; offset < stateLengths[firstChunk]; offset += WIDTH) {
+                multiplyTile(outputs, firstChunk, weights[offset / WIDTH], firstElement, sums, offset);
+            }
+            for (int chunk = firstChunk; chunk < Math.min(outputs.length, firstChunk + CHUNKS_PER_TILE); chunk++) {
+                states.add(Arrays.copyOf(sums[chunk - firstChunk], stateLengths[chunk]));
             }
         }
         return states;
+    }
+
+    /** Writes one vector of each chunk's effect to its row of {@code sums}. The last chunk fills an incomplete tile. */
+    private static void multiplyTile(
+            double[][] outputs, int firstChunk, double[] weights, int firstElement, double[][] sums, int offset) {
+        double[] output0 = outputs[firstChunk];
+        double[] output1 = outputs[Math.min(firstChunk + 1, outputs.length - 1)];
+        double[] output2 = outputs[Math.min(firstChunk + 2, outputs.length - 1)];
+        double[] output3 = outputs[Math.min(firstChunk + 3, outputs.length - 1)];
+        DoubleVector sum0 = DoubleVector.zero(SPECIES);
+        DoubleVector sum1 = sum0;
+        DoubleVector sum2 = sum0;
+        DoubleVector sum3 = sum0;
+        for (int element = firstElement; element < weights.length / WIDTH; element++) {
+            DoubleVector weight = DoubleVector.fromArray(SPECIES, weights, element * WIDTH);
+            sum0 = sum0.add(weight.mul(output0[element]));
+            sum1 = sum1.add(weight.mul(output1[element]));
+            sum2 = sum2.add(weight.mul(output2[element]));
+            sum3 = sum3.add(weight.mul(output3[element]));
+        }
+        sum0.intoArray(sums[0], offset);
+        sum1.intoArray(sums[1], offset);
+        sum2.intoArray(sums[2], offset);
+        sum3.intoArray(sums[3], offset);
     }
 
     /** Returns the effect on the first chunk's end state of the state after the conditioning rows, which is zero in truth. */
@@ -144,7 +164,9 @@ public final class StatePrediction {
         double[] head = momentsTask.differenceHead(series.readValues(0, MIN_LAG));
         double[] state = new double[graph.getStateLength()];
         for (int lag = 0; lag < rowCount; lag++) {
-            addScaled(responses[lag], head[rowCount - 1 - lag], state, 0, state.length);
+            for (int i = 0; i < state.length; i++) {
+                state[i] += head[rowCount - 1 - lag] * responses[lag][i];
+            }
         }
         return StateTransfer.BY_FACTOR.propagateChange(
                 task.recurrence(), graph, state, series.getChunkRowCount(0) - rowCount);
@@ -172,11 +194,5 @@ public final class StatePrediction {
     private double[] computeResponse(int lag) {
         return ImpulseResponse.roundState(
                 StateTransfer.BY_FACTOR.propagateChange(compensated, graph, lastRowResponse, lag - (MIN_LAG - 1)));
-    }
-
-    private static void addScaled(double[] source, double factor, double[] target, int firstIndex, int endIndex) {
-        for (int i = firstIndex; i < endIndex; i++) {
-            target[i] += factor * source[i];
-        }
     }
 }

@@ -21,15 +21,23 @@ import java.util.List;
 
 /** Converts between the messages of {@code chunks.proto} and the types that they carry. */
 public final class ChunkMessages {
+    private static final double[] NO_DOUBLES = {};
+
     private ChunkMessages() {}
 
     public static ByteString encodeDoubles(double[] values) {
+        if (values.length == 0) {
+            return ByteString.EMPTY;
+        }
         ByteBuffer buffer = ByteBuffer.allocate(values.length * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         buffer.asDoubleBuffer().put(values);
         return UnsafeByteOperations.unsafeWrap(buffer.array());
     }
 
     public static double[] decodeDoubles(ByteString bytes) {
+        if (bytes.isEmpty()) {
+            return NO_DOUBLES;
+        }
         double[] values = new double[bytes.size() / Double.BYTES];
         bytes.asReadOnlyByteBuffer()
                 .order(ByteOrder.LITTLE_ENDIAN)
@@ -78,14 +86,18 @@ public final class ChunkMessages {
 
     /** Encodes each array, or returns an empty list if all are empty. */
     public static List<ByteString> encodeArrays(List<double[]> arrays) {
-        return arrays.stream().allMatch(array -> array.length == 0)
-                ? List.of()
-                : arrays.stream().map(ChunkMessages::encodeDoubles).toList();
+        List<ByteString> encoded = new ArrayList<>(arrays.size());
+        boolean hasValues = false;
+        for (double[] array : arrays) {
+            encoded.add(encodeDoubles(array));
+            hasValues |= array.length > 0;
+        }
+        return hasValues ? encoded : List.of();
     }
 
     public static List<double[]> decodeArrays(List<ByteString> encoded, int arrayCount) {
         return encoded.isEmpty()
-                ? Collections.nCopies(arrayCount, new double[0])
+                ? Collections.nCopies(arrayCount, NO_DOUBLES)
                 : encoded.stream().map(ChunkMessages::decodeDoubles).toList();
     }
 

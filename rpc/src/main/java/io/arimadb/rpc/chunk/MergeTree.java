@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ImmutableSet;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 public final class MergeTree {
     private final NavigableMap<Integer, MergeNode> nodesByFirstIndex = new TreeMap<>();
     private final Set<Integer> segmentBoundaries;
+    private final BitSet coveredIndexes = new BitSet();
 
     public MergeTree() {
         this(List.of());
@@ -51,6 +53,7 @@ public final class MergeTree {
                 || getCoveredEndIndex(endIndex - 1) > endIndex) {
             return;
         }
+        coveredIndexes.set(firstIndex, endIndex);
         nodesByFirstIndex.subMap(firstIndex, endIndex).clear();
         Map.Entry<Integer, MergeNode> previous = nodesByFirstIndex.lowerEntry(firstIndex);
         MergeNode next = nodesByFirstIndex.get(endIndex);
@@ -69,7 +72,9 @@ public final class MergeTree {
 
     /** Returns whether one node covers all these chunks. */
     public boolean containsChunks(int firstIndex, int chunkCount) {
-        return getCoveredEndIndex(firstIndex) >= firstIndex + chunkCount;
+        return chunkCount == 1
+                ? coveredIndexes.get(firstIndex)
+                : getCoveredEndIndex(firstIndex) >= firstIndex + chunkCount;
     }
 
     /** Returns the nodes that cannot merge further, in order. */
