@@ -86,7 +86,8 @@ final class ChunkBalancer {
     }
 
     private long chooseIntervalNanos(List<Series> activeSeries) {
-        long chunkCount = activeSeries.stream().mapToLong(series -> series.chunks.size()).sum();
+        long chunkCount =
+                activeSeries.stream().mapToLong(series -> series.chunks.size()).sum();
         return buildingWorkerIds.isEmpty() ? Math.max(QUIET_NANOS, INTERVAL_NANOS_PER_CHUNK * chunkCount) : QUIET_NANOS;
     }
 

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.chunk;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ListMultimap;
@@ -29,6 +28,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The chunks that exist, shared by all fits, analysts and table versions whose rows they match. An open series pays for
@@ -149,8 +149,8 @@ public final class ChunkRegistry implements AutoCloseable {
     synchronized ListMultimap<Integer, ChunkId> removeOutdatedChunks() {
         Map<Long, TableSnapshot> tables = getCurrentTables();
         if (!checkedVersionsByTable.entrySet().stream()
-                .allMatch(entry ->
-                        tables.get(entry.getKey()) instanceof TableSnapshot table && table.version() == entry.getValue())) {
+                .allMatch(entry -> tables.get(entry.getKey()) instanceof TableSnapshot table
+                        && table.version() == entry.getValue())) {
             listOutdatedChunks(tables).forEach(this::removeChunk);
         }
         evictChunks();
@@ -163,7 +163,8 @@ public final class ChunkRegistry implements AutoCloseable {
     private List<Chunk> listOutdatedChunks(Map<Long, TableSnapshot> tables) {
         Map<Long, Changes> changesByTable = Map.copyOf(Maps.transformValues(tables, Changes::new));
         checkedVersionsByTable.keySet().retainAll(tables.keySet());
-        checkedVersionsByTable.replaceAll((tableId, _) -> Objects.requireNonNull(tables.get(tableId)).version());
+        checkedVersionsByTable.replaceAll(
+                (tableId, _) -> Objects.requireNonNull(tables.get(tableId)).version());
         List<Chunk> outdated = new ArrayList<>();
         for (Chunk chunk : chunks.values()) {
             Changes changes = changesByTable.get(chunk.id.getTableId());

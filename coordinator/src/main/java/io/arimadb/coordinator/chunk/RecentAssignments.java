@@ -43,7 +43,8 @@ final class RecentAssignments {
         }
         assignments = assigner.get();
         if (chunks.size() >= MIN_CHUNK_COUNT
-                && assignments.stream().allMatch(assignment -> assignment.absentChunks().isEmpty())) {
+                && assignments.stream()
+                        .allMatch(assignment -> assignment.absentChunks().isEmpty())) {
             assignmentsByChunks.put(chunks, assignments);
         }
         return assignments;

@@ -31,6 +31,12 @@ final class SearchQueue {
     /** Leaves room for others when one owner submits a burst, or when one table is being sorted or is unreachable. */
     static final int MAX_FITS_PER_OWNER_OR_TABLE = MAX_FITS_PER_SIZE_CLASS / 2;
 
+    /**
+     * The capacity of {@link SizeClass#LONG} and of its tables is this many times as large. Their scans queue on the driver, where they
+     * share their equal evaluations, which searches that wait here cannot (journal/scan-queue.md).
+     */
+    private static final int LONG_CAPACITY_FACTOR = 2;
+
     /** An owner can always run this many fits in a size class, so that a single fit never queues behind other owners. */
     static final int GUARANTEED_FITS_PER_OWNER = 4;
 
@@ -91,10 +97,11 @@ final class SearchQueue {
         private boolean hasCapacityFor(Entry search) {
             int ownerFitCount = getOwnerFitCount(search);
             boolean isFirstSearch = ownerFitCount == 0;
+            int factor = search.getSizeClass() == SizeClass.LONG ? LONG_CAPACITY_FACTOR : 1;
             return ownerFitCount + search.fitCount() <= GUARANTEED_FITS_PER_OWNER
                     || (ownerFitCount < MAX_FITS_PER_OWNER_OR_TABLE
-                            && countFits(getClassFits(search), isFirstSearch) < MAX_FITS_PER_SIZE_CLASS
-                            && countFits(getTableFits(search), isFirstSearch) < MAX_FITS_PER_OWNER_OR_TABLE);
+                            && countFits(getClassFits(search), isFirstSearch) < factor * MAX_FITS_PER_SIZE_CLASS
+                            && countFits(getTableFits(search), isFirstSearch) < factor * MAX_FITS_PER_OWNER_OR_TABLE);
         }
 
         /** Counts finished fits too, since a search keeps all its chunks until its last fit ends. */

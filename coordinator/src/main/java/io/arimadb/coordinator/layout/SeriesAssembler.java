@@ -2,14 +2,11 @@ package io.arimadb.coordinator.layout;
 
 import static java.util.Objects.requireNonNull;
 
-import io.arimadb.common.BudgetedCache;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.Objects;
-import io.arimadb.storage.TableSchema;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.arimadb.common.BudgetedCache;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
 import io.arimadb.coordinator.chunk.ChunkReference;
@@ -38,15 +35,18 @@ import io.arimadb.rpc.proto.DefectQuery;
 import io.arimadb.rpc.proto.DrawInputs;
 import io.arimadb.rpc.proto.RowSelection;
 import io.arimadb.storage.KeyRange;
+import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +127,8 @@ final class SeriesAssembler {
         AssemblyKey key = new AssemblyKey(
                 request.snapshot().schema(), request.key(), request.modelGrid(), request.checksRows(), storedChunks);
         boolean isCached = storedChunks.size() >= MIN_CACHED_CHUNK_COUNT;
-        Assembly assembly = isCached ? (Assembly) memory.getSharedCache().findValue(key).orElse(null) : null;
+        Assembly assembly =
+                isCached ? (Assembly) memory.getSharedCache().findValue(key).orElse(null) : null;
         chunks = assembly == null ? selectRows(storedChunks) : assembly.chunks;
         if (assembly == null) {
             assembly = new Assembly(chunks, createPlan(request), memoizeSequence(chunks));

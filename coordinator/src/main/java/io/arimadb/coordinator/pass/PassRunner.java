@@ -264,7 +264,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
 
     /**
      * Returns how many rows the worker of {@code indexes} reads from its peers and caches for each history, or 0 if the request carries them.
-     * The histories of a warm pass would be most of what the coordinator sends to a large cluster.
+     * The histories of a warm pass would be most of what the coordinator sends to a large cluster. Short chunks would need several reads each.
      */
     private int choosePeerHistoryLength(ChunkTask task, int historyLength, List<Integer> indexes) {
         if (historyLength >= MIN_PEER_HISTORY_LENGTH) {
@@ -273,6 +273,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
         return task.isEvaluation()
                         && historyLength > SHORT_READ_LENGTH
                         && sequence.getChunks().size() >= MIN_PEER_CHUNK_COUNT
+                        && sequence.getRowCount() / sequence.getChunks().size() >= MIN_PEER_HISTORY_LENGTH
                         && listRunStarts(indexes).count() <= MAX_PEER_RUN_COUNT
                 ? chooseReadCount(Long.MAX_VALUE, historyLength)
                 : 0;

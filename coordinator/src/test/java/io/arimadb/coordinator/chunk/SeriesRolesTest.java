@@ -33,9 +33,13 @@ class SeriesRolesTest {
                 .mapToObj(index -> createChunk(index, isClustered ? List.of(1, 2, 7) : List.of()))
                 .toList();
         WorkerSet workers = new WorkerSet(
-                Reflection.newProxy(Membership.class, (_, method, arguments) -> method.getName().equals("getWorkers")
-                        ? statuses
-                        : statuses.stream().filter(status -> arguments[0].equals(status.id())).findFirst()),
+                Reflection.newProxy(
+                        Membership.class,
+                        (_, method, arguments) -> method.getName().equals("getWorkers")
+                                ? statuses
+                                : statuses.stream()
+                                        .filter(status -> arguments[0].equals(status.id()))
+                                        .findFirst()),
                 new WorkerDirectory(new RpcChannels(null)).getScheduler().getHealth(),
                 Set.of());
 

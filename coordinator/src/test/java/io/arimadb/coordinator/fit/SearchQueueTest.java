@@ -23,6 +23,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
 import org.pcollections.TreePVector;
@@ -38,12 +40,13 @@ class SearchQueueTest {
         assertThat(startSearches()).containsExactly(1L, 21L, 2L, 22L, 3L, 4L, 5L, 6L, 7L, 8L);
     }
 
-    @Test
-    void popularTableLeavesCapacityForOtherTables() {
-        IntStream.rangeClosed(1, 40).forEach(id -> addSearch(id, "owner" + id, 1, 3_000_000_000L, 12));
-        assertThat(startSearches()).hasSize(8);
-        IntStream.rangeClosed(41, 80).forEach(id -> addSearch(id, "owner" + id, id, 3_000_000_000L, 12));
-        assertThat(startSearches()).hasSize(8).startsWith(41L);
+    @ParameterizedTest
+    @CsvSource({"300000000, 8", "3000000000, 16"})
+    void popularTableLeavesCapacityForOtherTables(long rowCount, int searchCount) {
+        IntStream.rangeClosed(1, 40).forEach(id -> addSearch(id, "owner" + id, 1, rowCount, 12));
+        assertThat(startSearches()).hasSize(searchCount);
+        IntStream.rangeClosed(41, 80).forEach(id -> addSearch(id, "owner" + id, id, rowCount, 12));
+        assertThat(startSearches()).hasSize(searchCount).startsWith(41L);
     }
 
     @Test
