@@ -124,7 +124,7 @@ public final class SeriesBatches {
                 return mapper.apply(runTask(
                         operation,
                         batch.ordinals().stream().map(itemFactory::apply).toList(),
-                        batch.isLocal() ? batch.workerId() : Attempt.NO_WORKER));
+                        batch.workerId()));
             } finally {
                 queue.releaseSlot(batch);
             }

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs this coordinator's tasks on short series: on a worker that stores most of their rows, unless all of those are busy. Thread-safe. */
@@ -92,16 +93,23 @@ public final class SeriesWorkers {
             Set<Integer> avoidedIds) {
         KeyRangeSet keys = new KeyRangeSet(ranges);
         WorkerSet workers = cluster.getWorkers();
-        if (workers.getLiveWorkers().isEmpty()) {
+        if (!workers.isPreferred(ownerId) && workers.getLiveWorkers().isEmpty()) {
             throw new ArimadbException(ErrorCode.INSUFFICIENT_RESOURCES, "the cluster has 0 live workers");
         }
         TableSnapshot table = context.getSnapshot();
         BlockLayout layout = BlockLayout.of(table, cluster.catalog().getLocalState());
         BlockSources sources = new BlockSources(layout, keys, workers, workers);
-        Optional<Integer> workerId =
-                workers.isPreferred(ownerId) && !runningIds.contains(ownerId) && !avoidedIds.contains(ownerId)
-                        ? Optional.of(ownerId)
-                        : chooseWorker(workers, sources.countBlocksByWorker(), ownerId, runningIds, avoidedIds);
+        Multiset<Integer> replicaIds = sources.countBlocksByWorker();
+        Predicate<Integer> isEligible =
+                id -> workers.isPreferred(id) && !runningIds.contains(id) && !avoidedIds.contains(id);
+        // In place of an owner, a replica needs no new connection, and the choice does not visit every worker.
+        Optional<Integer> workerId = Optional.of(ownerId)
+                .filter(isEligible)
+                .or(() -> replicaIds.elementSet().stream()
+                        .filter(isEligible.and(_ -> ownerId != Attempt.NO_WORKER))
+                        .min(Comparator.<Integer>comparingInt(id -> -replicaIds.count(id))
+                                .thenComparingInt(busyWorkerIds::count)))
+                .or(() -> chooseWorker(workers, replicaIds, ownerId, runningIds, avoidedIds));
         return workerId.map(id -> {
             BlockSources.Selection selection = sources.selectForReader(id, keys);
             return RowSource.newBuilder()

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.MapMaker;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.ClusterVersion;
@@ -15,6 +16,7 @@ import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstones;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.pcollections.PSortedMap;
@@ -46,6 +48,12 @@ public record TableSnapshot(
         SeriesDictionary series) {
     public static final long UNCOMMITTED_ID = 0;
 
+    private static final int MIN_CACHED_BLOCK_COUNT = 256;
+
+    /** By the identity of a manifest. Background loops ask many times a second, and each sum visits every block. */
+    private static final Map<Map<BlockId, BlockEntry>, Long> ROW_COUNTS =
+            new MapMaker().weakKeys().makeMap();
+
     public static TableSnapshot createEmpty(long id, String name, String owner, TableSchema schema) {
         return new TableSnapshot(
                 id,
@@ -72,7 +80,9 @@ public record TableSnapshot(
 
     /** Includes the rows that tombstones delete. */
     public long sumStoredRows() {
-        return getBlocks().stream().mapToLong(BlockEntry::rowCount).sum();
+        return blocksById.size() < MIN_CACHED_BLOCK_COUNT
+                ? sumRows(blocksById)
+                : ROW_COUNTS.computeIfAbsent(blocksById, TableSnapshot::sumRows);
     }
 
     /** Returns the size of one replica of every block. */
@@ -246,5 +256,9 @@ public record TableSnapshot(
     @Override
     public String toString() {
         return "%s (id %d, version %d)".formatted(name, id, version);
+    }
+
+    private static long sumRows(Map<BlockId, BlockEntry> manifest) {
+        return manifest.values().stream().mapToLong(BlockEntry::rowCount).sum();
     }
 }

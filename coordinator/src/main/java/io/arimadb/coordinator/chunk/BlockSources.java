@@ -163,9 +163,13 @@ public final class BlockSources {
                 selected.addAll(hasTombstones ? overlapping : List.of());
             }
         });
-        Collections.rotate(
-                sources,
-                readerId * sources.size() / Math.max(1, workers.getLiveWorkers().size()));
+        if (sources.size() > 1) {
+            Collections.rotate(
+                    sources,
+                    readerId
+                            * sources.size()
+                            / Math.max(1, workers.getLiveWorkers().size()));
+        }
         return new Selection(
                 sources,
                 BlockMessages.toMessage(
@@ -187,11 +191,13 @@ public final class BlockSources {
     }
 
     private BlockSource.Builder addRelay(BlockSource.Builder source, int readerId) {
+        if (getSourceCount() < MIN_RELAYED_SOURCE_COUNT) {
+            return source;
+        }
         int workerCount = workers.getLiveWorkers().size();
         int sourceId = source.getWorkerIds(0);
         int relayId = Relays.findRowRelay(readerId, sourceId, workerCount);
         boolean usesRelay = workerCount >= Relays.TWO_STAGE_WORKER_COUNT
-                && getSourceCount() >= MIN_RELAYED_SOURCE_COUNT
                 && relayId != readerId
                 && relayId != sourceId
                 && preferences.isPreferred(relayId);

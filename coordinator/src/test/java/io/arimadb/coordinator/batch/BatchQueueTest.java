@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 
 class BatchQueueTest {
     @Test
-    void givesAWorkerItsOwnSeriesBeforeThoseOfASlowerOne() {
-        List<List<Integer>> groups = IntStream.range(0, 8).mapToObj(List::of).toList();
-        BatchQueue queue = new BatchQueue(groups, group -> List.of(group.getFirst() / 4), List.of(0, 1));
+    void givesAWorkerItsOwnSeriesAndThenThoseOfOneSlowerWorkerAtATime() {
+        List<List<Integer>> groups = IntStream.range(0, 12).mapToObj(List::of).toList();
+        BatchQueue queue = new BatchQueue(groups, group -> List.of(group.getFirst() / 4), List.of(0, 1, 2));
         List<BatchQueue.Batch> batches = new ArrayList<>();
 
         queue.forEachRemaining(batch -> {
@@ -22,9 +22,10 @@ class BatchQueueTest {
         });
 
         assertThat(batches).extracting(BatchQueue.Batch::ordinals).containsExactlyInAnyOrderElementsOf(groups);
-        assertThat(batches).extracting(BatchQueue.Batch::workerId).containsExactly(0, 1, 0, 0, 0, 0, 0, 0);
-        assertThat(batches)
-                .extracting(BatchQueue.Batch::isLocal)
-                .containsExactly(true, true, true, true, true, false, false, false);
+        assertThat(batches).extracting(BatchQueue.Batch::workerId).containsExactly(0, 1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        assertThat(batches.stream()
+                        .map(batch -> batch.ordinals().getFirst() / 4)
+                        .toList())
+                .isIn(List.of(0, 1, 2, 0, 0, 0, 1, 1, 1, 2, 2, 2), List.of(0, 1, 2, 0, 0, 0, 2, 2, 2, 1, 1, 1));
     }
 }
