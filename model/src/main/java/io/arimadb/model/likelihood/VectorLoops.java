@@ -3,6 +3,7 @@ package io.arimadb.model.likelihood;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.model.series.ChunkValues;
+import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorSpecies;
 
@@ -18,7 +19,10 @@ public final class VectorLoops {
 
     private final double[] laneSums = new double[DOT_GROUP_SIZE * LANE_COUNT];
 
-    /** Adds {@code factor} times {@code count} elements of {@code source} to {@code target}. The ranges must be disjoint. */
+    /**
+     * Adds {@code factor} times {@code count} elements of {@code source} to {@code target}, in ascending order. The ranges must be disjoint, or the
+     * target must follow the source by at least {@link ChunkValues#LANE_COUNT}.
+     */
     public static void addMultiple(
             double[] target, int targetIndex, double factor, double[] source, int sourceIndex, int count) {
         DoubleVector factors = DoubleVector.broadcast(SPECIES, factor);
@@ -30,6 +34,39 @@ public final class VectorLoops {
         }
         for (; i < count; i++) {
             target[targetIndex + i] = Math.fma(source[sourceIndex + i], factor, target[targetIndex + i]);
+        }
+    }
+
+    /** Adds {@code factor * values[i + lead]} to {@code values[i]}, from {@code i = count - 1} down to 0. {@code lead} is at least {@link ChunkValues#LANE_COUNT}. */
+    public static void addLaterMultiple(double[] values, double factor, int lead, int count) {
+        DoubleVector factors = DoubleVector.broadcast(SPECIES, factor);
+        int i = count - WIDTH;
+        for (; i >= 0; i -= WIDTH) {
+            DoubleVector.fromArray(SPECIES, values, i + lead)
+                    .fma(factors, DoubleVector.fromArray(SPECIES, values, i))
+                    .intoArray(values, i);
+        }
+        for (i += WIDTH - 1; i >= 0; i--) {
+            values[i] = Math.fma(values[i + lead], factor, values[i]);
+        }
+    }
+
+    /** Sets each {@code target[k]} to the sum of {@code weights[lag] * source[sourceIndex + k - lag]} over {@code lags}, in their order. */
+    public static void sumLaggedMultiples(
+            Range target, double[] weights, int[] lags, double[] source, int sourceIndex) {
+        int k = 0;
+        for (; k + 4 * WIDTH <= target.length(); k += 4 * WIDTH) {
+            sumLaggedTile(target.array(), target.first() + k, weights, lags, source, sourceIndex + k);
+        }
+        Arrays.fill(target.array(), target.first() + k, target.first() + target.length(), 0);
+        for (int lag : lags) {
+            addMultiple(
+                    target.array(),
+                    target.first() + k,
+                    weights[lag],
+                    source,
+                    sourceIndex + k - lag,
+                    target.length() - k);
         }
     }
 
@@ -138,6 +175,26 @@ public final class VectorLoops {
             total = Math.fma(left[leftIndex + i], right[rightIndex + i], total);
         }
         return total;
+    }
+
+    private static void sumLaggedTile(
+            double[] target, int targetIndex, double[] weights, int[] lags, double[] source, int sourceIndex) {
+        DoubleVector sum0 = DoubleVector.zero(SPECIES);
+        DoubleVector sum1 = sum0;
+        DoubleVector sum2 = sum0;
+        DoubleVector sum3 = sum0;
+        for (int lag : lags) {
+            DoubleVector weight = DoubleVector.broadcast(SPECIES, weights[lag]);
+            int index = sourceIndex - lag;
+            sum0 = DoubleVector.fromArray(SPECIES, source, index).fma(weight, sum0);
+            sum1 = DoubleVector.fromArray(SPECIES, source, index + WIDTH).fma(weight, sum1);
+            sum2 = DoubleVector.fromArray(SPECIES, source, index + 2 * WIDTH).fma(weight, sum2);
+            sum3 = DoubleVector.fromArray(SPECIES, source, index + 3 * WIDTH).fma(weight, sum3);
+        }
+        sum0.intoArray(target, targetIndex);
+        sum1.intoArray(target, targetIndex + WIDTH);
+        sum2.intoArray(target, targetIndex + 2 * WIDTH);
+        sum3.intoArray(target, targetIndex + 3 * WIDTH);
     }
 
     private static void addCorrelationTiles(Range target, Range weights, double[] source, int sourceIndex) {

@@ -103,6 +103,9 @@ public final class ErrorSeries implements ChunkedSeries {
 
     @Override
     public <T> T memoize(StatisticKey key, Class<T> type, Supplier<T> computation) {
+        if (!key.dependsOnValues()) {
+            return source.rows().memoize(key, type, computation);
+        }
         return ownStatistics == null
                 ? source.rows().memoize(new CacheKey(digest.get(), key), type, computation)
                 : type.cast(

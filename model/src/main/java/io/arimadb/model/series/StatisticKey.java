@@ -5,7 +5,7 @@ public interface StatisticKey {
     /** Returns a bound on the heap that this key and its value take, which is reserved before the value is computed. */
     long estimateBytes();
 
-    /** Returns false for a statistic of a chunk's mask alone. */
+    /** Returns false for a statistic of the mask alone. */
     default boolean dependsOnValues() {
         return true;
     }

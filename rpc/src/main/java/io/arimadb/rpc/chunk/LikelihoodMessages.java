@@ -70,6 +70,7 @@ final class LikelihoodMessages {
                 .setPhase(GapSolverTaskMessage.Phase.valueOf(task.phase().name()))
                 .setHistoryLength(task.historyLength())
                 .setSolverBytes(task.solverBytes())
+                .setSeriesRowCount(task.seriesRowCount())
                 .build();
     }
 
@@ -79,7 +80,8 @@ final class LikelihoodMessages {
                 ImmutableDoubleArray.copyOf(message.getCoefficientsList()),
                 GapSolverTask.Phase.valueOf(message.getPhase().name()),
                 message.getHistoryLength(),
-                message.getSolverBytes());
+                message.getSolverBytes(),
+                message.getSeriesRowCount());
     }
 
     static GapResidualsMessage toMessage(GapResiduals task) {

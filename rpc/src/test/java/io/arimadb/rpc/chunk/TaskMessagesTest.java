@@ -84,7 +84,7 @@ class TaskMessagesTest {
         ImmutableDoubleArray coefficients = ImmutableDoubleArray.of(0.3, -0.6);
         for (GapSolverTask.Phase phase : GapSolverTask.Phase.values()) {
             GapSolverTask task =
-                    new GapSolverTask(new LikelihoodSpec(ORDER, false), coefficients, phase, 900, 1L << 32);
+                    new GapSolverTask(new LikelihoodSpec(ORDER, false), coefficients, phase, 900, 1L << 32, 1L << 33);
             assertThat(copyThroughBytes(task)).isEqualTo(task);
         }
         for (ChunkTask task : List.of(

@@ -1,7 +1,5 @@
 package io.arimadb.model.likelihood.filter;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-
 import com.google.common.primitives.ImmutableIntArray;
 import io.arimadb.model.kernel.Segment;
 import io.arimadb.model.series.ChunkValues;
@@ -9,16 +7,15 @@ import io.arimadb.model.series.RowMask;
 import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskInput;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The runs of readings in a chunk whose gaps are all long.
+ * The runs of rows between the long gaps of a chunk.
  *
  * @param boundaries the first row and the end row of each run
  */
-record ChunkSegments(ImmutableIntArray boundaries) {
+record ChunkSegments(ImmutableIntArray boundaries, int missingCount) {
     /** A long gap has at least 16 rows, and two boundaries take 8 bytes. */
     private record CacheKey(int rowCount) implements StatisticKey {
         @Override
@@ -29,25 +26,14 @@ record ChunkSegments(ImmutableIntArray boundaries) {
 
     static ChunkSegments of(ChunkValues chunk) {
         if (!chunk.hasMask()) {
-            return new ChunkSegments(ImmutableIntArray.of(0, chunk.getRowCount()));
+            return new ChunkSegments(ImmutableIntArray.of(0, chunk.getRowCount()), 0);
         }
-        return chunk.memoize(
-                new CacheKey(chunk.getRowCount()), ChunkSegments.class, () -> new ChunkSegments(scanMask(chunk)));
-    }
-
-    static boolean hasShortGap(ChunkValues chunk) {
-        MemorySegment mask = chunk.getMaskSegment();
-        for (long element = 0; element < mask.byteSize(); element++) {
-            if (mask.get(JAVA_BYTE, element) == RowMask.MISSING) {
-                return true;
-            }
-        }
-        return false;
+        return chunk.memoize(new CacheKey(chunk.getRowCount()), ChunkSegments.class, () -> scanMask(chunk));
     }
 
     /**
      * Returns the segments that belong to {@code chunk}: those that a gap in it follows, and the last one of the series. The history must
-     * be longer than a segment.
+     * be longer than a segment, and no reading missing.
      */
     List<Segment> listSegments(ChunkValues chunk, TaskInput input, long seriesRowCount) {
         SeriesRows history = input.historyRows();
@@ -69,16 +55,20 @@ record ChunkSegments(ImmutableIntArray boundaries) {
         return segments;
     }
 
-    private static ImmutableIntArray scanMask(ChunkValues chunk) {
+    private static ChunkSegments scanMask(ChunkValues chunk) {
         byte[] codes = chunk.readMask(0, chunk.getRowCount());
         ImmutableIntArray.Builder boundaries = ImmutableIntArray.builder();
-        boolean isInRun = false;
-        for (int row = 0; row <= codes.length; row++) {
-            if (isInRun != (row < codes.length && codes[row] == RowMask.READING)) {
-                isInRun = !isInRun;
-                boundaries.add(row);
+        int missingCount = 0;
+        for (int row = 0; row < codes.length; ) {
+            int firstRow = row;
+            for (; row < codes.length && codes[row] != RowMask.LONG_GAP; row++) {
+                missingCount += codes[row] == RowMask.MISSING ? 1 : 0;
             }
+            if (row > firstRow) {
+                boundaries.add(firstRow).add(row);
+            }
+            row++;
         }
-        return boundaries.build().trimmed();
+        return new ChunkSegments(boundaries.build().trimmed(), missingCount);
     }
 }

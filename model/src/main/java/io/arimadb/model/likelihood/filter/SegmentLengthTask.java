@@ -9,41 +9,63 @@ import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Measures the segments of a series whose gaps are all long. A chunk outputs the lengths of its runs of readings: the one at its start, the
- * longest, and the one at its end, and then their count. The sum counts the chunks that have a short gap.
+ * Measures the segments of a series. A chunk outputs the lengths of its runs between long gaps: the one at its start, the
+ * longest, and the one at its end, and then their count and that of its missing readings.
  */
 public record SegmentLengthTask() implements ChunkTask {
-    private static final int OUTPUT_LENGTH = 4;
+    private static final int OUTPUT_LENGTH = 5;
 
-    /**
-     * @param maxLength the rows of the longest segment, or {@code Long.MAX_VALUE} if the series has a short gap
-     * @param maxCount bounds the segments that belong to one chunk
-     */
-    record Lengths(long maxLength, int maxCount) {}
+    /** A lane runs over up to a segment before its own rows. */
+    private static final int MAX_LANES_PER_SEGMENT = 2;
+
+    private static final int MAX_SEGMENT_LENGTH = (1 << 18) - 1;
 
     private record CacheKey() implements StatisticKey {
         @Override
         public long estimateBytes() {
             return 64;
         }
+
+        @Override
+        public boolean dependsOnValues() {
+            return false;
+        }
     }
 
-    static Lengths measureSegments(ChunkedSeries series) {
-        return series.memoize(new CacheKey(), Lengths.class, () -> {
+    /** Returns the lengths if all segments of {@code series} are so short that one chunk can evaluate each. */
+    public static Optional<SegmentLengths> findShortSegments(ChunkedSeries series) {
+        if (series.getFilledRowCount() == 0) {
+            return Optional.empty();
+        }
+        long chunkRowCount = series.getRowCount() / series.getChunkCount();
+        long maxLength = Math.min(MAX_SEGMENT_LENGTH, MAX_LANES_PER_SEGMENT * chunkRowCount / ChunkValues.LANE_COUNT);
+        return Optional.of(measureSegments(series)).filter(lengths -> lengths.maxLength() <= maxLength);
+    }
+
+    private static SegmentLengths measureSegments(ChunkedSeries series) {
+        return series.memoize(new CacheKey(), SegmentLengths.class, () -> {
             TaskResult result = series.runTask(new SegmentLengthTask(), List.of());
             long maxLength = 0;
             long openLength = 0;
             int maxCount = 0;
+            long maxMissingCount = 0;
+            long openMissingCount = 0;
             for (int index = 0; index < series.getChunkCount(); index++) {
                 double[] lengths = result.chunkOutputs().get(index);
                 openLength += (long) lengths[0];
                 maxLength = Math.max(maxLength, Math.max(openLength, (long) lengths[1]));
-                openLength = lengths[0] == series.getChunkRowCount(index) ? openLength : (long) lengths[2];
+                openMissingCount += (long) lengths[4];
+                maxMissingCount = Math.max(maxMissingCount, openMissingCount);
+                if (lengths[0] < series.getChunkRowCount(index)) {
+                    openLength = (long) lengths[2];
+                    openMissingCount = (long) Math.min(lengths[2], lengths[4]);
+                }
                 maxCount = Math.max(maxCount, 1 + (int) lengths[3]);
             }
-            return new Lengths(result.sums()[0] > 0 ? Long.MAX_VALUE : maxLength, maxCount);
+            return new SegmentLengths(maxLength, maxCount, maxMissingCount);
         });
     }
 
@@ -54,16 +76,15 @@ public record SegmentLengthTask() implements ChunkTask {
 
     @Override
     public TaskSize estimateSize(int chunkCount, int rowCount) {
-        return TaskSize.ofDoubles(1, (long) OUTPUT_LENGTH * chunkCount, rowCount / 4);
+        return TaskSize.ofDoubles(0, (long) OUTPUT_LENGTH * chunkCount, rowCount / 4);
     }
 
     @Override
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
         double[] lengths = new double[OUTPUT_LENGTH];
-        if (ChunkSegments.hasShortGap(chunk)) {
-            return new TaskResult(new double[] {1}, List.of(lengths));
-        }
-        ImmutableIntArray boundaries = ChunkSegments.of(chunk).boundaries();
+        ChunkSegments segments = ChunkSegments.of(chunk);
+        lengths[4] = segments.missingCount();
+        ImmutableIntArray boundaries = segments.boundaries();
         for (int index = 0; index < boundaries.length(); index += 2) {
             int length = boundaries.get(index + 1) - boundaries.get(index);
             lengths[0] = boundaries.get(index) == 0 ? length : lengths[0];
@@ -71,6 +92,6 @@ public record SegmentLengthTask() implements ChunkTask {
             lengths[2] = boundaries.get(index + 1) == chunk.getRowCount() ? length : 0;
             lengths[3]++;
         }
-        return new TaskResult(new double[] {0}, List.of(lengths));
+        return new TaskResult(new double[0], List.of(lengths));
     }
 }

@@ -1,7 +1,6 @@
 package io.arimadb.model.likelihood.filter;
 
 import com.google.common.collect.Lists;
-import com.google.common.math.IntMath;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.iteration.PassListener;
@@ -9,8 +8,6 @@ import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
-import io.arimadb.model.likelihood.filter.SegmentLengthTask.Lengths;
-import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,20 +21,20 @@ public final class SegmentLikelihood implements Likelihood {
     /** Shorter segments cost more in objects and matrices than the row filter does. */
     private static final int MIN_MEAN_SEGMENT_LENGTH = 512;
 
-    /** A lane runs over up to a segment before its own rows. */
-    private static final int MAX_LANES_PER_SEGMENT = 2;
-
-    private static final int MAX_SEGMENT_LENGTH = (1 << 18) - 1;
     private static final int MAX_DEGREE = 8;
 
     private final ChunkedSeries series;
     private final LikelihoodSpec spec;
-    private final Lengths lengths;
+    private final SegmentLengths lengths;
     private final Likelihood general;
     private final PassListener listener;
 
     private SegmentLikelihood(
-            ChunkedSeries series, LikelihoodSpec spec, Lengths lengths, Likelihood general, PassListener listener) {
+            ChunkedSeries series,
+            LikelihoodSpec spec,
+            SegmentLengths lengths,
+            Likelihood general,
+            PassListener listener) {
         this.series = series;
         this.spec = spec;
         this.lengths = lengths;
@@ -48,20 +45,15 @@ public final class SegmentLikelihood implements Likelihood {
     /** Returns {@code general} unless the order and the series are of that kind. It also serves where doubles do not suffice. */
     public static Likelihood wrapIfSupported(
             ChunkedSeries series, LikelihoodSpec spec, Likelihood general, PassListener listener) {
-        if (series.getFilledRowCount() == 0
-                || spec.order().isSeasonal()
+        if (spec.order().isSeasonal()
                 || Math.max(spec.order().getArLag(), spec.order().getMaLag()) > MAX_DEGREE) {
             return general;
         }
-        Lengths lengths = SegmentLengthTask.measureSegments(series);
-        long chunkRowCount = series.getRowCount() / series.getChunkCount();
-        return lengths.maxLength()
-                                <= Math.min(
-                                        MAX_SEGMENT_LENGTH,
-                                        MAX_LANES_PER_SEGMENT * chunkRowCount / ChunkValues.LANE_COUNT)
-                        && lengths.maxCount() <= chunkRowCount / MIN_MEAN_SEGMENT_LENGTH
-                ? new SegmentLikelihood(series, spec, lengths, general, listener)
-                : general;
+        long maxCount = series.getRowCount() / series.getChunkCount() / MIN_MEAN_SEGMENT_LENGTH;
+        return SegmentLengthTask.findShortSegments(series)
+                .filter(lengths -> lengths.maxMissingCount() == 0 && lengths.maxCount() <= maxCount)
+                .<Likelihood>map(lengths -> new SegmentLikelihood(series, spec, lengths, general, listener))
+                .orElse(general);
     }
 
     @Override
@@ -74,7 +66,7 @@ public final class SegmentLikelihood implements Likelihood {
                 Lists.transform(
                         candidates,
                         coefficients -> ImmutableDoubleArray.copyOf(DoubleDoubles.getHighParts(coefficients))),
-                IntMath.ceilingPowerOfTwo((int) lengths.maxLength() + 1),
+                lengths.getHistoryLength(),
                 lengths.maxCount(),
                 series.getRowCount());
         double[] totals = series.runTask(task, List.of()).sums();

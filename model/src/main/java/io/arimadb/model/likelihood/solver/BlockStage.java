@@ -5,13 +5,15 @@ import io.arimadb.model.likelihood.Range;
 import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.likelihood.solver.StagePlan.Block;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Consecutive rows of a segment, after its lag rows. The unknowns are their missing readings minus the fill, the latest first.
  *
  * @param startRows the row, counted from the block's first, of each element of the start state, descending
  */
-record BlockStage(Block block, int[] startRows, RowSource rows, Responses responses) implements Stage {
+record BlockStage(Block block, int[] startRows, RowSource rows, BlockSignals signals, Responses responses)
+        implements Stage {
     @Override
     public StageShape getShape() {
         int stateSize = responses.model().getStateSize();
@@ -28,7 +30,7 @@ record BlockStage(Block block, int[] startRows, RowSource rows, Responses respon
                 new BlockDesign(responses, rowCount, Ints.concat(missingRows, startRows), missingRows.length);
         design.writeProducts(form.matrix());
 
-        double[] sequence = applyAr(readDifferences());
+        double[] sequence = signals.copyArOutput(block);
         model.divideByMa(sequence, rowCount);
         double[] endOffset = new double[getShape().endSize()];
         for (int lag : model.ma().lags()) {
@@ -44,43 +46,6 @@ record BlockStage(Block block, int[] startRows, RowSource rows, Responses respon
             form.vector()[missingRows.length + i] = sequence[startRows[i]];
         }
         return new BlockProblem(this, missingRows, design, endOffset);
-    }
-
-    /** Returns how many differenced rows precede the block in its segment, up to the AR lag. */
-    private int countArLagRows() {
-        SolverModel model = responses.model();
-        long firstDifferencedRow = block.segmentStart() + model.order().getDifferencingLag();
-        return (int) Math.min(model.ar().getDegree(), block.firstRow() - firstDifferencedRow);
-    }
-
-    /** Returns the differenced, centered rows from the AR lag before the block. Those before the segment are 0. */
-    private double[] readDifferences() {
-        SolverModel model = responses.model();
-        int arLagRowCount = countArLagRows();
-        int lagRowCount = arLagRowCount + model.order().getDifferencingLag();
-        int count = lagRowCount + block.rowCount();
-        double[] values = rows.copyValues(block.firstRow() - lagRowCount, count);
-        for (int period : model.order().listDifferencePeriods()) {
-            count -= period;
-            for (int i = 0; i < count; i++) {
-                values[i] = values[i + period] - values[i];
-            }
-        }
-        int firstIndex = model.ar().getDegree() - arLagRowCount;
-        double[] differences = new double[firstIndex + count];
-        double mean = model.mean();
-        for (int i = 0; i < count; i++) {
-            differences[firstIndex + i] = values[i] - mean;
-        }
-        return differences;
-    }
-
-    /** The result has room for a state after the block. */
-    private double[] applyAr(double[] differences) {
-        SolverModel model = responses.model();
-        return model.ar()
-                .multiply(
-                        differences, model.ar().getDegree(), block.rowCount(), block.rowCount() + model.getStateSize());
     }
 
     private record BlockProblem(BlockStage stage, int[] missingRows, BlockDesign design, double[] endOffset)
@@ -115,8 +80,7 @@ record BlockStage(Block block, int[] startRows, RowSource rows, Responses respon
         private void addSse(double[] variables, double[] endScore, SolverSums sums) {
             SolverModel model = stage.responses.model();
             int rowCount = stage.block.rowCount();
-            double[] differences = stage.readDifferences();
-            double[] residuals = stage.applyAr(differences);
+            double[] residuals = stage.signals.copyArOutput(stage.block);
             LagFilter integratedAr = model.integratedAr();
             for (int i = 0; i < missingRows.length; i++) {
                 for (int lag : integratedAr.lags()) {
@@ -130,28 +94,51 @@ record BlockStage(Block block, int[] startRows, RowSource rows, Responses respon
             VectorLoops loops = new VectorLoops();
             sums.sse = sums.sse.add(loops.computeDot(residuals, 0, residuals, 0, rowCount));
 
-            double[] scores = residuals.clone();
-            Arrays.fill(scores, rowCount, scores.length, 0);
+            double[] scores = stage.signals.copyToScores(residuals);
             model.ma()
                     .addTransposedProduct(
                             new Range(scores, rowCount, endScore.length),
                             Range.of(endScore).copyReversed());
-            model.divideByTransposedMa(scores, scores.length);
+            model.divideByTransposedMa(scores, rowCount + model.getStateSize());
             FilterGradient gradient = sums.sseGradient;
-            for (int lag : model.ma().lags()) {
-                gradient.byMa[lag] -= 2 * loops.computeDot(residuals, 0, scores, lag, rowCount);
-            }
+            addCorrelations(gradient.byMa, -2, model.ma(), new Range(residuals, 0, rowCount), scores, lag -> lag);
             for (int i = 0; i < missingRows.length; i++) {
                 for (int lag : integratedAr.lags()) {
                     gradient.byIntegratedAr[lag] += 2 * variables[i] * scores[missingRows[i] + lag];
                 }
             }
             LagFilter ar = model.ar();
-            double scoreSum = sumRange(scores, 0, rowCount);
-            for (int lag : ar.lags()) {
-                gradient.byAr[lag] += 2 * loops.computeDot(scores, 0, differences, ar.getDegree() - lag, rowCount);
-                int firstRowWithLag = Math.clamp(lag - stage.countArLagRows(), 0, rowCount);
-                gradient.byMean -= 2 * ar.weights()[lag] * (scoreSum - sumRange(scores, 0, firstRowWithLag));
+            addCorrelations(
+                    gradient.byAr,
+                    2,
+                    ar,
+                    new Range(scores, 0, rowCount),
+                    stage.signals.getDifferences(),
+                    lag -> ar.getDegree() - lag);
+            if (model.hasMean()) {
+                double scoreSum = sumRange(scores, 0, rowCount);
+                for (int lag : ar.lags()) {
+                    int firstRowWithLag = Math.clamp(lag - stage.signals.countArLagRows(), 0, rowCount);
+                    gradient.byMean -= 2 * ar.weights()[lag] * (scoreSum - sumRange(scores, 0, firstRowWithLag));
+                }
+            }
+        }
+
+        /** For each positive lag of {@code filter}, adds a multiple of the product of {@code left} with {@code right} from that lag's index. */
+        private static void addCorrelations(
+                double[] byLag, double factor, LagFilter filter, Range left, double[] right, IntUnaryOperator toIndex) {
+            int[] lags = Arrays.copyOfRange(filter.lags(), 1, filter.lags().length);
+            double[][] rights = new double[lags.length][];
+            Arrays.fill(rights, right);
+            double[] dots = new VectorLoops()
+                    .computeDots(
+                            left.array(),
+                            left.first(),
+                            rights,
+                            Arrays.stream(lags).map(toIndex).toArray(),
+                            left.length());
+            for (int i = 0; i < lags.length; i++) {
+                byLag[lags[i]] += factor * dots[i];
             }
         }
 

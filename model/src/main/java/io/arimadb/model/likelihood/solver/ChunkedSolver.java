@@ -1,23 +1,33 @@
 package io.arimadb.model.likelihood.solver;
 
 import com.google.common.primitives.ImmutableDoubleArray;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Polynomial;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.filter.SegmentLengthTask;
+import io.arimadb.model.likelihood.filter.SegmentLengths;
 import io.arimadb.model.likelihood.solver.GapSolverTask.Phase;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.TaskResult;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
  * Runs the solver on all chunks of a series at once. Each chunk is seeded from the rows before it, if the MA terms decay soon enough
- * and the seeded states equal the predecessors' end states. Otherwise a {@link ChunkScan} gives the true states.
+ * and the seeded states equal the predecessors' end states. Otherwise a {@link ChunkScan} gives the true states. A series of
+ * many short segments, such as pooled ones, needs no states: one chunk evaluates a whole segment.
  */
-record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsStates, PassListener listener) {
+record ChunkedSolver(
+        ChunkedSeries series,
+        LikelihoodSpec spec,
+        boolean seedsStates,
+        EstimatorVersion version,
+        PassListener listener) {
     private static final double DECAYED_WEIGHT = 1e-10;
     private static final double MAX_MISMATCH = 1e-8;
     private static final int MAX_SEED_ROWS = 1 << 21;
@@ -30,6 +40,13 @@ record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsSta
     private static final int SEED_GROWTH = 3;
 
     SolverResult evaluate(double[] coefficients) {
+        Optional<SegmentLengths> lengths = findShortSegments();
+        if (lengths.isPresent()) {
+            GapSolverTask task =
+                    createTask(coefficients, Phase.SEGMENTS, lengths.get().getHistoryLength());
+            return reportPass(
+                    SolverResult.decode(series.runTask(task, List.of()).sums()));
+        }
         if (series.getChunkCount() == 1) {
             return reportPass(SolverResult.decode(series.runTask(createTask(coefficients, Phase.WHOLE, 0), List.of())
                     .sums()));
@@ -52,6 +69,12 @@ record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsSta
         return reportPass(result);
     }
 
+    private Optional<SegmentLengths> findShortSegments() {
+        return version.isAtLeast(EstimatorVersion.SECOND)
+                ? SegmentLengthTask.findShortSegments(series)
+                : Optional.empty();
+    }
+
     private SolverResult reportPass(SolverResult result) {
         listener.onPass(result.sums().sse().hi(), result.sums().boundaryMismatch());
         return result;
@@ -59,10 +82,17 @@ record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsSta
 
     /** Few chunks have the stages that the order's bound allows for, so a large bound is replaced by a pass that plans them. */
     GapSolverTask createTask(double[] coefficients, Phase phase, int historyLength) {
-        LongFunction<GapSolverTask> tasks = bytes ->
-                new GapSolverTask(spec, ImmutableDoubleArray.copyOf(coefficients), phase, historyLength, bytes);
-        long bound = SolverCost.estimateBytes(
-                spec.order(), (long) getMaxChunkRowCount() + historyLength, series.getFilledRowCount());
+        LongFunction<GapSolverTask> tasks = bytes -> new GapSolverTask(
+                spec,
+                ImmutableDoubleArray.copyOf(coefficients),
+                phase,
+                historyLength,
+                bytes,
+                phase == Phase.SEGMENTS ? series.getRowCount() : 0);
+        long bound = phase == Phase.SEGMENTS
+                ? SolverCost.estimateBytes(spec.order(), findShortSegments().orElseThrow())
+                : SolverCost.estimateBytes(
+                        spec.order(), (long) getMaxChunkRowCount() + historyLength, series.getFilledRowCount());
         if (bound <= MAX_UNMEASURED_BYTES || phase == Phase.TRANSFER || phase == Phase.SCANNED) {
             return tasks.apply(bound);
         }

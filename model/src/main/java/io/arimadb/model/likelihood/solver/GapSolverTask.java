@@ -7,19 +7,28 @@ import io.arimadb.model.likelihood.solver.RangeEvaluation.Outcome;
 import io.arimadb.model.likelihood.solver.StagePlan.Extent;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkValues;
+import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.TaskInput;
 import io.arimadb.model.series.TaskResult;
 import io.arimadb.model.series.TaskSize;
 import java.nio.DoubleBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * One pass of the {@link GapSolver} on a chunk. Its sums are an encoded {@link SolverResult}.
  *
  * @param solverBytes a bound on the heap for any chunk, besides its rows; or {@link #MEASURE_BYTES}
+ * @param seriesRowCount 0 unless the phase is {@link Phase#SEGMENTS}
  */
 public record GapSolverTask(
-        LikelihoodSpec spec, ImmutableDoubleArray coefficients, Phase phase, int historyLength, long solverBytes)
+        LikelihoodSpec spec,
+        ImmutableDoubleArray coefficients,
+        Phase phase,
+        int historyLength,
+        long solverBytes,
+        long seriesRowCount)
         implements ChunkTask {
     /** Makes the task output the bytes that it would need for the chunk, and evaluate nothing. */
     static final long MEASURE_BYTES = 0;
@@ -40,7 +49,14 @@ public record GapSolverTask(
         /** Outputs the chunk's {@linkplain ChunkStage transfer}, unless its input is empty. */
         TRANSFER,
         /** Sums the chunk, unless its input is empty. The input is the estimate of its start state, and the form in its end state. */
-        SCANNED
+        SCANNED,
+        /** Sums the segments that a long gap in the chunk follows, and the last of the series. The history is longer than any. */
+        SEGMENTS
+    }
+
+    @Override
+    public boolean isEvaluation() {
+        return phase == Phase.SEGMENTS && solverBytes != MEASURE_BYTES;
     }
 
     /** The outputs of a scan are those of one {@linkplain ChunkScan#getWindowLength window}. */
@@ -48,7 +64,7 @@ public record GapSolverTask(
     public TaskSize estimateSize(int chunkCount, int rowCount) {
         int stateSize = SolverModel.getStateSize(spec.order());
         long outputCount = switch (phase) {
-            case WHOLE, SCANNED -> 0;
+            case WHOLE, SCANNED, SEGMENTS -> 0;
             case SEEDED -> 2L * StateProjection.LENGTH * chunkCount;
             case TRANSFER ->
                 (long) QuadraticForm.countDoubles(2 * stateSize)
@@ -58,7 +74,9 @@ public record GapSolverTask(
         long transferBytes =
                 phase == Phase.TRANSFER ? TRANSFER_FORM_COUNT * 4 * stateSize * stateSize * Double.BYTES : 0;
         long tableBytes = SolverCost.estimateBytes(
-                List.of(), (int) Math.min(windowRowCount, StagePlan.MAX_BLOCK_ROWS), stateSize);
+                List.of(),
+                (int) Math.min(phase == Phase.SEGMENTS ? historyLength : windowRowCount, StagePlan.MAX_BLOCK_ROWS),
+                stateSize);
         return new TaskSize(
                 (long) Double.BYTES * SolverResult.countDoubles(coefficients.length()),
                 Double.BYTES * Math.max(outputCount, chunkCount),
@@ -67,27 +85,51 @@ public record GapSolverTask(
 
     @Override
     public TaskResult execute(ChunkValues chunk, TaskInput input) {
-        double[] zeroSums = new double[SolverResult.countDoubles(coefficients.length())];
         if (input.chunkInput().length == 0 && (phase == Phase.TRANSFER || phase == Phase.SCANNED)) {
-            return new TaskResult(zeroSums, List.of(EMPTY));
+            return new TaskResult(createZeroSums(), List.of(EMPTY));
         }
+        return evaluateRows(input.readRowsWithHistory(chunk), input);
+    }
+
+    /** Tasks with the same history share the rows in their order, which take about as long to read as to evaluate. */
+    @Override
+    public List<TaskResult> executeBatch(ChunkValues chunk, List<TaskInput> inputs) {
+        List<TaskResult> results = new ArrayList<>();
+        TaskInput previous = inputs.getFirst();
+        SeriesRows rows = previous.readRowsWithHistory(chunk);
+        for (TaskInput input : inputs) {
+            if (!Arrays.equals(input.history(), previous.history())
+                    || !Arrays.equals(
+                            input.historyRows().mask(), previous.historyRows().mask())) {
+                rows = input.readRowsWithHistory(chunk);
+            }
+            results.add(((GapSolverTask) input.task()).evaluateRows(rows, input));
+            previous = input;
+        }
+        return results;
+    }
+
+    /** {@code window} is the history of {@code input} and its chunk. */
+    private TaskResult evaluateRows(SeriesRows window, TaskInput input) {
         long firstRow = input.firstRowIndex();
         long windowStart = firstRow - input.historyRows().getRowCount();
-        long endRow = firstRow + chunk.getRowCount();
-        RowSource rows = new RowSource(input.readRowsWithHistory(chunk), windowStart);
-        RangeEvaluation evaluation =
-                createEvaluation(rows, windowStart, phase == Phase.SEEDED ? windowStart : firstRow, endRow);
+        long endRow = windowStart + window.getRowCount();
+        RowSource rows = new RowSource(window, windowStart);
+        RangeEvaluation evaluation = phase == Phase.SEGMENTS
+                ? createEvaluation(rows, findSegments(rows, windowStart, firstRow, endRow))
+                : createEvaluation(rows, windowStart, phase == Phase.SEEDED ? windowStart : firstRow, endRow);
         if (solverBytes == MEASURE_BYTES) {
             long historyBytes = phase == Phase.SEEDED
                     ? createEvaluation(rows, windowStart, windowStart, firstRow).estimateBytes()
                     : 0;
-            return new TaskResult(zeroSums, List.of(new double[] {
+            return new TaskResult(createZeroSums(), List.of(new double[] {
                 (double) Math.max(evaluation.estimateBytes(), historyBytes)
             }));
         }
         int stateSize = SolverModel.getStateSize(spec.order());
         return switch (phase) {
-            case WHOLE -> new TaskResult(evaluation.evaluate().result().encode(), List.of(EMPTY));
+            case WHOLE, SEGMENTS ->
+                new TaskResult(evaluation.evaluate().result().encode(), List.of(EMPTY));
             case SEEDED -> {
                 Outcome whole = evaluation.evaluate();
                 SolverResult wholeResult = whole.result();
@@ -101,7 +143,7 @@ public record GapSolverTask(
             case TRANSFER -> {
                 DoubleBuffer output = DoubleBuffer.allocate(QuadraticForm.countDoubles(2 * stateSize));
                 evaluation.computeTransfer().write(output);
-                yield new TaskResult(zeroSums, List.of(output.array()));
+                yield new TaskResult(createZeroSums(), List.of(output.array()));
             }
             case SCANNED -> {
                 DoubleBuffer boundaries = DoubleBuffer.wrap(input.chunkInput());
@@ -113,7 +155,21 @@ public record GapSolverTask(
     }
 
     private RangeEvaluation createEvaluation(RowSource rows, long windowStart, long firstRow, long endRow) {
-        Extent extent = new Extent(windowStart, firstRow, endRow, phase != Phase.WHOLE);
+        return createEvaluation(rows, new Extent(windowStart, firstRow, endRow, phase != Phase.WHOLE));
+    }
+
+    /** Returns the rows from the last row of a long gap before the chunk to the last in it, or to the ends of the series. */
+    private Extent findSegments(RowSource rows, long windowStart, long firstRow, long endRow) {
+        long start = rows.findLastLongGap(windowStart, firstRow);
+        long end = endRow == seriesRowCount ? endRow : rows.findLastLongGap(start, endRow);
+        return new Extent(start, start, end, false, historyLength);
+    }
+
+    private double[] createZeroSums() {
+        return new double[SolverResult.countDoubles(coefficients.length())];
+    }
+
+    private RangeEvaluation createEvaluation(RowSource rows, Extent extent) {
         return new RangeEvaluation(spec, coefficients.toArray(), rows, extent, new StageSolver());
     }
 }

@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.solver;
 
 import io.arimadb.model.likelihood.Range;
 import io.arimadb.model.likelihood.VectorLoops;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -13,6 +14,17 @@ import java.util.stream.IntStream;
 record LagFilter(double[] weights, int[] lags) {
     /** From this lag, a recursion runs a vector at a time. */
     private static final int MIN_VECTOR_LAG = 16;
+
+    /** Up to this degree, a recursion keeps its last outputs in registers. */
+    private static final int MAX_REGISTER_DEGREE = 3;
+
+    /** Returns {@code 1 - B^period}. */
+    static LagFilter createDifference(int period) {
+        double[] weights = new double[period + 1];
+        weights[0] = 1;
+        weights[period] = -1;
+        return new LagFilter(weights, new int[] {0, period});
+    }
 
     /** {@code pattern} is not 0 at the lags at which the order has a term. */
     static LagFilter of(double[] weights, double[] pattern) {
@@ -27,13 +39,9 @@ record LagFilter(double[] weights, int[] lags) {
         return lags[lags.length - 1];
     }
 
-    /** Returns the filter's output at {@code count} indexes from {@code first}, padded with zeros to {@code length}. */
-    double[] multiply(double[] source, int first, int count, int length) {
-        double[] target = new double[length];
-        for (int lag : lags) {
-            VectorLoops.addMultiple(target, 0, weights[lag], source, first - lag, count);
-        }
-        return target;
+    /** Writes the filter's output from index {@code first} of {@code source} to {@code target}. */
+    void multiply(Range target, double[] source, int first) {
+        VectorLoops.sumLaggedMultiples(target, weights, lags, source, first);
     }
 
     /** Adds the filter's output on {@code source} to {@code target}, which has the same length. */
@@ -74,6 +82,14 @@ record LagFilter(double[] weights, int[] lags) {
     /** Applies the inverse filter to the indexes below {@code end}. */
     void divide(double[] sequence, int end) {
         int step = lags[1];
+        if (getDegree() <= MAX_REGISTER_DEGREE) {
+            divideInRegisters(sequence, 0, 1, end);
+            return;
+        }
+        if (step >= MIN_VECTOR_LAG && lags.length == 2) {
+            VectorLoops.addMultiple(sequence, step, -weights[step], sequence, 0, Math.max(0, end - step));
+            return;
+        }
         if (step >= MIN_VECTOR_LAG) {
             for (int start = 0; start < end; start += step) {
                 int stepEnd = Math.min(end, start + step);
@@ -105,6 +121,14 @@ record LagFilter(double[] weights, int[] lags) {
     /** Applies the inverse filter in reversed time to the indexes below {@code end}. */
     void divideTransposed(double[] sequence, int end) {
         int step = lags[1];
+        if (getDegree() <= MAX_REGISTER_DEGREE) {
+            divideInRegisters(sequence, end - 1, -1, end);
+            return;
+        }
+        if (step >= MIN_VECTOR_LAG && lags.length == 2) {
+            VectorLoops.addLaterMultiple(sequence, -weights[step], step, Math.max(0, end - step));
+            return;
+        }
         if (step >= MIN_VECTOR_LAG) {
             for (int stepEnd = end; stepEnd > 0; stepEnd -= step) {
                 int start = Math.max(0, stepEnd - step);
@@ -124,6 +148,25 @@ record LagFilter(double[] weights, int[] lags) {
                 }
             }
             sequence[index] = value;
+        }
+    }
+
+    /** A term that the filter lacks adds an exact 0. */
+    private void divideInRegisters(double[] sequence, int firstIndex, int stride, int count) {
+        double[] padded = Arrays.copyOf(weights, MAX_REGISTER_DEGREE + 1);
+        double weight1 = -padded[1];
+        double weight2 = -padded[2];
+        double weight3 = -padded[3];
+        double output1 = 0;
+        double output2 = 0;
+        double output3 = 0;
+        for (int i = 0, index = firstIndex; i < count; i++, index += stride) {
+            double output =
+                    Math.fma(output1, weight1, Math.fma(output2, weight2, Math.fma(output3, weight3, sequence[index])));
+            sequence[index] = output;
+            output3 = output2;
+            output2 = output1;
+            output1 = output;
         }
     }
 }

@@ -44,11 +44,16 @@ final class RangeEvaluation {
     /** See {@link StageSolver#solve}. {@code start} and {@code later} are ignored where no segment crosses the range's edge. */
     Outcome evaluate(Estimate start, QuadraticForm later) {
         SolverSums sums = new SolverSums(responses.model().getStateSize());
-        Estimate endState = solver.solve(
-                stages,
-                getStartSize() == 0 ? Estimate.EMPTY : start,
-                getEndSize() == 0 ? QuadraticForm.createZero(0) : later,
-                sums);
+        Estimate endState = getStartSize() == 0 ? Estimate.EMPTY : start;
+        // Segments are independent, so each is solved while its rows are in the cache.
+        for (int first = 0, end = 1; first < stages.size(); end++) {
+            boolean endsSegment = stages.get(end - 1).getShape().endSize() == 0;
+            if (endsSegment || end == stages.size()) {
+                endState = solver.solve(
+                        stages.subList(first, end), endState, endsSegment ? QuadraticForm.createZero(0) : later, sums);
+                first = end;
+            }
+        }
         responses.propagateAdjoints(sums.logDeterminantGradient);
         LikelihoodSums likelihoodSums = new LikelihoodSums(
                 sums.sse,

@@ -1,6 +1,6 @@
 package io.arimadb.model.likelihood.solver;
 
-import com.google.common.primitives.ImmutableIntArray;
+import io.arimadb.model.likelihood.Range;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.RowMask;
 import io.arimadb.model.series.SeriesRows;
@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads rows by their index in the series, from one page on the heap. Not thread-safe. */
 final class RowSource {
     private static final int MIN_PAGE_ROWS = 1 << 16;
+
+    /** {@link RowMask#READING} is 0, so a vectorized comparison with this array skips readings. */
+    private static final byte[] READINGS = new byte[4096];
 
     /** Null if the page has all rows that are read. */
     private final @Nullable ChunkedSeries series;
@@ -29,22 +32,18 @@ final class RowSource {
         pageStart = firstRowIndex;
     }
 
-    double[] copyValues(long firstRow, int count) {
+    /** The caller must not change the values. */
+    Range readValues(long firstRow, int count) {
         int offset = loadPage(firstRow, count);
-        return Arrays.copyOfRange(page.values(), offset, offset + count);
+        return new Range(page.values(), offset, count);
     }
 
     /** Returns the indexes, counted from {@code firstRow}, of the missing readings among {@code count} rows. */
     int[] listMissingOffsets(long firstRow, int count) {
-        int offset = loadPage(firstRow, count);
-        byte[] mask = page.mask();
-        ImmutableIntArray.Builder offsets = ImmutableIntArray.builder();
-        for (int i = 0; i < count && mask.length > 0; i++) {
-            if (mask[offset + i] == RowMask.MISSING) {
-                offsets.add(i);
-            }
-        }
-        return offsets.build().toArray();
+        loadPage(firstRow, count);
+        return Arrays.stream(findMissingRows(firstRow, firstRow + count, count))
+                .mapToInt(row -> (int) (row - firstRow))
+                .toArray();
     }
 
     /** Returns the first {@code maxCount} rows of missing readings from {@code firstRow}, or all that precede {@code endRow}. */
@@ -66,14 +65,26 @@ final class RowSource {
             if (mask.length == 0 && code == RowMask.READING) {
                 return row;
             }
-            for (int i = offset; i < Math.min(end, mask.length); i++) {
+            for (int i = offset; i < Math.min(end, mask.length); ) {
                 if (mask[i] == code) {
                     return pageStart + i;
                 }
+                int length = Math.min(READINGS.length, end - i);
+                int readingCount = Arrays.mismatch(mask, i, i + length, READINGS, 0, length);
+                i += readingCount < 0 ? length : Math.max(1, readingCount);
             }
             row = pageStart + end;
         }
         return endRow;
+    }
+
+    /** Returns the last row of a long gap before {@code endRow}, or {@code firstRow} if none follows that. */
+    long findLastLongGap(long firstRow, long endRow) {
+        long row = endRow - 1;
+        while (row > firstRow && getCode(row) != RowMask.LONG_GAP) {
+            row--;
+        }
+        return Math.max(firstRow, row);
     }
 
     byte getCode(long row) {

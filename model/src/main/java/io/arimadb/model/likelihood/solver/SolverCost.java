@@ -1,6 +1,7 @@
 package io.arimadb.model.likelihood.solver;
 
 import io.arimadb.model.Order;
+import io.arimadb.model.likelihood.filter.SegmentLengths;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.List;
 /** Estimates what one evaluation of {@link GapSolver} takes. See journal/gap-solver.md for the times. */
 public final class SolverCost {
     /** The response tables, their adjoints and tile sums, and a block's values, differences, residuals and scores. */
-    private static final int DOUBLES_PER_BLOCK_ROW = 10;
+    private static final int DOUBLES_PER_BLOCK_ROW = 11;
 
     /** The row buffers are padded by this many states. */
     private static final long PADDING_STATE_COUNT = 6;
@@ -54,10 +55,24 @@ public final class SolverCost {
         return estimateBytes(shapes, (int) Math.min(rowCount, StagePlan.MAX_BLOCK_ROWS), stateSize);
     }
 
+    /** Returns a bound on the heap, besides the rows, for the whole segments of a chunk. They are solved one at a time. */
+    static long estimateBytes(Order order, SegmentLengths lengths) {
+        int stateSize = SolverModel.getStateSize(order);
+        long stageCount =
+                2L * lengths.maxCount() + lengths.maxMissingCount() / StagePlan.getPreferredMissingCount(order);
+        return estimateBytes(order, lengths.getHistoryLength(), lengths.maxMissingCount())
+                + Double.BYTES * stageCount * (DOUBLES_PER_STAGE + 3L * stateSize);
+    }
+
     /** Returns a bound on the heap, besides the rows, for stages of {@code shapes}. */
     static long estimateBytes(List<StageShape> shapes, int maxBlockRowCount, int stateSize) {
+        long priorSize = shapes.stream()
+                .filter(shape -> shape.startSize() == 0)
+                .mapToInt(shape -> Math.min(shape.unknownCount(), stateSize))
+                .reduce(0, Math::max);
         return Double.BYTES
                 * (StageSolver.estimateDoubles(shapes)
+                        + priorSize * priorSize
                         + DOUBLES_PER_STAGE * shapes.size()
                         + DOUBLES_PER_BLOCK_ROW * (maxBlockRowCount + PADDING_STATE_COUNT * stateSize));
     }

@@ -25,7 +25,13 @@ import java.util.stream.IntStream;
  *     periods, since the impulse response of a short one alone soon becomes subnormal
  */
 record SolverModel(
-        Order order, double mean, LagFilter ar, LagFilter integratedAr, LagFilter ma, List<LagFilter> maFactors) {
+        Order order,
+        boolean hasMean,
+        double mean,
+        LagFilter ar,
+        LagFilter integratedAr,
+        LagFilter ma,
+        List<LagFilter> maFactors) {
     static SolverModel of(Order order, double[] coefficients) {
         int count = order.getCoefficientCount();
         double[] ar = LagPolynomials.expandAr(order, coefficients);
@@ -36,6 +42,7 @@ record SolverModel(
                 Arrays.stream(differencing).map(Math::abs).toArray();
         return new SolverModel(
                 order,
+                coefficients.length > count,
                 coefficients.length > count ? coefficients[count] : 0,
                 LagFilter.of(ar, arPattern),
                 LagFilter.of(

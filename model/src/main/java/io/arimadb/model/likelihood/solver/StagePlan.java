@@ -26,6 +26,8 @@ final class StagePlan {
     private final LikelihoodSpec spec;
     private final RowSource rows;
     private final Responses responses;
+    private final BlockSignals signals;
+    private final StationaryPrior prior;
     private final int[] stateRows;
     private final List<Stage> stages = new ArrayList<>();
 
@@ -54,10 +56,15 @@ final class StagePlan {
      * @param windowStart the first row that may be read. Unless it is 0, a segment is assumed to start there from a zero state. That
      *     has no effect if it precedes {@code firstRow} by {@link #getHistoryLength}
      * @param hasEndState whether the last block gets an end state if its segment can continue
+     * @param maxSegmentLength bounds the rows of a segment from {@code windowStart}
      */
-    record Extent(long windowStart, long firstRow, long endRow, boolean hasEndState) {
+    record Extent(long windowStart, long firstRow, long endRow, boolean hasEndState, long maxSegmentLength) {
+        Extent(long windowStart, long firstRow, long endRow, boolean hasEndState) {
+            this(windowStart, firstRow, endRow, hasEndState, endRow - windowStart);
+        }
+
         int getMaxBlockRowCount() {
-            return (int) Math.min(MAX_BLOCK_ROWS, endRow - windowStart);
+            return (int) Math.min(MAX_BLOCK_ROWS, maxSegmentLength);
         }
     }
 
@@ -65,6 +72,8 @@ final class StagePlan {
         this.spec = spec;
         this.rows = rows;
         this.responses = responses;
+        signals = new BlockSignals(responses.model(), rows);
+        prior = new StationaryPrior(responses.model());
         stateRows = responses.model().listStateRows();
         long windowStart = extent.windowStart();
         long firstRow = extent.firstRow();
@@ -112,7 +121,7 @@ final class StagePlan {
     private int[] addStart(long start, long lagEnd, long firstReading) {
         int lagCount = (int) (lagEnd - start);
         int[] missingRows = rows.listMissingOffsets(start, (int) (firstReading - start));
-        double[] fill = rows.copyValues(start, (int) (firstReading + 1 - start));
+        double[] fill = rows.readValues(start, (int) (firstReading + 1 - start)).toArray();
         double[] lines = fill.clone();
         for (int first = 0, end = 1; first < missingRows.length; end++) {
             if (end == missingRows.length || missingRows[end] > missingRows[end - 1] + 1) {
@@ -130,7 +139,7 @@ final class StagePlan {
                 .mapToDouble(lag -> lines[lagCount - lag] - fill[lagCount - lag])
                 .toArray();
         StartStage stage = new StartStage(
-                responses.model(), new Start(spec.isStationaryStart(start == 0), missingLags, lineOffsets));
+                responses.model(), prior, new Start(spec.isStationaryStart(start == 0), missingLags, lineOffsets));
         stages.add(stage);
         return stage.getEndRows();
     }
@@ -150,7 +159,7 @@ final class StagePlan {
                 end = missingRows[missingCount];
             }
             Block block = new Block(segmentStart, row, (int) (end - row), missingCount, hasEndState || end < endRow);
-            stages.add(new BlockStage(block, row == firstRow ? startRows : stateRows, rows, responses));
+            stages.add(new BlockStage(block, row == firstRow ? startRows : stateRows, rows, signals, responses));
             row = end;
         }
     }

@@ -16,6 +16,7 @@ import java.util.Arrays;
  */
 final class StartStage implements Stage, Stage.Problem {
     private final SolverModel model;
+    private final StationaryPrior prior;
     private final Start start;
     private final int uncertainLagCount;
     private final int presampleLength;
@@ -26,12 +27,8 @@ final class StartStage implements Stage, Stage.Problem {
     /** The inverse of {@link #endRows}. */
     private final int[] endIndexes;
 
-    /** Receives the term {@code sign * ar[arLag] * other[otherLag]} of the matrix element at {@code row} and {@code column}. */
-    private interface TermConsumer {
-        void accept(int row, int column, double sign, int arLag, int otherLag);
-    }
-
-    StartStage(SolverModel model, Start start) {
+    StartStage(SolverModel model, StationaryPrior prior, Start start) {
+        this.prior = prior;
         this.model = model;
         this.start = start;
         uncertainLagCount = start.countUncertainLags(model.order());
@@ -61,7 +58,7 @@ final class StartStage implements Stage, Stage.Problem {
         for (int i = 0; i < uncertainLagCount; i++) {
             form.matrix().set(i, i, 1 / LAG_VARIANCE);
         }
-        addPrecision(form.matrix().sliceSquare(uncertainLagCount, getUnknownCount()));
+        prior.addPrecision(form.matrix().sliceSquare(uncertainLagCount, getUnknownCount()));
         return this;
     }
 
@@ -115,45 +112,20 @@ final class StartStage implements Stage, Stage.Problem {
             byDeterminant.byMa[maLag] += determinantTerm * ar[arLag];
         });
         double[] presample = Arrays.copyOfRange(unknowns, uncertainLagCount, unknowns.length);
-        forEachPrecisionTerm(presampleLength, (row, column, sign, arLag, otherLag) -> {
+        prior.forEachTerm(presampleLength, (row, column, sign, arLag, otherLag) -> {
             double term = sign * presample[row] * presample[column] * ar[otherLag];
             sums.sse = sums.sse.add(term * ar[arLag]);
             bySse.byAr[arLag] += 2 * term;
         });
-        addPrecisionAdjoints(
+        prior.addPrecisionAdjoints(
                 solution.variables().covariance().sliceSquare(uncertainLagCount, unknowns.length), 1, byDeterminant);
-        subtractPriorDeterminant(sums);
+        if (presampleLength > 0) {
+            prior.subtractDeterminant(sums);
+        }
     }
 
     private int getUnknownCount() {
         return uncertainLagCount + presampleLength;
-    }
-
-    /** The precision matrices of all presamples of at least the AR lag have one determinant. A non-stationary model has none. */
-    private void subtractPriorDeterminant(SolverSums sums) {
-        int size = Math.min(presampleLength, model.ar().getDegree());
-        QuadraticForm prior = QuadraticForm.createZero(size);
-        addPrecision(prior.matrix());
-        MatrixMultiplier multiplier = new MatrixMultiplier();
-        PartialCholesky cholesky = new PartialCholesky(prior, size, _ -> size, multiplier);
-        Estimate inverse = cholesky.extendEstimate(Estimate.EMPTY, multiplier);
-        sums.addPivots(-cholesky.computeLogDeterminant(), cholesky.estimateErrors(inverse));
-        addPrecisionAdjoints(inverse.covariance(), -1, sums.logDeterminantGradient);
-    }
-
-    private void addPrecision(Matrix target) {
-        double[] ar = model.ar().weights();
-        forEachPrecisionTerm(
-                target.rowCount(),
-                (row, column, sign, arLag, otherLag) -> target.add(row, column, sign * ar[arLag] * ar[otherLag]));
-    }
-
-    private void addPrecisionAdjoints(Matrix inverse, int factor, FilterGradient gradient) {
-        double[] ar = model.ar().weights();
-        forEachPrecisionTerm(
-                inverse.rowCount(),
-                (row, column, sign, arLag, otherLag) ->
-                        gradient.byAr[arLag] += 2 * factor * sign * ar[otherLag] * inverse.get(row, column));
     }
 
     /** Returns the derivative of the state by the missing lags. */
@@ -193,23 +165,6 @@ final class StartStage implements Stage, Stage.Problem {
                 for (int row = Math.min(arLag, maLag); row < Math.max(arLag, maLag); row++) {
                     int column = uncertainLagCount + arLag + maLag - row - 1;
                     consumer.accept(row, column, arLag > maLag ? 1 : -1, arLag, maLag);
-                }
-            }
-        }
-    }
-
-    /** The other polynomial is the AR one too. {@code size} is 0 or at least the AR lag. */
-    private void forEachPrecisionTerm(int size, TermConsumer consumer) {
-        if (size == 0) {
-            return;
-        }
-        for (int arLag : model.ar().lags()) {
-            for (int otherLag : model.ar().lags()) {
-                for (int shift = 0; shift + Math.max(arLag, otherLag) < size; shift++) {
-                    consumer.accept(shift + arLag, shift + otherLag, 1, arLag, otherLag);
-                }
-                for (int shift = 0; shift < Math.min(arLag, otherLag); shift++) {
-                    consumer.accept(shift + size - arLag, shift + size - otherLag, -1, arLag, otherLag);
                 }
             }
         }

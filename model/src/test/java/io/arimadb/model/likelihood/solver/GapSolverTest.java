@@ -3,16 +3,23 @@ package io.arimadb.model.likelihood.solver;
 import static io.arimadb.model.likelihood.filter.FilterCase.assertSumsMatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.Order;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.likelihood.filter.FilterCase;
+import io.arimadb.model.series.ChunkOperations;
+import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.LocalSeries;
+import io.arimadb.model.series.SeriesRows;
+import io.arimadb.model.series.TaskInput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,6 +132,66 @@ class GapSolverTest {
         }
     }
 
+    /** The chunk counts put boundaries into long gaps, lag rows and short gaps. A scan would take two passes. */
+    @ParameterizedTest
+    @MethodSource("listModels")
+    void wholeSegmentsMatchTheRowFilterInOnePass(String order, String coefficients) {
+        FilterCase pooled = simulateSegments(order, coefficients);
+        for (FilterCase testCase : List.of(pooled, pooled.withGaps(0.03, 2).withStationaryStart(true))) {
+            LikelihoodSums expected = runFilter(testCase);
+            for (int chunkCount = 1; chunkCount <= 5; chunkCount++) {
+                List<Double> mismatches = new ArrayList<>();
+                LikelihoodSums actual =
+                        solveChunks(testCase, chunkCount, false, (_, mismatch) -> mismatches.add(mismatch));
+                assertSumsMatch(actual, expected, 1e-8);
+                assertThat(mismatches).containsExactly(0.0);
+            }
+        }
+    }
+
+    @Test
+    void aSegmentAtAChunkBoundaryCountsOnce() {
+        FilterCase testCase = simulateSegments(AIRLINE, "-0.4 -0.6");
+        SeriesRows rows = testCase.getRows();
+        LikelihoodSums expected = runFilter(testCase);
+        int gapStart = IntStream.range(rows.getRowCount() / 2, rows.getRowCount())
+                .filter(row -> rows.isReading(row - 1) && !rows.isReading(row))
+                .findFirst()
+                .orElseThrow();
+        for (int boundary = gapStart - 1; boundary <= gapStart + 40; boundary++) {
+            LocalSeries series = LocalSeries.ofChunks(rows, new int[] {boundary - 1, 1, rows.getRowCount() - boundary});
+            assertSumsMatch(
+                    new ChunkedSolver(series, testCase.spec(), false, EstimatorVersion.LATEST, PassListener.NONE)
+                            .evaluate(testCase.coefficients())
+                            .sums(),
+                    expected,
+                    TOLERANCE);
+        }
+    }
+
+    @Test
+    void aSharedPassGivesEachTaskItsOwnBits() {
+        FilterCase testCase = simulateSegments(AIRLINE, "-0.4 -0.6");
+        SeriesRows rows = testCase.getRows();
+        int firstRow = rows.getRowCount() / 2;
+        ChunkValues chunk = ChunkValues.copyOf(rows.slice(firstRow, rows.getRowCount()));
+        ChunkedSolver solver = new ChunkedSolver(
+                LocalSeries.of(rows, 2), testCase.spec(), true, EstimatorVersion.LATEST, PassListener.NONE);
+        List<TaskInput> inputs = IntStream.of(256, 256, 512)
+                .mapToObj(length -> new TaskInput(
+                        solver.createTask(new double[] {-0.4, -length / 1000.0}, GapSolverTask.Phase.SEGMENTS, length),
+                        firstRow,
+                        rows.slice(firstRow - length, firstRow),
+                        new double[0]))
+                .toList();
+
+        assertThat(ChunkOperations.execute(chunk, inputs))
+                .zipSatisfy(
+                        inputs,
+                        (result, input) -> assertThat(result.sums())
+                                .isEqualTo(input.task().execute(chunk, input).sums()));
+    }
+
     @Test
     void levelOfADifferencedSeriesDoesNotChangeTheSums() {
         FilterCase gapped = FilterCase.simulate(AIRLINE, "-0.4 -0.6", 2000).withMixedGaps();
@@ -141,7 +208,8 @@ class GapSolverTest {
         FilterCase testCase =
                 FilterCase.simulate("(1,0,0)(0,1,0)[2016]", "0.5", 7000).withGap(5000, 50);
         LocalSeries series = LocalSeries.of(testCase.getRows(), 1);
-        GapSolverTask task = new ChunkedSolver(series, testCase.spec(), true, PassListener.NONE)
+        GapSolverTask task = new ChunkedSolver(
+                        series, testCase.spec(), true, EstimatorVersion.LATEST, PassListener.NONE)
                 .createTask(testCase.coefficients(), GapSolverTask.Phase.WHOLE, 0);
         // One covariance of the state would take 31 MiB.
         assertThat(task.estimateSize(1, 7000).workingBytes()).isLessThan(8 << 20);
@@ -219,6 +287,20 @@ class GapSolverTest {
                 .isFalse();
     }
 
+    /** Returns 40 segments of 3 to 120 readings. */
+    private static FilterCase simulateSegments(String order, String coefficients) {
+        int gapLength = GapRule.of(Order.parse(order)).maxShortLength() + 1;
+        int[] lengths = IntStream.range(0, 40)
+                .map(index -> 3 + (index + 5) * 17 % 40 * 3)
+                .toArray();
+        FilterCase testCase =
+                FilterCase.simulate(order, coefficients, IntStream.of(lengths).sum() + 39 * gapLength);
+        for (int index = 0, row = 0; index < 39; row += lengths[index++] + gapLength) {
+            testCase = testCase.withGap(row + lengths[index], gapLength);
+        }
+        return testCase;
+    }
+
     /** In doubles, the prior variance of a missing lag costs the filter more digits than the tolerance allows. */
     private static LikelihoodSums runFilter(FilterCase testCase) {
         return testCase.createSequentialFilter().evaluate(testCase.getPreciseCoefficients(), Precision.COMPENSATED);
@@ -233,7 +315,12 @@ class GapSolverTest {
 
     private static LikelihoodSums solveChunks(
             FilterCase testCase, int chunkCount, boolean seedsStates, PassListener listener) {
-        return new ChunkedSolver(LocalSeries.of(testCase.getRows(), chunkCount), testCase.spec(), seedsStates, listener)
+        return new ChunkedSolver(
+                        LocalSeries.of(testCase.getRows(), chunkCount),
+                        testCase.spec(),
+                        seedsStates,
+                        EstimatorVersion.LATEST,
+                        listener)
                 .evaluate(testCase.coefficients())
                 .sums();
     }
