@@ -60,16 +60,14 @@ final class SeriesReader {
         }
         String tableName = requireNonNullElse(spec.tableName(), request.tableName());
         TableSchema tableSchema = client.getSchema(tableName);
-        if (tableSchema.hasSeriesColumn() && !spec.columnNames().isEmpty()) {
-            throw new InvalidInputException(
-                    "table \"%s\" has many series, so its columns cannot be regressors; put them in a --regressor-table",
-                    tableName);
-        }
+        String filter = spec.tableName() == null && schema.hasSeriesColumn()
+                ? formatSeriesFilter(schema, request.series().selection())
+                : "";
         ColumnType timeType = schema.getTimeColumn().type();
         RegressorTables.checkSchema(tableName, tableSchema, spec.columnNames(), timeType);
         List<Readings> columns = new ArrayList<>();
         for (String name : spec.columnNames()) {
-            columns.add(readSortedColumn(client, tableName, tableSchema, name).readings());
+            columns.add(readSortedColumn(client, tableName, tableSchema, name, filter).readings());
         }
         if (spec.tableName() == null) {
             return new RegressionInputs(spec, columns, null);
@@ -109,13 +107,7 @@ final class SeriesReader {
         String idColumn = quoteIdentifier(schema.getSeriesColumn().name());
         // All series are read from one snapshot.
         client.executeUpdate("BEGIN ISOLATION LEVEL REPEATABLE READ");
-        String filter = selection.ids() == null
-                ? ""
-                : " WHERE %s IN (%s)"
-                        .formatted(
-                                idColumn,
-                                Stream.concat(selection.ids().stream().map(SqlQuoting::quoteString), Stream.of("NULL"))
-                                        .collect(Collectors.joining(", ")));
+        String filter = formatSeriesFilter(schema, selection);
         var _ = countRows(client, table, filter);
         List<Object> ids = client
                 .executeQuery("SELECT %1$s AS id FROM %2$s%3$s GROUP BY %1$s"
@@ -139,6 +131,17 @@ final class SeriesReader {
         }
         client.executeUpdate("COMMIT");
         return series;
+    }
+
+    /** Returns a WHERE clause, which is empty for all series. */
+    private static String formatSeriesFilter(TableSchema schema, SeriesSelection selection) {
+        return selection.ids() == null
+                ? ""
+                : " WHERE %s IN (%s)"
+                        .formatted(
+                                quoteIdentifier(schema.getSeriesColumn().name()),
+                                Stream.concat(selection.ids().stream().map(SqlQuoting::quoteString), Stream.of("NULL"))
+                                        .collect(Collectors.joining(", ")));
     }
 
     /** @param filter a WHERE clause, or empty */

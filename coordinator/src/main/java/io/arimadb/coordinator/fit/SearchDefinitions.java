@@ -22,6 +22,7 @@ import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.model.summary.FirstLevelSums;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.storage.ColumnType;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between a search as the client submits it and as the catalog stores it. */
 final class SearchDefinitions {
@@ -57,7 +59,18 @@ final class SearchDefinitions {
                 .build();
     }
 
+    /** Throws if {@code regression} reads columns of a table of many series, which a worker of version 1 cannot do. */
+    static void checkClusterVersion(@Nullable RegressionSpec regression, TableSnapshot table, CatalogState state) {
+        if (regression != null
+                && !regression.listSourceColumnNames().isEmpty()
+                && table.schema().hasSeriesColumn()) {
+            state.getClusterVersion()
+                    .checkAtLeast(ClusterVersion.SECOND, "a regressor in a table of many series");
+        }
+    }
+
     static void checkRegressorTable(SearchRequest request, CatalogState state) {
+        checkClusterVersion(request.regression(), state.getTable(request.tableName()), state);
         if (request.regression() instanceof RegressionSpec spec && spec.tableName() instanceof String name) {
             RegressorTables.checkSchema(
                     name,
@@ -128,11 +141,12 @@ final class SearchDefinitions {
     private static void checkSourceRegressors(TableSnapshot table, SearchRequest request) {
         RegressionSpec regression = request.regression();
         List<String> names = regression == null ? List.of() : regression.listSourceColumnNames();
-        if (!names.isEmpty() && table.schema().hasSeriesColumn()) {
+        if (table.schema().hasSeriesColumn()
+                && names.contains(table.schema().getSeriesColumn().name())) {
             throw new ArimadbException(
-                    ErrorCode.FEATURE_NOT_SUPPORTED,
-                    "table \"%s\" has many series, so its columns cannot be regressors; put them in a regressor_table"
-                            .formatted(table.name()));
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "regressors must not include the series column \"%s\""
+                            .formatted(table.schema().getSeriesColumn().name()));
         }
         var _ = RegressorTables.findColumnIndexes(table.name(), table.schema(), names);
         if (names.contains(request.valueColumn())

@@ -83,14 +83,13 @@ public final class RegressorTables {
     }
 
     /**
-     * Reads the rows in {@code range}. A date stands for its day on the clock of {@code zone}.
+     * Reads the rows that {@code scanner} gives. A date stands for its day on the clock of {@code zone}.
      *
      * @param zone that of the series; UTC unless its times are of type timestamptz
      */
     public static RegressorTable readTable(
             String tableName,
             TableSchema schema,
-            KeyRange range,
             List<String> columnNames,
             ColumnType seriesTimeType,
             ZoneId zone,
@@ -100,7 +99,7 @@ public final class RegressorTables {
         indexes.add(schema.timeColumnIndex());
         RowBatch.Builder builder = RowBatch.builder(Lists.transform(indexes, schema.getColumnTypes()::get));
         try (RowCursor cursor = scanner.apply(
-                new ScanRequest(tableName, indexes, range, ScanRequest.RowOrder.UNORDERED, ScanRequest.NO_LIMIT))) {
+                new ScanRequest(tableName, indexes, KeyRange.ALL, ScanRequest.RowOrder.UNORDERED, ScanRequest.NO_LIMIT))) {
             for (RowBatch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
                 RegressorTable.checkSize(
                         tableName, (long) builder.getRowCount() + batch.getRowCount(), columnNames.size());
@@ -163,7 +162,6 @@ public final class RegressorTables {
                         () -> readTable(
                                 table.name(),
                                 table.schema(),
-                                KeyRange.ALL,
                                 requireNonNull(series.regression()).columnNames(),
                                 timeType,
                                 series.getZone(timeType),

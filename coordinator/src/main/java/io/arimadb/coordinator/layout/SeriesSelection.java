@@ -7,6 +7,7 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.expression.type.TextValues;
 import io.arimadb.model.readings.SeriesMode;
 import io.arimadb.storage.SeriesDictionary;
+import io.arimadb.storage.TableSchema;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,7 @@ public record SeriesSelection(
         return ids == null
                 ? IntStream.range(0, table.series().size()).toArray()
                 : ids.stream()
-                        .mapToInt(id -> findOrdinal(table, id))
+                        .mapToInt(id -> getOrdinal(table, id))
                         .sorted()
                         .distinct()
                         .toArray();
@@ -85,9 +86,14 @@ public record SeriesSelection(
         return table.series().getId(ordinal, table.schema().getSeriesColumn().type());
     }
 
-    private static int findOrdinal(TableSnapshot table, String text) {
-        Object id = table.schema().getSeriesColumn().type().isInteger() ? Longs.tryParse(text.strip()) : text;
-        int ordinal = id == null ? SeriesDictionary.NOT_FOUND : table.series().findOrdinal(id);
+    /** Returns the ordinal of the id with {@code text} in a table of {@code schema}, or {@link SeriesDictionary#NOT_FOUND}. */
+    public static int findOrdinal(SeriesDictionary series, TableSchema schema, String text) {
+        Object id = schema.getSeriesColumn().type().isInteger() ? Longs.tryParse(text.strip()) : text;
+        return id == null ? SeriesDictionary.NOT_FOUND : series.findOrdinal(id);
+    }
+
+    private static int getOrdinal(TableSnapshot table, String text) {
+        int ordinal = findOrdinal(table.series(), table.schema(), text);
         if (ordinal == SeriesDictionary.NOT_FOUND) {
             throw new ArimadbException(
                     ErrorCode.UNDEFINED_OBJECT,

@@ -101,7 +101,7 @@ final class EstimateFunctions {
         return new SqlFunction.Rows<>(
                 page.keys().length + (long) page.laterPages().size() * ReadingEstimates.PAGE_LENGTH,
                 () -> Streams.stream(rows.iterateRows(
-                        estimates, () -> requireNonNull(fit.result()).model())));
+                        estimates, SourceRegressors.findSeriesId(fit.request()), () -> requireNonNull(fit.result()).model())));
     }
 
     private static SqlFunction.Rows<SeriesRow> estimateEachSeries(String name, Kind kind, FunctionCall call) {
@@ -136,7 +136,7 @@ final class EstimateFunctions {
                 value == null
                         ? Collections.emptyIterator()
                         : Iterators.transform(
-                                rows.iterateRows(value.estimates(), value.model()),
+                                rows.iterateRows(value.estimates(), result.seriesId(), value.model()),
                                 row -> new SeriesRow(result.seriesId(), row, null)),
                 error.map(message -> new SeriesRow(result.seriesId(), null, message)).stream()
                         .iterator());

@@ -64,11 +64,11 @@ final class EstimateRows {
     }
 
     /** Computes the pages as their rows are read. */
-    Iterator<Row> iterateRows(Estimates estimates, Supplier<FittedModel> model) {
+    Iterator<Row> iterateRows(Estimates estimates, @Nullable Object seriesId, Supplier<FittedModel> model) {
         return Iterators.concat(Iterators.transform(estimates.iteratePages(), page -> {
             double[] pageEffects = effects == null || page.keys().length == 0
                     ? new double[page.keys().length]
-                    : effects.computeEffects(model.get().regression().coefficients(), estimates.grid(), page.keys());
+                    : effects.computeEffects(model.get().regression().coefficients(), estimates.grid(), seriesId, page.keys());
             return IntStream.range(0, pageEffects.length)
                     .mapToObj(index -> createRow(page, index, pageEffects[index]))
                     .iterator();

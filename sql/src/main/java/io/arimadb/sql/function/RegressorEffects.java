@@ -22,6 +22,7 @@ import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TimeRange;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -66,24 +67,22 @@ final class RegressorEffects {
     }
 
     /** Returns the effect at each of the ascending {@code keys}. It is not finite where a regressor is missing. */
-    double[] computeEffects(double[] coefficients, TimeGrid grid, long[] keys) {
+    double[] computeEffects(double[] coefficients, TimeGrid grid, @Nullable Object seriesId, long[] keys) {
         if (source == null || matchedTable != null) {
             return RegressionForecast.predictEffects(Design.of(spec, matchedTable, grid, zone), coefficients, keys);
         }
         return Doubles.concat(Lists.partition(Longs.asList(keys), BATCH_LENGTH).stream()
-                .map(batch -> computeFromSource(requireNonNull(source), coefficients, grid, Longs.toArray(batch)))
+                .map(batch -> computeFromSource(requireNonNull(source), coefficients, grid, seriesId, Longs.toArray(batch)))
                 .toArray(double[][]::new));
     }
 
-    private double[] computeFromSource(TableDescription table, double[] coefficients, TimeGrid grid, long[] keys) {
-        KeyRangeSet ranges = new KeyRangeSet(
-                Arrays.stream(keys).mapToObj(key -> new KeyRange(key, key)).toList());
+    private double[] computeFromSource(TableDescription table, double[] coefficients, TimeGrid grid, @Nullable Object seriesId, long[] keys) {
+        List<TimeRange> times = Arrays.stream(keys).mapToObj(key -> new TimeRange(key, key)).toList();
         Set<Long> storedKeys = new HashSet<>();
         RegressorTable rows = readTable(
                 table,
                 scan -> recordKeys(
-                        tables.scanRows(new ScanRequest(
-                                scan.tableName(), scan.columnIndexes(), ranges, List.of(), scan.order(), scan.limit())),
+                        SourceRegressors.scanTimes(tables, table, seriesId, times, scan),
                         scan.columnIndexes().indexOf(table.schema().timeColumnIndex()),
                         storedKeys));
         double[] effects = RegressionForecast.predictEffects(Design.of(spec, rows, grid, zone), coefficients, keys);
@@ -94,7 +93,7 @@ final class RegressorEffects {
 
     private RegressorTable readTable(TableDescription table, Function<ScanRequest, RowCursor> scanner) {
         return RegressorTables.readTable(
-                table.name(), table.schema(), KeyRange.ALL, spec.columnNames(), timeType, zone, scanner);
+                table.name(), table.schema(), spec.columnNames(), timeType, zone, scanner);
     }
 
     private static RowCursor recordKeys(RowCursor cursor, int keyColumnIndex, Set<Long> keys) {

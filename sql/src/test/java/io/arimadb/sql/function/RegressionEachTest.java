@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 class RegressionEachTest extends KeyedTableTestBase {
     private static final String OPTIONS = ", fourier => '24:1', transform => 'log', time_to => '2024-01-30'";
     private static final String WEATHER = ", regressors => ARRAY['x'], regressor_table => 'each_weather'";
+    private static final String OWN_COLUMNS = ", regressors => ARRAY['x', 'flag']";
     private static final String COLUMNS = MODEL_COLUMNS + ", regressor_names, regressor_params, regressor_std_errors";
 
     @BeforeEach
@@ -57,6 +58,67 @@ class RegressionEachTest extends KeyedTableTestBase {
                         queryRows(
                                 "SELECT series_id, count(forecast), max(error) LIKE '%\"x\"%step 31%' FROM arima_forecast_each('models', 48, from_newest_rows => true) GROUP BY 1 ORDER BY 1"))
                 .containsExactly("complete|48|null", "gapped|48|null", "long|0|t");
+    }
+
+    @Test
+    void eachSeriesUsesItsOwnColumns() throws SQLException {
+        createTableWithRegressors();
+        String options = OPTIONS + OWN_COLUMNS;
+        execute("SELECT * FROM arima_fit_each('own', 'value', '%s', 'models'%s)".formatted(ORDERS, options));
+
+        for (String meterId : List.of("complete", "gapped", "long")) {
+            execute("DROP TABLE IF EXISTS u");
+            execute("CREATE TABLE u AS SELECT ts, value, x, flag FROM own WHERE meter_id = '%s'".formatted(meterId));
+            String expectedId = fitBestModel("u", options);
+            String selectedId = fitBestModel("own", options + ", series_ids => ARRAY['%s']".formatted(meterId));
+            String condition = " WHERE series_id = '" + meterId + "'";
+            String fitQuery = "SELECT %s FROM arima_fits WHERE fit_id = ".formatted(COLUMNS);
+            assertThat(queryRows(fitQuery + expectedId))
+                    .isEqualTo(queryRows(fitQuery + selectedId))
+                    .isEqualTo(queryRows("SELECT %s FROM models%s AND rank = 1".formatted(COLUMNS, condition)));
+            for (String query : List.of(
+                    "SELECT " + FORECAST_COLUMNS + " FROM arima_forecast%s, 5)",
+                    "SELECT " + FORECAST_COLUMNS + " FROM arima_forecast%s, 5, from_newest_rows => true)",
+                    "SELECT mape, coverage FROM arima_backtest%s, 24, 2)",
+                    "SELECT time, value, std_error FROM arima_fill%s)",
+                    "SELECT time, score FROM arima_anomalies%s, 0.8)")) {
+                assertThat(queryRows(query.formatted("(" + expectedId)))
+                        .as("%s of %s", query, meterId)
+                        .isNotEmpty()
+                        .noneMatch(row -> row.contains("null"))
+                        .isEqualTo(queryRows(query.formatted("(" + selectedId)))
+                        .isEqualTo(queryRows(query.formatted("_each('models'") + condition));
+            }
+        }
+    }
+
+    @Test
+    void futureTableOfManySeriesGivesEachItsOwnRows() throws SQLException {
+        createTableWithRegressors();
+        execute("SELECT * FROM arima_fit_each('own', 'value', '(1,0,0)', 'models'%s)".formatted(OWN_COLUMNS));
+        execute("DROP TABLE IF EXISTS own_future");
+        execute("CREATE TABLE own_future (x float8, ts timestamp, flag boolean, id text, PRIMARY KEY (id, ts))");
+        execute("INSERT INTO own_future SELECT x, ts, flag, meter_id FROM own WHERE meter_id = 'long'");
+        execute("INSERT INTO own_future SELECT x + 1, ts, flag, meter_id FROM own WHERE meter_id = 'gapped'");
+
+        assertThat(queryRows("""
+        SELECT series_id, round(((changed.forecast - stored.forecast) / regressor_params[1])::numeric, 6), changed.error LIKE '%"x"%'
+        FROM arima_forecast_each('models', 1, future_table => 'own_future') AS changed
+        JOIN arima_forecast_each('models', 1) AS stored USING (series_id) JOIN models USING (series_id) ORDER BY 1"""))
+                .containsExactly("complete|null|t", "gapped|1.000000|null", "long|0.000000|null");
+    }
+
+    /** Each series has another regressor, a NULL value at hour 100, and six future rows. */
+    private void createTableWithRegressors() throws SQLException {
+        execute("DROP TABLE IF EXISTS own");
+        execute("CREATE TABLE own (meter_id text, ts timestamp, value float8, x float8, flag boolean, PRIMARY KEY (meter_id, ts))");
+        execute("""
+        INSERT INTO own
+        SELECT meter_id, ts, CASE WHEN i <> 100 THEN value + x END, x, i % 5 = 0
+        FROM (SELECT meter_id, i, timestamp '2024-01-01' + i * interval '1 hour' AS ts, cos(i / (1.0 + length(meter_id))) AS x
+              FROM (VALUES ('complete', 805), ('gapped', 805), ('long', 1505)) AS meters(meter_id, last_hour), generate_series(0, 1505) i
+              WHERE i <= last_hour) AS hours
+        LEFT JOIN t USING (meter_id, ts)""");
     }
 
     /** The first search is one task on a worker, and the second runs on a chunk. */

@@ -197,14 +197,14 @@ class FitCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"--series-ids M10", "--series-mode concatenate", "--series-mode pool --series-ids M9,M10"})
+    @ValueSource(strings = {"--series-ids M10", "--series-ids M10 --regressors x", "--series-mode concatenate", "--series-mode pool --series-ids M9,M10"})
     void sequentialFitOfSelectedSeriesMatchesDistributedFit(String selection) throws IOException, SQLException {
         try (Connection connection = ProcessCluster.getShared().connect();
                 Statement statement = connection.createStatement()) {
             statement.execute(
-                    "CREATE TABLE IF NOT EXISTS sequential_meters (id text, ts date, kwh real, PRIMARY KEY (id, ts))");
+                    "CREATE TABLE IF NOT EXISTS sequential_meters (id text, ts date, kwh real, x real, PRIMARY KEY (id, ts))");
             statement.execute("""
-        INSERT INTO sequential_meters SELECT 'M' || s, date '2020-01-01' + i, s + sin(i / 5.0) + sin(s * i * i)
+        INSERT INTO sequential_meters SELECT 'M' || s, date '2020-01-01' + i, s + sin(i / 5.0) + sin(s * i * i), cos(s * i)
         FROM generate_series(9, 11) s, generate_series(0, 400) i WHERE i <> 10 * s ON CONFLICT DO NOTHING""");
         }
         String command = "fit --table sequential_meters --value-column kwh --orders (1,1,1) --json " + selection;

@@ -28,6 +28,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** One {@link SeriesBatchRequest}: counts its series' rows, reads as many series at once as its memory allows, and computes on each in turn. */
 final class SeriesBatch {
@@ -56,17 +57,17 @@ final class SeriesBatch {
         KeyRangeSet keys = codec.coverTimes(Lists.transform(request.getItemsList(), operation::getTimes));
         ListMultimap<Integer, SeriesCounter.Part> parts =
                 ArrayListMultimap.create(Multimaps.filterValues(allParts, part -> keys.overlaps(part.keys())));
-        long maxGroupRowCount =
-                Math.min(MAX_GROUP_ROW_COUNT, budget.getMaxStepBytes() / ReadingsReader.BYTES_PER_ROW / 2);
+        long maxGroupRowCount = Math.min(MAX_GROUP_ROW_COUNT, budget.getMaxStepBytes() / getBytesPerRow() / 2);
         List<Integer> group = new ArrayList<>();
         long groupRowCount = 0;
         for (int index = 0; index < request.getItemsCount(); index++) {
             int ordinal = getOrdinal(index);
             long rowCount = SeriesCounter.sumRowCounts(parts.get(ordinal));
+            long totalRowCount = SeriesCounter.sumRowCounts(allParts.get(ordinal));
             SeriesResult.Builder result = SeriesResult.newBuilder()
                     .setOrdinal(ordinal)
-                    .setRowCount(SeriesCounter.sumRowCounts(allParts.get(ordinal)))
-                    .setIsTooLong(rowCount > request.getMaxRowCount()
+                    .setRowCount(totalRowCount)
+                    .setIsTooLong((operation.countsAllRows() ? totalRowCount : rowCount) > request.getMaxRowCount()
                             || estimateBytes(rowCount, rowCount) > budget.getMaxShareBytes());
             resultsByIndex.put(index, result);
             if (result.getRowCount() > 0 && !result.getIsTooLong()) {
@@ -94,19 +95,21 @@ final class SeriesBatch {
                 .summaryStatistics();
         try (MemoryBudget.Reservation _ =
                 reader.reserveMemory(request.getRows(), estimateBytes(rowCounts.getSum(), rowCounts.getMax()))) {
-            ReadingsReader.Result rows = reader.readSeries(
-                    request.getRows(),
-                    new KeyRangeSet(ordinals.stream()
-                            .flatMap(ordinal -> parts.get(ordinal).stream())
-                            .map(SeriesCounter.Part::keys)
-                            .toList()),
-                    codec,
-                    request.getColumns().getValueColumnIndex(),
-                    Maps.asMap(ordinals, ordinal -> SeriesCounter.sumRowCounts(parts.get(ordinal))));
+            KeyRangeSet keys = new KeyRangeSet(ordinals.stream()
+                    .flatMap(ordinal -> parts.get(ordinal).stream())
+                    .map(SeriesCounter.Part::keys)
+                    .toList());
+            Map<Integer, Long> countsByOrdinal =
+                    Maps.asMap(ordinals, ordinal -> SeriesCounter.sumRowCounts(parts.get(ordinal)));
+            List<ReadingsReader.Result> columns = Stream.concat(
+                            Stream.of(request.getColumns().getValueColumnIndex()),
+                            request.getRegressorColumnIndexesList().stream())
+                    .map(column -> reader.readSeries(request.getRows(), keys, codec, column, countsByOrdinal))
+                    .toList();
             List<SeriesResult> results = slicer.call(
                     request.getRows().getQueueKey(),
                     () -> itemIndexes.stream()
-                            .map(index -> computeSeries(request.getItems(index), rows.getReadings(getOrdinal(index))))
+                            .map(index -> computeSeries(request.getItems(index), columns))
                             .toList());
             Streams.forEachPair(
                     itemIndexes.stream(),
@@ -115,17 +118,24 @@ final class SeriesBatch {
         }
     }
 
-    private SeriesResult computeSeries(SeriesItem item, Readings readings) {
+    private SeriesResult computeSeries(SeriesItem item, List<ReadingsReader.Result> columns) {
+        List<Readings> readings = Lists.transform(columns, column -> column.getReadings(item.getOrdinal()));
         Blocking.checkInterrupted();
         TimeSlicer.yieldIfExpired();
         try (TaskResources resources = new TaskResources(
                 budget, budget.openReservation(request.getRows().getQueueKey(), "a series' gaps"))) {
-            return operation.computeResult(item, readings, resources).build();
+            return operation.computeResult(item, readings.getFirst(), readings.subList(1, readings.size()), resources).build();
         }
     }
 
     private long estimateBytes(long rowCount, long maxSeriesRowCount) {
-        return ReadingsReader.BYTES_PER_ROW * rowCount + operation.estimateBytes(maxSeriesRowCount);
+        return getBytesPerRow() * rowCount + operation.estimateBytes(maxSeriesRowCount);
+    }
+
+    /** The columns are read in turn, so a regressor adds only its readings. Their arrays may be twice as long after growing. */
+    private long getBytesPerRow() {
+        return ReadingsReader.BYTES_PER_ROW
+                + 2L * (Long.BYTES + Double.BYTES) * request.getRegressorColumnIndexesCount();
     }
 
     private int getOrdinal(int itemIndex) {

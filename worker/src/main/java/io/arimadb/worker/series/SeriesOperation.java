@@ -2,6 +2,7 @@ package io.arimadb.worker.series;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
@@ -70,15 +71,26 @@ final class SeriesOperation {
         return new TimeRange(options.getFirstTime(), request.hasBacktest() ? Long.MAX_VALUE : options.getLastTime());
     }
 
+    /**
+     * Returns whether the rows outside {@link #getTimes} count toward the length of a series. They move the boundaries of its chunks, so a search of a few
+     * rows of a long series needs those chunks to give the bits of {@code arima_fit}.
+     */
+    boolean countsAllRows() {
+        return spec != null && spec.fitOptions().version().isAtLeast(EstimatorVersion.SECOND);
+    }
+
     long estimateBytes(long rowCount) {
         // The table exists as a message and as an array.
         return 2L * request.getRegressorTable().getCells().size()
-                + (spec == null ? ShortSearch.estimateBytes(rowCount) : ShortSearch.estimateBytes(rowCount, spec, 1));
+                + (spec == null
+                        ? ShortSearch.estimateBytes(rowCount) * (1 + request.getRegressorColumnIndexesCount())
+                        : ShortSearch.estimateBytes(rowCount, spec, 1));
     }
 
-    SeriesResult.Builder computeResult(SeriesItem item, Readings readings, SearchResources resources) {
+    /** @param regressors the series' values of the request's regressor columns */
+    SeriesResult.Builder computeResult(SeriesItem item, Readings readings, List<Readings> regressors, SearchResources resources) {
         if (spec != null) {
-            ShortSearch search = new ShortSearch(readings, columns, spec, resources, createInputs(spec.regression()));
+            ShortSearch search = new ShortSearch(readings, columns, spec, resources, createInputs(spec.regression(), regressors));
             return SeriesResult.newBuilder()
                     .addAllOutcomes(
                             spec.hasAutomaticOrders()
@@ -92,7 +104,7 @@ final class SeriesOperation {
             return switch (request.getOperationCase()) {
                 case COMPUTE_RESIDUALS -> result.setResiduals(computeResiduals(getModel(item), readings, resources));
                 default -> {
-                    AnalysisResponse response = runAnalysis(getModel(item), readings, resources);
+                    AnalysisResponse response = runAnalysis(getModel(item), readings, regressors, resources);
                     // Only chunks give later pages.
                     yield response.getResult().getEstimates().getPage().getLaterPagesCount() > 0
                             ? result.setIsTooLong(true)
@@ -120,15 +132,15 @@ final class SeriesOperation {
                 .build();
     }
 
-    private @Nullable RegressionInputs createInputs(@Nullable RegressionSpec regression) {
-        return regression == null ? null : new RegressionInputs(regression, List.of(), regressorTable);
+    private @Nullable RegressionInputs createInputs(@Nullable RegressionSpec regression, List<Readings> regressors) {
+        return regression == null ? null : new RegressionInputs(regression, regressors, regressorTable);
     }
 
     private SeriesModel getModel(SeriesItem item) {
         return item.hasModel() ? item.getModel() : request.getModel();
     }
 
-    private AnalysisResponse runAnalysis(SeriesModel model, Readings readings, SearchResources resources) {
+    private AnalysisResponse runAnalysis(SeriesModel model, Readings readings, List<Readings> regressors, SearchResources resources) {
         Order order = Order.parse(model.getOrder());
         RowOptions options = SeriesMessages.toRowOptions(model.getRowOptions(), order);
         if (request.hasMaxDefectCount()) {
@@ -142,7 +154,7 @@ final class SeriesOperation {
                         columns,
                         model.getInfersGrid() ? null : fit.rows().grid()),
                 resources,
-                createInputs(model.hasRegression() ? RegressionMessages.toSpec(model.getRegression()) : null));
+                createInputs(model.hasRegression() ? RegressionMessages.toSpec(model.getRegression()) : null, regressors));
         ShortSeries series = opener.apply(options);
         if (request.hasEstimates()) {
             FittedModel fitted = fit.getForecastModel();
