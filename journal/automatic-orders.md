@@ -100,3 +100,12 @@ Wrong guesses:
 - Periods were first tested on first differences alone. A twice-integrated series then got the period 2.
 - A drift under the weekly difference was significant on eight weeks of taylor, and raised the errors from 1.04 / 2.14 to 1.16 / 2.67.
 - Exact likelihood instead of CSS did not close the gap of 5% on the seasonal series of datasets. The lung deaths and the sunspots have the largest ratios.
+
+## Time of the choice
+
+CPU time of a warm search of 3e7 generated ARIMA(2,1,1) rows on two workers, as the range of three alternating rounds of eight searches on a loaded machine. Each of the twelve fits takes one pass.
+
+| Orders | Coordinator | Workers |
+|---|---|---|
+| `'auto'` | 365 to 447 ms | 346 to 412 ms |
+| `(0..3,1,0..2)` | 180 to 237 ms | 216 to 278 ms |

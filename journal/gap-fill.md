@@ -177,3 +177,15 @@ On four one-core workers with 3e7 rows, the medians of five or six series were 1
 
 So a cold search still misses the goal; on one machine, gaps add 0.2 s to 0.35. The views' processor time explains only part of that; I did not separate the first
 touch of their memory from the extra rounds of messages. Filling the gaps in the stored chunk would avoid the second copy.
+
+## The bias that remains
+
+With up to 10% missing, draws keep simulated series of
+10,000 rows within one standard error on average, and the variance within 2%. Their bias does not shrink with the length, and is larger in these cases:
+
+| Series | Bias of `'draw'` with 10% missing |
+|---|---|
+| An MA root above 0.95 | At 0.98, up to 8 standard errors at 10,000 rows, and 30 at 50,000. At 0.995, 90 at 100,000 |
+| A seasonal MA term at a period above 512 | Up to 4 standard errors at 30,000 rows |
+| Two seasons or fewer | Up to 2 standard errors, and 3 times the variance |
+| Jumps hidden in gaps of 100 to 1,024 readings | Up to 6 standard errors on 2 million rows of merged feeders. A counter's reset can move an AR coefficient to 1 |

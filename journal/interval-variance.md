@@ -128,3 +128,17 @@ result with the residuals of all rows, for roots within 1e-5 of the circle.
 
 With normal bounds this added 0.7 to 0.9 ms of CPU time to a (2,1,2) fit, and 1.5 ms until the loop over the steps' errors was vectorized.
 With the quantiles, the period and the trend it adds 2.9 ms. All figures are from a loaded machine.
+
+## Coverage with the weekly bias
+
+Coverage of 95% intervals on [52 merged feeders](bugs/estimator/weekly-coverage.md), for each of ten orders and three times of the week:
+
+| Steps | Range over single feeders | Within 92 to 98%, of 1,560 |
+|---|---|---|
+| 48 | 74.7 to 99.9% | 1,443 |
+| 336 | 86.1 to 100% | 1,491 |
+
+The table was measured without the decay. With it, the two orders that have a weekly MA term cover 94.5% of 40 feeders: 87 to 99% of one over 48 steps, and 89 to 98% over 336.
+That spread is the sampling error of a feeder's 17 origins, since the errors of one forecast are correlated.
+Step 1 covers 94 to 96% over all times of the week, and 93 to 94% where such a term repeats the jump between two feeders.
+99% intervals of 48 steps cover about 98.5%. For the first few hundred readings of a feeder, intervals still reflect the change of scale.

@@ -67,7 +67,8 @@ final class SeriesReader {
         RegressorTables.checkSchema(tableName, tableSchema, spec.columnNames(), timeType);
         List<Readings> columns = new ArrayList<>();
         for (String name : spec.columnNames()) {
-            columns.add(readSortedColumn(client, tableName, tableSchema, name, filter).readings());
+            columns.add(readSortedColumn(client, tableName, tableSchema, name, filter)
+                    .readings());
         }
         if (spec.tableName() == null) {
             return new RegressionInputs(spec, columns, null);

@@ -64,8 +64,7 @@ final class SearchDefinitions {
         if (regression != null
                 && !regression.listSourceColumnNames().isEmpty()
                 && table.schema().hasSeriesColumn()) {
-            state.getClusterVersion()
-                    .checkAtLeast(ClusterVersion.SECOND, "a regressor in a table of many series");
+            state.getClusterVersion().checkAtLeast(ClusterVersion.SECOND, "a regressor in a table of many series");
         }
     }
 

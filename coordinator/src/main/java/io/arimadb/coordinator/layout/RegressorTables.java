@@ -98,8 +98,8 @@ public final class RegressorTables {
         List<Integer> indexes = new ArrayList<>(findColumnIndexes(tableName, schema, columnNames));
         indexes.add(schema.timeColumnIndex());
         RowBatch.Builder builder = RowBatch.builder(Lists.transform(indexes, schema.getColumnTypes()::get));
-        try (RowCursor cursor = scanner.apply(
-                new ScanRequest(tableName, indexes, KeyRange.ALL, ScanRequest.RowOrder.UNORDERED, ScanRequest.NO_LIMIT))) {
+        try (RowCursor cursor = scanner.apply(new ScanRequest(
+                tableName, indexes, KeyRange.ALL, ScanRequest.RowOrder.UNORDERED, ScanRequest.NO_LIMIT))) {
             for (RowBatch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
                 RegressorTable.checkSize(
                         tableName, (long) builder.getRowCount() + batch.getRowCount(), columnNames.size());

@@ -48,6 +48,16 @@ import java.util.stream.DoubleStream;
  * Fits regressions with ARIMA errors (docs/regressors.md). Least squares gives a first series of errors, whose estimate starts a
  * {@link MaximumSearch} on the {@link ProfileLikelihood}. Both run on the reference chunks, the search on their summary where it can. The rows then confirm the end.
  *
+ * <p>The optimizer moves only the ARIMA coefficients. At each point, the regressors' best coefficients come from the first of these forms that applies. A
+ * summary has the lagged products of all pairs of terms for 2^10, 2^12 or 2^14 lags. It needs 16 times as many rows, and at most 42, 20 or 8 terms.
+ *
+ * <ol>
+ *   <li>A corrected summary: at least 2^17 rows, and the filter's weights fall to 1e-3 within a summary. With missing readings or the exact likelihood, at
+ *       most 5% are missing and the sparse solver seeds every chunk. An order takes 1 pass without gaps and 3 to 8 with them, which all orders share.
+ *   <li>The summary: the conditional sum of squares of a complete series, whose filter forgets a row within a summary. It takes 1 pass.
+ *   <li>The rows: each point takes a pass that filters every term, and those of the errors' likelihood. Their sums of squares must agree to 1e-8.
+ * </ol>
+ *
  * <p>An instance serves the orders of one search on one series. Thread-safe.
  */
 final class RegressionEstimator {

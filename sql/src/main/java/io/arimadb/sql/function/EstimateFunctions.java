@@ -101,7 +101,9 @@ final class EstimateFunctions {
         return new SqlFunction.Rows<>(
                 page.keys().length + (long) page.laterPages().size() * ReadingEstimates.PAGE_LENGTH,
                 () -> Streams.stream(rows.iterateRows(
-                        estimates, SourceRegressors.findSeriesId(fit.request()), () -> requireNonNull(fit.result()).model())));
+                        estimates,
+                        SourceRegressors.findSeriesId(fit.request()),
+                        () -> requireNonNull(fit.result()).model())));
     }
 
     private static SqlFunction.Rows<SeriesRow> estimateEachSeries(String name, Kind kind, FunctionCall call) {

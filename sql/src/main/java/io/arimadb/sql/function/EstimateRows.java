@@ -68,7 +68,8 @@ final class EstimateRows {
         return Iterators.concat(Iterators.transform(estimates.iteratePages(), page -> {
             double[] pageEffects = effects == null || page.keys().length == 0
                     ? new double[page.keys().length]
-                    : effects.computeEffects(model.get().regression().coefficients(), estimates.grid(), seriesId, page.keys());
+                    : effects.computeEffects(
+                            model.get().regression().coefficients(), estimates.grid(), seriesId, page.keys());
             return IntStream.range(0, pageEffects.length)
                     .mapToObj(index -> createRow(page, index, pageEffects[index]))
                     .iterator();

@@ -148,7 +148,7 @@ final class ForecastEachFunctions {
                                 result.seriesId(),
                                 regressions.addRegression(
                                         model.readRequest(),
- model.seriesId(),
+                                        model.seriesId(),
                                         () -> model.readFit().model(),
                                         errors),
                                 null)

@@ -190,7 +190,11 @@ final class ForecastFunctions {
         ForecastWarnings.findWarning(scope.getTablesForFit(fit), fit, forecast, fromNewestRows)
                 .ifPresent(scope.getContext()::sendWarning);
         return new RegressionForecasts(scope, scope.getTablesForFit(fit), futureTableName)
-                .addRegression(fit.request(), SourceRegressors.findSeriesId(fit.request()), () -> requireNonNull(fit.result()).model(), forecast);
+                .addRegression(
+                        fit.request(),
+                        SourceRegressors.findSeriesId(fit.request()),
+                        () -> requireNonNull(fit.result()).model(),
+                        forecast);
     }
 
     private static List<ForecastRow> computeForecastRows(FunctionCall call) {

@@ -52,7 +52,8 @@ final class RegressionForecasts {
      *
      * @param seriesId null unless the fit is of a series that has an id
      */
-    Forecast addRegression(SearchRequest request, @Nullable Object seriesId, Supplier<FittedModel> model, Forecast errors) {
+    Forecast addRegression(
+            SearchRequest request, @Nullable Object seriesId, Supplier<FittedModel> model, Forecast errors) {
         RegressionSpec spec = request.regression();
         boolean hasColumns = spec != null && !spec.columnNames().isEmpty();
         if (futureTableName != null && !hasColumns) {
@@ -73,7 +74,9 @@ final class RegressionForecasts {
             boolean readsOwnRows = spec.tableName() == null
                     && (tableName.equals(request.tableName())
                             || tables.getTable(tableName).schema().hasSeriesColumn());
-            table = readsOwnRows ? readOwnRows(key, seriesId, keys) : futureTables.computeIfAbsent(key, this::readTable);
+            table = readsOwnRows
+                    ? readOwnRows(key, seriesId, keys)
+                    : futureTables.computeIfAbsent(key, this::readTable);
         }
         double[] effects = RegressionForecast.predictEffects(
                 spec,
@@ -115,9 +118,9 @@ final class RegressionForecasts {
         return readRows(key, table, scan -> SourceRegressors.scanTimes(tables, table, seriesId, range, scan));
     }
 
-    private static RegressorTable readRows(TableKey key, TableDescription table, Function<ScanRequest, RowCursor> scanner) {
-        return RegressorTables.readTable(
-                key.name, table.schema(), key.columnNames, key.timeType, key.zone, scanner);
+    private static RegressorTable readRows(
+            TableKey key, TableDescription table, Function<ScanRequest, RowCursor> scanner) {
+        return RegressorTables.readTable(key.name, table.schema(), key.columnNames, key.timeType, key.zone, scanner);
     }
 
     private static void reserveTable(StatementScope scope, long rowCount, int columnCount) {

@@ -19,8 +19,6 @@ import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.regression.RegressorTable;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.storage.ColumnType;
-import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TimeRange;
 import java.time.ZoneId;
@@ -72,12 +70,15 @@ final class RegressorEffects {
             return RegressionForecast.predictEffects(Design.of(spec, matchedTable, grid, zone), coefficients, keys);
         }
         return Doubles.concat(Lists.partition(Longs.asList(keys), BATCH_LENGTH).stream()
-                .map(batch -> computeFromSource(requireNonNull(source), coefficients, grid, seriesId, Longs.toArray(batch)))
+                .map(batch ->
+                        computeFromSource(requireNonNull(source), coefficients, grid, seriesId, Longs.toArray(batch)))
                 .toArray(double[][]::new));
     }
 
-    private double[] computeFromSource(TableDescription table, double[] coefficients, TimeGrid grid, @Nullable Object seriesId, long[] keys) {
-        List<TimeRange> times = Arrays.stream(keys).mapToObj(key -> new TimeRange(key, key)).toList();
+    private double[] computeFromSource(
+            TableDescription table, double[] coefficients, TimeGrid grid, @Nullable Object seriesId, long[] keys) {
+        List<TimeRange> times =
+                Arrays.stream(keys).mapToObj(key -> new TimeRange(key, key)).toList();
         Set<Long> storedKeys = new HashSet<>();
         RegressorTable rows = readTable(
                 table,
@@ -92,8 +93,7 @@ final class RegressorEffects {
     }
 
     private RegressorTable readTable(TableDescription table, Function<ScanRequest, RowCursor> scanner) {
-        return RegressorTables.readTable(
-                table.name(), table.schema(), spec.columnNames(), timeType, zone, scanner);
+        return RegressorTables.readTable(table.name(), table.schema(), spec.columnNames(), timeType, zone, scanner);
     }
 
     private static RowCursor recordKeys(RowCursor cursor, int keyColumnIndex, Set<Long> keys) {

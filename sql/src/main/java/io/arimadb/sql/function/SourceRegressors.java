@@ -40,14 +40,18 @@ final class SourceRegressors {
      * @param seriesId selects the series of a table that is keyed by series. If null, that table must have at most one
      */
     static RowCursor scanTimes(
-            ReadView tables, TableDescription table, @Nullable Object seriesId, List<TimeRange> times, ScanRequest scan) {
+            ReadView tables,
+            TableDescription table,
+            @Nullable Object seriesId,
+            List<TimeRange> times,
+            ScanRequest scan) {
         KeyRangeSet keys = table.schema().hasSeriesColumn()
                 ? selectSeriesKeys(tables.getSeries(table.name()), table, seriesId, times)
                 : KeyCodec.IDENTITY.encodeRanges(times);
         return keys.isEmpty()
                 ? EMPTY_CURSOR
-                : tables.scanRows(
-                        new ScanRequest(table.name(), scan.columnIndexes(), keys, List.of(), scan.order(), scan.limit()));
+                : tables.scanRows(new ScanRequest(
+                        table.name(), scan.columnIndexes(), keys, List.of(), scan.order(), scan.limit()));
     }
 
     private static KeyRangeSet selectSeriesKeys(

@@ -104,14 +104,14 @@ class RegressionEachTest extends KeyedTableTestBase {
         assertThat(queryRows("""
         SELECT series_id, round(((changed.forecast - stored.forecast) / regressor_params[1])::numeric, 6), changed.error LIKE '%"x"%'
         FROM arima_forecast_each('models', 1, future_table => 'own_future') AS changed
-        JOIN arima_forecast_each('models', 1) AS stored USING (series_id) JOIN models USING (series_id) ORDER BY 1"""))
-                .containsExactly("complete|null|t", "gapped|1.000000|null", "long|0.000000|null");
+        JOIN arima_forecast_each('models', 1) AS stored USING (series_id) JOIN models USING (series_id) ORDER BY 1""")).containsExactly("complete|null|t", "gapped|1.000000|null", "long|0.000000|null");
     }
 
     /** Each series has another regressor, a NULL value at hour 100, and six future rows. */
     private void createTableWithRegressors() throws SQLException {
         execute("DROP TABLE IF EXISTS own");
-        execute("CREATE TABLE own (meter_id text, ts timestamp, value float8, x float8, flag boolean, PRIMARY KEY (meter_id, ts))");
+        execute(
+                "CREATE TABLE own (meter_id text, ts timestamp, value float8, x float8, flag boolean, PRIMARY KEY (meter_id, ts))");
         execute("""
         INSERT INTO own
         SELECT meter_id, ts, CASE WHEN i <> 100 THEN value + x END, x, i % 5 = 0

@@ -197,7 +197,13 @@ class FitCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"--series-ids M10", "--series-ids M10 --regressors x", "--series-mode concatenate", "--series-mode pool --series-ids M9,M10"})
+    @ValueSource(
+            strings = {
+                "--series-ids M10",
+                "--series-ids M10 --regressors x",
+                "--series-mode concatenate",
+                "--series-mode pool --series-ids M9,M10"
+            })
     void sequentialFitOfSelectedSeriesMatchesDistributedFit(String selection) throws IOException, SQLException {
         try (Connection connection = ProcessCluster.getShared().connect();
                 Statement statement = connection.createStatement()) {

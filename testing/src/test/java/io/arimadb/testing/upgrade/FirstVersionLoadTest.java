@@ -41,7 +41,8 @@ class FirstVersionLoadTest {
                     .hasMessageContaining("needs cluster version 2");
 
             client.executeUpdate("CREATE TABLE loads (id int, ts int, kw float8, x float8, PRIMARY KEY (id, ts))");
-            for (String call : List.of("arima_fit('loads', 'kw', '(1,0,0)'", "arima_fit_each('loads', 'kw', '(1,0,0)', 'fits'")) {
+            for (String call :
+                    List.of("arima_fit('loads', 'kw', '(1,0,0)'", "arima_fit_each('loads', 'kw', '(1,0,0)', 'fits'")) {
                 assertThatThrownBy(() -> client.executeQuery("SELECT * FROM " + call + ", regressors => ARRAY['x'])"))
                         .hasMessageContaining("a regressor in a table of many series needs cluster version 2");
             }

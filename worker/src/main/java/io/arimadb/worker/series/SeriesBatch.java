@@ -124,7 +124,9 @@ final class SeriesBatch {
         TimeSlicer.yieldIfExpired();
         try (TaskResources resources = new TaskResources(
                 budget, budget.openReservation(request.getRows().getQueueKey(), "a series' gaps"))) {
-            return operation.computeResult(item, readings.getFirst(), readings.subList(1, readings.size()), resources).build();
+            return operation
+                    .computeResult(item, readings.getFirst(), readings.subList(1, readings.size()), resources)
+                    .build();
         }
     }
 

@@ -88,9 +88,11 @@ final class SeriesOperation {
     }
 
     /** @param regressors the series' values of the request's regressor columns */
-    SeriesResult.Builder computeResult(SeriesItem item, Readings readings, List<Readings> regressors, SearchResources resources) {
+    SeriesResult.Builder computeResult(
+            SeriesItem item, Readings readings, List<Readings> regressors, SearchResources resources) {
         if (spec != null) {
-            ShortSearch search = new ShortSearch(readings, columns, spec, resources, createInputs(spec.regression(), regressors));
+            ShortSearch search =
+                    new ShortSearch(readings, columns, spec, resources, createInputs(spec.regression(), regressors));
             return SeriesResult.newBuilder()
                     .addAllOutcomes(
                             spec.hasAutomaticOrders()
@@ -140,7 +142,8 @@ final class SeriesOperation {
         return item.hasModel() ? item.getModel() : request.getModel();
     }
 
-    private AnalysisResponse runAnalysis(SeriesModel model, Readings readings, List<Readings> regressors, SearchResources resources) {
+    private AnalysisResponse runAnalysis(
+            SeriesModel model, Readings readings, List<Readings> regressors, SearchResources resources) {
         Order order = Order.parse(model.getOrder());
         RowOptions options = SeriesMessages.toRowOptions(model.getRowOptions(), order);
         if (request.hasMaxDefectCount()) {
@@ -154,7 +157,8 @@ final class SeriesOperation {
                         columns,
                         model.getInfersGrid() ? null : fit.rows().grid()),
                 resources,
-                createInputs(model.hasRegression() ? RegressionMessages.toSpec(model.getRegression()) : null, regressors));
+                createInputs(
+                        model.hasRegression() ? RegressionMessages.toSpec(model.getRegression()) : null, regressors));
         ShortSeries series = opener.apply(options);
         if (request.hasEstimates()) {
             FittedModel fitted = fit.getForecastModel();
