@@ -10,6 +10,7 @@ import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.coordinator.config.CoordinatorConfig.Peer;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CoordinatorProfile;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,8 @@ record ChangePlanner(
         List<Peer> currentPeers,
         CoordinatorSet current,
         BiFunction<Integer, Peer, Future<CoordinatorProfile>> profileFetcher) {
+    private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(200);
+    private static final int MAX_LOG_POLL_COUNT = 100;
 
     /** Returns the members of the next generation, or throws. */
     List<Member> planMembers(List<Peer> peers) {
@@ -46,7 +49,8 @@ record ChangePlanner(
                             .isPresent();
             if (isVoter) {
                 voterIds.add(id);
-            } else if (!hasAddress(id, peer) && !profile.orElseThrow().getHasEmptyLog()) {
+            } else if (!hasAddress(id, peer)
+                    && !waitForOpenLog(id, peer, profile.orElseThrow()).getHasEmptyLog()) {
                 throw createRefusal(
                         "the new coordinator %d at %s must start with an empty data directory", id, peer.rpcAddress());
             }
@@ -97,6 +101,20 @@ record ChangePlanner(
                     peer.rpcAddress(), id, profile.getRpcAddress());
         }
         return Optional.of(profile);
+    }
+
+    /** A process answers for about a second before it has opened its log. */
+    private CoordinatorProfile waitForOpenLog(int id, Peer peer, CoordinatorProfile first) {
+        CoordinatorProfile profile = first;
+        for (int pollCount = 0; !profile.hasHasEmptyLog(); pollCount++) {
+            if (pollCount == MAX_LOG_POLL_COUNT || profile.getBootId() != first.getBootId()) {
+                throw createRefusal(
+                        "the new coordinator %d at %s is still starting; repeat the call", id, peer.rpcAddress());
+            }
+            Blocking.sleep(LOG_POLL_INTERVAL);
+            profile = waitForProfile(id, peer, profileFetcher.apply(id, peer)).orElseThrow();
+        }
+        return profile;
     }
 
     private boolean hasAddress(int id, Peer peer) {
