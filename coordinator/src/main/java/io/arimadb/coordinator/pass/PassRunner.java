@@ -58,7 +58,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     /** In a series of at least this many chunks, an evaluation's history above {@link #SHORT_READ_LENGTH} can go between workers too. */
     private static final int MIN_PEER_CHUNK_COUNT = 1024;
 
-    /** A worker reads such histories one after another, so a request with more runs carries them. */
+    /** Each run's history takes a call between workers, so a request with more runs carries them, unless later passes need them again. */
     private static final int MAX_PEER_RUN_COUNT = 2;
 
     /** One result for each task of a pass. */
@@ -100,9 +100,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                         createRequest(tasks, taskMessages, handoffs, indexes, historyWindow::claimPeerRead, isHeld));
         return Futures.transform(
                 Futures.transformAsync(
-                        prefetchHistories(historyLength, tree),
-                        _ -> dispatcher.startJob(context, job),
-                        directExecutor()),
+                        prefetchHistories(tasks, tree), _ -> dispatcher.startJob(context, job), directExecutor()),
                 retryCount -> {
                     MergeNode root = job.getRoot();
                     Duration duration = Duration.ofNanos(clock.getNanos() - startNanos);
@@ -117,8 +115,11 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
      * Reads the short histories of a pass in one call to each worker, if most chunks need one, as after a load in time order. Each would
      * otherwise take a call of its own. The chunks cache the results.
      */
-    private ListenableFuture<?> prefetchHistories(int historyLength, MergeTree tree) {
-        if (historyLength == 0 || historyLength > Math.min(LONG_READ_LENGTH, MIN_PEER_HISTORY_LENGTH - 1)) {
+    private ListenableFuture<?> prefetchHistories(List<PassTask> tasks, MergeTree tree) {
+        int historyLength = getHistoryLength(tasks);
+        if (historyLength == 0
+                || historyLength > Math.min(LONG_READ_LENGTH, MIN_PEER_HISTORY_LENGTH - 1)
+                || choosePeerHistoryLength(tasks, sequence.getChunks().size()) > 0) {
             return Futures.immediateVoidFuture();
         }
         List<Read> reads = new ArrayList<>();
@@ -220,7 +221,8 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             Predicate<Chunk> isHeld) {
         ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder().addAllTasks(taskMessages);
         int historyLength = getHistoryLength(tasks);
-        int peerHistoryLength = choosePeerHistoryLength(tasks.getFirst().task(), historyLength, indexes);
+        int peerHistoryLength =
+                choosePeerHistoryLength(tasks, listRunStarts(indexes).count());
         List<ListenableFuture<ChunkItem>> items = new ArrayList<>();
         long byteCount = 0;
         int previousIndex = -1;
@@ -263,18 +265,20 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     }
 
     /**
-     * Returns how many rows the worker of {@code indexes} reads from its peers and caches for each history, or 0 if the request carries them.
+     * Returns how many rows a worker with {@code runCount} runs of chunks reads from its peers and caches for each history, or 0 if the request carries them.
      * The histories of a warm pass would be most of what the coordinator sends to a large cluster. Short chunks would need several reads each.
      */
-    private int choosePeerHistoryLength(ChunkTask task, int historyLength, List<Integer> indexes) {
+    private int choosePeerHistoryLength(List<PassTask> tasks, long runCount) {
+        int historyLength = getHistoryLength(tasks);
         if (historyLength >= MIN_PEER_HISTORY_LENGTH) {
             return historyLength;
         }
-        return task.isEvaluation()
+        return tasks.getFirst().task().isEvaluation()
                         && historyLength > SHORT_READ_LENGTH
                         && sequence.getChunks().size() >= MIN_PEER_CHUNK_COUNT
                         && sequence.getRowCount() / sequence.getChunks().size() >= MIN_PEER_HISTORY_LENGTH
-                        && listRunStarts(indexes).count() <= MAX_PEER_RUN_COUNT
+                        && (runCount <= MAX_PEER_RUN_COUNT
+                                || tasks.stream().anyMatch(task -> task.task().isRepeated()))
                 ? chooseReadCount(Long.MAX_VALUE, historyLength)
                 : 0;
     }

@@ -37,6 +37,11 @@ public interface ChunkTask {
         return false;
     }
 
+    /** Returns whether a fit usually takes three or more of these evaluations, with the same history. */
+    default boolean isRepeated() {
+        return false;
+    }
+
     /** Returns the size of this task on {@code chunkCount} chunks of at most {@code rowCount} rows. */
     TaskSize estimateSize(int chunkCount, int rowCount);
 

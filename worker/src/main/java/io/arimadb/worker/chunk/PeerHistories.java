@@ -6,6 +6,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.BudgetedCache;
+import io.arimadb.common.TaskGroup;
 import io.arimadb.rpc.chunk.ChunkClient;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.PeerRead;
@@ -28,6 +29,9 @@ final class PeerHistories {
     /** The coordinator can route around a paused or busy peer, so the request soon returns to it. */
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
+    /** A read waits for its peer's current task, so a worker with many runs overlaps them. */
+    private static final int MAX_CONCURRENT_READ_COUNT = 32;
+
     private PeerHistories() {}
 
     /** Returns {@code request} with its histories, or nothing if a peer did not supply one. */
@@ -46,18 +50,21 @@ final class PeerHistories {
                                 () -> uncachedByWorker.put(read.getWorkerId(), read.getItem()));
             }
         }
-        for (int workerId : uncachedByWorker.keySet()) {
-            Map<ChunkItem, RowsMessage> fetched =
-                    readRows(peers, request.getQueueKey(), workerId, List.copyOf(uncachedByWorker.get(workerId)));
-            // Every evaluation reads its history again. A summary's result is cached instead.
-            if (request.getPartialSumsCount() == 0) {
-                fetched.forEach((item, rows) -> cache.getValue(item, rows.getSerializedSize(), () -> rows));
-            }
-            if (fetched.size() < uncachedByWorker.get(workerId).size()) {
-                return Optional.empty();
-            }
-            rowsByItem.putAll(fetched);
+        Map<ChunkItem, RowsMessage> fetched = new HashMap<>();
+        TaskGroup.mapConcurrently(
+                        List.copyOf(uncachedByWorker.keySet()),
+                        MAX_CONCURRENT_READ_COUNT,
+                        workerId -> readRows(
+                                peers, request.getQueueKey(), workerId, List.copyOf(uncachedByWorker.get(workerId))))
+                .forEach(fetched::putAll);
+        // Every evaluation reads its history again. A summary's result is cached instead.
+        if (request.getPartialSumsCount() == 0) {
+            fetched.forEach((item, rows) -> cache.getValue(item, rows.getSerializedSize(), () -> rows));
         }
+        if (!fetched.keySet().containsAll(uncachedByWorker.values())) {
+            return Optional.empty();
+        }
+        rowsByItem.putAll(fetched);
         ProcessChunksRequest.Builder completed = request.toBuilder();
         for (ChunkItem.Builder item : completed.getItemsBuilderList()) {
             for (PeerRead read : item.getPass().getHistoryReadsList()) {

@@ -75,6 +75,11 @@ public record FilterTask(
     }
 
     @Override
+    public boolean isRepeated() {
+        return isEvaluation();
+    }
+
+    @Override
     public boolean isLight() {
         return mode == Mode.SEEDED_SUMS
                 && candidates.size() == 1
