@@ -207,18 +207,19 @@ public final class SeriesSearches {
                             .setKeyCodec(BlockMessages.toMessage(schema.getKeyCodec())))
                     .build();
             return batches.mapSeries(
-                    new SeriesBatches.Operation(
-                            operation.context(),
-                            template,
-                            operation.resultBytesPerSeries(),
-                            transaction.createBlockReserver()),
-                    ordinals,
-                    ordinal -> createOutputItem(ordinal, outputSeries),
-                    response -> {
-                        transaction.addBlock(tableName, response.getBlock());
-                        tally.addAll(response.getTally());
-                        return new Batch<>(
-                                response.getResultsCount(), ordinals.size(), rows.createRows(collectFits(response)));
+                            new SeriesBatches.Operation(
+                                    operation.context(),
+                                    template,
+                                    operation.resultBytesPerSeries(),
+                                    transaction.createBlockReserver()),
+                            ordinals,
+                            ordinal -> createOutputItem(ordinal, outputSeries),
+                            response -> Map.entry(response, rows.createRows(collectFits(response))))
+                    // On the statement's thread, since a task can outlast a canceled statement.
+                    .map(task -> {
+                        transaction.addBlock(tableName, task.getKey().getBlock());
+                        tally.addAll(task.getKey().getTally());
+                        return new Batch<>(task.getKey().getResultsCount(), ordinals.size(), task.getValue());
                     });
         }
 

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.table;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.BlockEntry;
@@ -17,10 +18,8 @@ import io.arimadb.storage.block.BlockCursor;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
@@ -46,13 +45,8 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
                 reader.getTable().schema().getKeyCodec(), keys, new long[keys.length], new long[keys.length]);
         List<BlockEntry> probedBlocks = new ArrayList<>();
         for (BlockEntry block : reader.listBlocks()) {
-            int index = counts.countKeysBelow(block.keyRange().firstKey());
-            if (index < keys.length && block.keyRange().contains(keys[index])) {
-                if (!counts.tryCountOtherSeries(block) && !counts.tryCountGaps(smallBlocks.findKeys(block))) {
-                    probedBlocks.add(block);
-                }
-            } else if (index < keys.length) {
-                counts.gapCounts[index] += block.rowCount();
+            if (!counts.tryCountWithoutKeys(block) && !counts.tryCountGaps(smallBlocks.findKeys(block))) {
+                probedBlocks.add(block);
             }
         }
         var _ = TaskGroup.mapConcurrently(
@@ -68,6 +62,9 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
     static KeyRangeSet getSpan(long[] sortedKeys) {
         return KeyRangeSet.of(new KeyRange(sortedKeys[0], sortedKeys[sortedKeys.length - 1]));
     }
+
+    /** The indexes of the keys in a range. {@code endIndex} is exclusive. */
+    private record Span(int startIndex, int endIndex) {}
 
     /** A range of keys, and the rows between it and the preceding run. */
     record Run(KeyRange keys, long precedingRowCount) {}
@@ -143,32 +140,48 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
     }
 
     private int countKeysInside(BlockEntry block) {
-        return countKeysBelow(block.keyRange().lastKey())
-                - countKeysBelow(block.keyRange().firstKey());
+        return listSpans(block).stream()
+                .mapToInt(span -> span.endIndex - span.startIndex)
+                .sum();
     }
 
-    /** Adds all rows of {@code block} to each gap in which it can have some, unless its series include that of one of {@link #keys}. */
-    private boolean tryCountOtherSeries(BlockEntry block) {
+    /**
+     * Returns a span for each partition of {@code block} if its ordinals are known, and otherwise one. They ascend, and each row of the block lies in one,
+     * or in the gap that follows one. The partitions without any of {@link #keys} have none of their own.
+     */
+    private List<Span> listSpans(BlockEntry block) {
         if (!block.hasOrdinals()) {
-            return false;
+            return List.of(findSpan(block.keyRange()));
         }
-        Set<Integer> gapIndexes = new HashSet<>();
+        List<Span> spans = new ArrayList<>();
         long partition = codec.getPartition(block.keyRange().firstKey());
         while (partition <= codec.getPartition(block.keyRange().lastKey())) {
-            KeyRange range =
+            spans.add(findSpan(
                     codec.getPartitionKeys(partition, (int) block.ordinals().firstKey(), (int)
-                            block.ordinals().lastKey());
-            int index = countKeysBelow(range.firstKey());
-            if (index == keys.length) {
+                            block.ordinals().lastKey())));
+            if (spans.getLast().endIndex == keys.length) {
                 break;
             }
-            if (range.contains(keys[index])) {
-                return false;
-            }
-            gapIndexes.add(index);
-            partition = Math.max(partition + 1, codec.getPartition(keys[index]));
+            partition = Math.max(partition + 1, codec.getPartition(keys[spans.getLast().endIndex]));
         }
-        gapIndexes.forEach(index -> gapCounts[index] += block.rowCount());
+        return spans;
+    }
+
+    private Span findSpan(KeyRange range) {
+        int lastIndex = Arrays.binarySearch(keys, range.lastKey());
+        return new Span(countKeysBelow(range.firstKey()), lastIndex >= 0 ? lastIndex + 1 : -lastIndex - 1);
+    }
+
+    /** Adds all rows of {@code block} to each gap in which it can have some, unless it can have one of {@link #keys}. */
+    private boolean tryCountWithoutKeys(BlockEntry block) {
+        if (countKeysInside(block) > 0) {
+            return false;
+        }
+        listSpans(block).stream()
+                .mapToInt(Span::endIndex)
+                .filter(index -> index < keys.length)
+                .distinct()
+                .forEach(index -> gapCounts[index] += block.rowCount());
         return true;
     }
 
@@ -194,18 +207,23 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
         return true;
     }
 
-    /** Sends the keys in the block's range with one neighbour on each side, so that the rows at its ends are counted too. */
+    /** Sends the keys of each of the block's spans with one neighbour on each side, so that the rows at its ends are counted too. */
     private void probeBlock(TableReader reader, BlockEntry block) {
-        int startIndex = Math.max(0, countKeysBelow(block.keyRange().firstKey()) - 1);
-        int endIndex = Math.min(keys.length, countKeysBelow(block.keyRange().lastKey()) + 1);
-        ProbeBlockRequest request = createRequest(reader, block, startIndex, endIndex);
-        addCounts(startIndex, reader.readBlock(block, stub -> stub.probeBlock(request)));
+        List<KeyRange> indexRanges = new KeyRangeSet(Lists.transform(
+                        listSpans(block),
+                        span -> new KeyRange(
+                                Math.max(0, span.startIndex - 1), Math.min(keys.length - 1, span.endIndex))))
+                .ranges();
+        ProbeBlockRequest request = createRequest(reader, block, indexRanges);
+        addCounts(indexRanges, reader.readBlock(block, stub -> stub.probeBlock(request)));
     }
 
     /** This and {@link #addCounts} hold the lock, so that only one probe's keys or counts are on the heap as arrays. */
     private synchronized ProbeBlockRequest createRequest(
-            TableReader reader, BlockEntry block, int startIndex, int endIndex) {
-        long[] probedKeys = Arrays.copyOfRange(keys, startIndex, endIndex);
+            TableReader reader, BlockEntry block, List<KeyRange> indexRanges) {
+        long[] probedKeys = Longs.concat(indexRanges.stream()
+                .map(indexes -> Arrays.copyOfRange(keys, (int) indexes.firstKey(), (int) indexes.lastKey() + 1))
+                .toArray(long[][]::new));
         return ProbeBlockRequest.newBuilder()
                 .setBlock(block.toVisibleBlock())
                 .setTombstones(reader.selectTombstones(block, probedKeys))
@@ -213,11 +231,14 @@ record KeyCounts(KeyCodec codec, long[] keys, long[] matchCounts, long[] gapCoun
                 .build();
     }
 
-    private synchronized void addCounts(int startIndex, ProbeBlockResponse response) {
+    private synchronized void addCounts(List<KeyRange> indexRanges, ProbeBlockResponse response) {
         RowBatch counts = RowBatchCodec.decode(response.getCounts().toByteArray());
-        for (int index = 0; index < counts.getRowCount(); index++) {
-            matchCounts[startIndex + index] += counts.getLong(0, index);
-            gapCounts[startIndex + index] += counts.getLong(1, index);
+        int row = 0;
+        for (KeyRange indexes : indexRanges) {
+            for (int index = (int) indexes.firstKey(); index <= indexes.lastKey(); index++, row++) {
+                matchCounts[index] += counts.getLong(0, row);
+                gapCounts[index] += counts.getLong(1, row);
+            }
         }
     }
 

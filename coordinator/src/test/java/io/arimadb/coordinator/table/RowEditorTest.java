@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ContiguousSet;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
@@ -102,6 +103,48 @@ class RowEditorTest {
             });
             assertThat(TestTables.aggregateRows(cluster, "t", KeyRange.ALL).rowCount())
                     .isEqualTo(5 * seriesCount);
+        }
+    }
+
+    /** Each block has ten series, with 1,000 rows in each of three partitions. */
+    @Test
+    void statementsFindTheirKeysInBlocksOfWholeSeries() throws IOException {
+        long timeStep = (1 << 21) / 1000 + 1;
+        try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
+            TestTables.runTransaction(cluster, transaction -> transaction.createTable("t", SCHEMA));
+            for (long firstMeter : List.of(0L, 10L, 20L)) {
+                RowBatch rows = RowBatch.ofLongs(
+                        LongStream.range(0, 30_000)
+                                .map(row -> firstMeter + row / 3000)
+                                .toArray(),
+                        LongStream.range(0, 30_000)
+                                .map(row -> row % 3000 * timeStep)
+                                .toArray());
+                TestTables.runTransaction(cluster, transaction -> transaction.append("t", rows));
+            }
+            List<TimeRange> times = LongStream.of(0, 2, 3, 999, 2000, 2002, 2999)
+                    .mapToObj(step -> new TimeRange(step * timeStep, step * timeStep))
+                    .toList();
+
+            TestTables.runTransaction(
+                    cluster,
+                    transaction ->
+                            assertThat(transaction.deleteTimes("t", times)).isEqualTo(7 * 30));
+
+            assertThat(cluster.catalog.read().getTable("t").getBlocks()).allMatch(BlockEntry::hasOrdinals);
+            assertThat(TestTables.aggregateRows(cluster, "t", KeyRange.ALL).rowCount())
+                    .isEqualTo(2993 * 30);
+            TestTables.runTransaction(cluster, transaction -> {
+                try (RowEditor editor = transaction.startUpsert("t", null)) {
+                    editor.addRows(RowBatch.ofLongs(
+                            new long[] {0, 0, 29, 29, 29},
+                            LongStream.of(1, 2000, 2, 1500, 2998)
+                                    .map(step -> step * timeStep)
+                                    .toArray()));
+                    assertThat(transaction.runOnOneSnapshot(editor::applyChanges))
+                            .isEqualTo(2);
+                }
+            });
         }
     }
 
