@@ -180,9 +180,13 @@ public record KeyCodec(long timeStep, int offsetBitCount, int ordinalBitCount) {
         return isPacked() && firstKey >> offsetBitCount != lastKey >> offsetBitCount;
     }
 
-    /** Returns the times of {@code keys}, which are those of a block. */
-    public ColumnVector decodeTimes(ColumnVector keys) {
-        return isPacked() ? keys.mapLongs(keys.getType(), this::decodeTime) : keys;
+    /** Replaces the first {@code count} of {@code keys} by their times. */
+    public void decodeTimes(long[] keys, int count) {
+        if (isPacked()) {
+            for (int index = 0; index < count; index++) {
+                keys[index] = decodeTime(keys[index]);
+            }
+        }
     }
 
     /** Returns the ranges of time / timeStep that keys can have in {@code ranges}. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ObjectArrays;
 import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +31,7 @@ public final class GroupTable {
 
     private static final int RUN_SAMPLE_SIZE = 64;
     private static final int MIN_RUN_LENGTH = 8;
+    private static final int[] NO_GROUPS = {};
 
     private final int keyCount;
     private final boolean distinguishesBits;
@@ -44,6 +46,7 @@ public final class GroupTable {
     private long[] slots;
 
     private int groupCount;
+    private int[] lastGroups = NO_GROUPS;
 
     /** The dictionary of the last text column that was added. If the next one shares it, each element's code plus 1 is kept once known. */
     private String[] lastDictionary = ValueVector.NO_TEXTS;
@@ -87,7 +90,7 @@ public final class GroupTable {
         return (long) Long.BYTES * (words.length + 3) * groupCount + dictionaryBytes;
     }
 
-    /** Returns the group of each row, and creates those that are missing. */
+    /** Returns the group of each row, and creates those that are missing. The next call may overwrite the result. */
     public int[] addGroups(VectorBatch keys) {
         int rowCount = keys.getRowCount();
         if (rowCount > VectorBatch.TARGET_ROW_COUNT) {
@@ -98,16 +101,18 @@ public final class GroupTable {
             }
             return groups;
         }
-        return matchRuns(encodeKeys(keys, /* inserts= */ true), rowCount, this::addKeys);
+        lastGroups = matchRuns(encodeKeys(keys, /* inserts= */ true), rowCount, this::addKeys, lastGroups);
+        return lastGroups;
     }
 
     /** Returns the group of each row, or -1 if there is none or its key has a NULL. */
     public int[] findGroups(VectorBatch keys) {
-        return matchRuns(encodeKeys(keys, /* inserts= */ false), keys.getRowCount(), this::findKeys);
+        return matchRuns(encodeKeys(keys, /* inserts= */ false), keys.getRowCount(), this::findKeys, NO_GROUPS);
     }
 
-    /** Applies {@code matcher} to only the first row of each run of equal keys, if the leading rows have long runs. */
-    private static int[] matchRuns(long[][] rowWords, int rowCount, BiFunction<long[][], Integer, int[]> matcher) {
+    /** Applies {@code matcher} to only the first row of each run of equal keys, if the leading rows have long runs. It may return {@code buffer}. */
+    private static int[] matchRuns(
+            long[][] rowWords, int rowCount, BiFunction<long[][], Integer, int[]> matcher, int[] buffer) {
         if (rowCount < RUN_SAMPLE_SIZE
                 || findRunStarts(rowWords, RUN_SAMPLE_SIZE).length > RUN_SAMPLE_SIZE / MIN_RUN_LENGTH) {
             return matcher.apply(rowWords, rowCount);
@@ -120,7 +125,7 @@ public final class GroupTable {
             }
         }
         int[] runGroups = matcher.apply(runWords, starts.length);
-        int[] groups = new int[rowCount];
+        int[] groups = buffer.length == rowCount ? buffer : new int[rowCount];
         for (int run = 0; run < starts.length; run++) {
             Arrays.fill(groups, starts[run], run + 1 < starts.length ? starts[run + 1] : rowCount, runGroups[run]);
         }
@@ -128,10 +133,11 @@ public final class GroupTable {
     }
 
     private static int[] findRunStarts(long[][] rowWords, int rowCount) {
-        int[] starts = new int[rowCount];
+        int[] starts = new int[RUN_SAMPLE_SIZE];
         int[] ends = new int[rowWords.length];
         int count = 0;
         for (int start = 0; start < rowCount; ) {
+            starts = Ints.ensureCapacity(starts, count + 1, count);
             starts[count++] = start;
             int end = rowCount;
             for (int index = 0; index < rowWords.length; index++) {

@@ -8,7 +8,7 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable column of a {@link VectorBatch}. A fixed-width value is a long, as in {@link ColumnVector}, and a text is the index
+ * A column of a {@link VectorBatch}, which its readers must not change. A fixed-width value is a long, as in {@link ColumnVector}, and a text is the index
  * of its string in a dictionary: large arrays of references would burden the garbage collector. The arrays may be longer than the
  * batch, and the value of a NULL row is arbitrary.
  *
@@ -32,7 +32,7 @@ public record ValueVector(ColumnType type, long[] longs, String[] dictionary, bo
         return new ValueVector(type, longs, NO_TEXTS, nulls);
     }
 
-    /** Shares the longs of {@code column}, which must not change afterwards. */
+    /** Shares the longs of {@code column}, which must not change while the result is in use. */
     public static ValueVector fromColumn(ColumnVector column) {
         BitSet nullBits = column.getNulls(0, column.size());
         boolean[] nulls = nullBits.isEmpty() ? NO_NULLS : new boolean[column.size()];

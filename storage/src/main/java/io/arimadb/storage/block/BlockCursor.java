@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Iterates in small batches over the rows of a block whose keys are in a range and not deleted. Not thread-safe. */
 public final class BlockCursor {
@@ -40,6 +41,8 @@ public final class BlockCursor {
     private int remainingRowCount;
     /** Scratch memory of {@link #readMatches}. */
     private int[] rowIndexes = {};
+    /** By column index; null unless {@link #reuseColumns} was called. */
+    private @Nullable Map<Integer, ColumnVector> reusedColumns;
 
     /**
      * The descending order is the exact reverse of the ascending one, also among equal keys.
@@ -65,6 +68,11 @@ public final class BlockCursor {
                         && block.getMaxPageBytes(index) > MAX_SHORT_TEXT_PAGE_BYTES);
         int pageCount = hasLongText ? 1 : Math.max(1, MAX_BATCH_PAGE_COUNT / Math.max(1, columnIndexes.size()));
         batchRowCount = Math.min(pageCount * PageCodec.PAGE_ROW_COUNT, FIXED_WIDTH_BATCH_ROW_COUNT);
+    }
+
+    /** Lets each read overwrite the preceding batch. Its arrays then stay in the core's cache, where new ones would cost memory bandwidth. */
+    public void reuseColumns() {
+        reusedColumns = new HashMap<>();
     }
 
     public List<ColumnType> getColumnTypes() {
@@ -144,11 +152,19 @@ public final class BlockCursor {
     }
 
     private ColumnVector readColumn(int columnIndex, List<RowRange> rows) {
-        ColumnVector stored = reader.readColumn(block, columnIndex < 0 ? block.getKeyColumnIndex() : columnIndex, rows);
+        int storedIndex = columnIndex < 0 ? block.getKeyColumnIndex() : columnIndex;
+        ColumnType type = block.getColumnTypes().get(storedIndex);
+        ColumnVector stored = reusedColumns == null
+                ? new ColumnVector(type)
+                : reusedColumns.computeIfAbsent(columnIndex, _ -> new ColumnVector(type));
+        reader.readColumn(block, storedIndex, rows, stored);
+        if (columnIndex == block.getKeyColumnIndex()) {
+            codec.decodeTimes(stored.getLongs(), stored.size());
+        }
         return switch (columnIndex) {
             case KEY_COLUMN -> stored.mapLongs(ColumnType.BIGINT, key -> key);
             case ORDINAL_COLUMN -> stored.mapLongs(ColumnType.BIGINT, codec::decodeOrdinal);
-            default -> columnIndex == block.getKeyColumnIndex() ? codec.decodeTimes(stored) : stored;
+            default -> stored;
         };
     }
 

@@ -166,8 +166,9 @@ public final class BlockReader {
         });
     }
 
-    ColumnVector readColumn(Block block, int columnIndex, List<RowRange> rowRanges) {
-        ColumnVector column = new ColumnVector(block.getColumnTypes().get(columnIndex));
+    /** Replaces the rows of {@code column}, which has the type of the block's column at {@code columnIndex}. */
+    void readColumn(Block block, int columnIndex, List<RowRange> rowRanges, ColumnVector column) {
+        column.clear();
         column.reserveLongs(column.getType().isStoredAsText() ? 0 : RowRange.countRows(rowRanges));
         ColumnVector page = new ColumnVector(column.getType());
         // Deletions can cut a page into many ranges, which then share its strings.
@@ -185,7 +186,6 @@ public final class BlockReader {
                 column.appendRange(page, offset, count);
             }
         });
-        return column;
     }
 
     long takeDecodedTextBytes() {

@@ -28,14 +28,20 @@ final class BlockScanInput implements TaskInput {
         readsKeys = message.getReadsKeys();
         columnIndexes = readsKeys ? List.of(BlockCursor.KEY_COLUMN) : List.copyOf(message.getColumnIndexesList());
         filters = BlockMessages.toFilters(message.getFiltersList());
-        cursor = Suppliers.memoize(() -> new BlockCursor(
+        cursor = Suppliers.memoize(() -> openCursor(message));
+    }
+
+    private BlockCursor openCursor(BlockInput message) {
+        BlockCursor opened = new BlockCursor(
                 block,
                 BlockMessages.fromMessage(message.getKeyCodec()),
                 columnIndexes,
                 BlockMessages.fromMessage(message.getRange()),
                 BlockMessages.getDeletedKeys(
                         block, message.getBlock(), BlockMessages.fromMessage(message.getTombstones())),
-                false));
+                false);
+        opened.reuseColumns();
+        return opened;
     }
 
     @Override

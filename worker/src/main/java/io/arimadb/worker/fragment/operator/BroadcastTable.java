@@ -57,18 +57,21 @@ public final class BroadcastTable {
         return rows;
     }
 
-    /** Returns for each row of {@code keys} a group of {@link #getRowsByGroup}, or -1. */
-    int[] findGroups(VectorBatch keys) {
+    /** Returns for each row of {@code keys} a group of {@link #getRowsByGroup}, or -1. It may overwrite and return {@code buffer}. */
+    int[] findGroups(VectorBatch keys, int[] buffer) {
         if (groupsByOffset.length == 0) {
             return groups.findGroups(keys);
         }
         ValueVector key = keys.getColumn(0);
-        int[] rowGroups = new int[keys.getRowCount()];
+        long[] values = key.longs();
+        int[] rowGroups = buffer.length == keys.getRowCount() ? buffer : new int[keys.getRowCount()];
         for (int row = 0; row < rowGroups.length; row++) {
-            long offset = key.longs()[row] - minKey;
-            rowGroups[row] = offset >= 0 && offset < groupsByOffset.length && !key.isNull(row)
-                    ? groupsByOffset[(int) offset]
-                    : -1;
+            long offset = values[row] - minKey;
+            rowGroups[row] =
+                    Long.compareUnsigned(offset, groupsByOffset.length) < 0 ? groupsByOffset[(int) offset] : -1;
+        }
+        for (int row = 0; key.hasNulls() && row < rowGroups.length; row++) {
+            rowGroups[row] = key.isNull(row) ? -1 : rowGroups[row];
         }
         return rowGroups;
     }

@@ -18,6 +18,7 @@ final class JoinOperator extends BufferingOperator {
     private final Join plan;
     private final UnaryOperator<VectorBatch> keyFunction;
     private final BroadcastTable broadcast;
+    private int[] lastGroups = {};
 
     JoinOperator(BatchSource input, Join plan, UnaryOperator<VectorBatch> keyFunction, BroadcastTable broadcast) {
         super(input);
@@ -29,7 +30,8 @@ final class JoinOperator extends BufferingOperator {
     @Override
     Iterator<VectorBatch> acceptBatch(VectorBatch batch) {
         VectorBatch keys = keyFunction.apply(batch);
-        int[] groups = broadcast.findGroups(keys);
+        int[] groups = broadcast.findGroups(keys, lastGroups);
+        lastGroups = groups;
         if (plan.kind() == JoinKind.MEMBERSHIP) {
             ValueVector marks = Kernels.markMembers(
                     groups,
@@ -39,8 +41,10 @@ final class JoinOperator extends BufferingOperator {
             return Iterators.singletonIterator(batch.appendColumns(new VectorBatch(List.of(marks), groups.length)));
         }
         boolean isOuter = plan.kind() != JoinKind.INNER;
-        if (broadcast.hasUniqueKeys() && (isOuter || hasOnlyMatches(groups))) {
-            return Iterators.singletonIterator(batch.appendColumns(selectMatches(groups, groups.length)));
+        boolean hasOnlyMatches = hasOnlyMatches(groups);
+        if (broadcast.hasUniqueKeys() && (isOuter || hasOnlyMatches)) {
+            return Iterators.singletonIterator(
+                    batch.appendColumns(selectMatches(groups, groups.length, !hasOnlyMatches)));
         }
         int[] starts = broadcast.getRowsByGroup().starts();
         int[] groupedRows = broadcast.getRowsByGroup().rows();
@@ -68,7 +72,8 @@ final class JoinOperator extends BufferingOperator {
                 }
                 return count == 0
                         ? endOfData()
-                        : batch.selectRows(inputRows, count).appendColumns(selectMatches(matches, count));
+                        : batch.selectRows(inputRows, count)
+                                .appendColumns(selectMatches(matches, count, !hasOnlyMatches(matches)));
             }
         };
     }
@@ -86,8 +91,7 @@ final class JoinOperator extends BufferingOperator {
         return union >= 0;
     }
 
-    private VectorBatch selectMatches(int[] matches, int count) {
-        boolean hasNulls = !hasOnlyMatches(matches);
+    private VectorBatch selectMatches(int[] matches, int count, boolean hasNulls) {
         return new VectorBatch(plan.columnCount(), count, index -> {
             ValueVector column = broadcast.getRows().getColumn(index);
             return hasNulls ? column.selectRowsOrNull(matches, count) : column.selectRows(matches, count);
