@@ -11,6 +11,8 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.RpcCalls;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +71,69 @@ class SchedulerTest {
     }
 
     /** Its first attempt, on worker 1, never ends. */
+    @Test
+    void attemptsThatEndTogetherShareOneAssignment() {
+        ShortTasksJob job = new ShortTasksJob();
+        scheduler.runJob(job, RetryPolicy.withBackoff(_ -> false, NEVER));
+        assertThat(job.offeredCounts).containsExactly(30, 20, 10);
+    }
+
+    /** Starts ten tasks in each assignment, which end at once. */
+    private static final class ShortTasksJob implements Job {
+        final List<Integer> offeredCounts = new ArrayList<>();
+        final BitSet doneTasks = new BitSet();
+
+        @Override
+        public int getTaskCount() {
+            return 30;
+        }
+
+        @Override
+        public boolean batchesAssignments() {
+            return true;
+        }
+
+        @Override
+        public boolean isDone(int taskIndex) {
+            return doneTasks.get(taskIndex);
+        }
+
+        @Override
+        public List<Attempt<Integer>> assignTasks(List<Integer> taskIndexes, JobState state) {
+            offeredCounts.add(taskIndexes.size());
+            return taskIndexes.stream().limit(10).map(this::createAttempt).toList();
+        }
+
+        private Attempt<Integer> createAttempt(int taskIndex) {
+            return new Attempt<>() {
+                @Override
+                public int getWorkerId() {
+                    return 1;
+                }
+
+                @Override
+                public List<Integer> getTaskIndexes() {
+                    return List.of(taskIndex);
+                }
+
+                @Override
+                public ListenableFuture<Integer> startCall() {
+                    return Futures.immediateFuture(taskIndex);
+                }
+
+                @Override
+                public void acceptResult(Integer result, long elapsedNanos) {
+                    doneTasks.set(result);
+                }
+
+                @Override
+                public long getHedgeDelayNanos(long elapsedNanos) {
+                    return NO_HEDGE;
+                }
+            };
+        }
+    }
+
     private static final class SpeculatingJob implements Job {
         int attemptCount;
         boolean isDone;
