@@ -7,6 +7,7 @@ import io.arimadb.cli.client.ConnectionOptions;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.client.UsageException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -114,9 +115,14 @@ public final class LoadCommand implements Callable<Integer> {
         if (createsTable) {
             reporter.accept(loader.createTable());
         }
-        TableLoader.Totals totals = !createsTable && replaceOptions.isEnabled()
-                ? new Replacement(loader, replaceOptions, encoders).replaceRows(reporter)
-                : appendRows(loader, encoders);
+        TableLoader.Totals totals;
+        try {
+            totals = !createsTable && replaceOptions.isEnabled()
+                    ? new Replacement(loader, replaceOptions, encoders).replaceRows(reporter)
+                    : loader.copyRows(encoders);
+        } catch (SQLException e) {
+            throw addKeyAdvice(e, loader.schema(), !createsTable && !replaceOptions.isEnabled());
+        }
         // From the COPY on, the commit fails if the table is dropped.
         if (!createsTable) {
             checkSchema(loader);
@@ -138,23 +144,24 @@ public final class LoadCommand implements Callable<Integer> {
         }
     }
 
-    private static TableLoader.Totals appendRows(TableLoader loader, List<RowEncoder> encoders)
-            throws IOException, SQLException, InterruptedException {
-        try {
-            return loader.copyRows(encoders);
-        } catch (SQLException e) {
-            if (ErrorCode.UNIQUE_VIOLATION.getSqlState().equals(e.getSQLState())) {
-                throw new SQLException(
-                        e.getMessage()
-                                + "\nTo overwrite stored rows, pass --replace."
-                                + (loader.schema().hasTimeColumn()
-                                        ? " If the files repeat an hour in autumn, load them with --time-zone into a timestamptz column."
-                                        : ""),
-                        e.getSQLState(),
-                        e);
-            }
-            throw e;
+    /** Returns {@code failure}, with advice if a key is duplicated. A new table or an upsert can only fail for a key that the files repeat. */
+    private static SQLException addKeyAdvice(SQLException failure, TableSchema schema, boolean mayHaveStoredKey) {
+        String state = failure.getSQLState();
+        if (!ErrorCode.UNIQUE_VIOLATION.getSqlState().equals(state)
+                && !ErrorCode.CARDINALITY_VIOLATION.getSqlState().equals(state)) {
+            return failure;
         }
+        return new SQLException(
+                failure.getMessage()
+                        + (mayHaveStoredKey
+                                ? "\nTo overwrite stored rows, pass --replace. If the files have this key twice, load"
+                                : "\nThe files have this key twice. Load")
+                        + " them into a new table without --series-columns, and copy its rows with INSERT ... SELECT ... ON CONFLICT DO NOTHING."
+                        + (schema.getTimeColumn().type() == ColumnType.TIMESTAMP
+                                ? " If they repeat an hour in autumn, load them with --time-zone into a timestamptz column."
+                                : ""),
+                state,
+                failure);
     }
 
     private void checkPathsAreDistinct() throws IOException {

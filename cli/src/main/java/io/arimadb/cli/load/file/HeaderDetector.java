@@ -45,7 +45,7 @@ final class HeaderDetector {
             // Only a blank line shows that the earlier row is a title.
             if (rows.stream().anyMatch(row -> row.number() == lastLine - 1)) {
                 throw new InvalidInputException(
-                        "%s: the column names may be on line %d or line %d; choose the header with --header-line",
+                        "%s: the column names may be on line %d or line %d; choose the header with --header-line, or for a table without times pass --lookup",
                         file, previousLine, lastLine);
             }
         }
