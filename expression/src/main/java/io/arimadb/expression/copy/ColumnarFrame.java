@@ -12,9 +12,7 @@ import io.arimadb.storage.block.BlockEncoder;
 import io.arimadb.storage.codec.ByteWriter;
 import io.arimadb.storage.codec.RowBatchCodec;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Rows of {@code COPY FROM (FORMAT columnar)}, which a coordinator passes to one worker without decoding them.
@@ -75,9 +73,16 @@ public record ColumnarFrame(byte[] ids, byte[] batches) {
 
     /** The distinct values of a series column, in the order of their first rows. */
     private static final class IdDictionary {
+        private static final int INITIAL_SLOT_COUNT = 1 << 10;
+        private static final int HASH_FACTOR = 0x9E37_79B9;
+
         private final ColumnVector values;
-        private final Map<Object, Integer> indexesById = new HashMap<>();
+        /** Open addressing. The upper half of a slot has an id's hash, and the lower half its index plus 1, or 0 if the slot is free. */
+        private long[] slots = new long[INITIAL_SLOT_COUNT];
+
         private int lastIndex = -1;
+        /** Whether the last row's index equaled or followed its predecessor's. A wrong prediction costs cache misses. */
+        private boolean predictsIndexes;
 
         IdDictionary(ColumnType type) {
             values = new ColumnVector(type);
@@ -90,8 +95,10 @@ public record ColumnarFrame(byte[] ids, byte[] batches) {
                 if (column.isNull(row)) {
                     indexes.appendNull();
                 } else {
-                    lastIndex = findIndex(column, row);
-                    indexes.appendLong(lastIndex);
+                    int index = findIndex(column, row);
+                    predictsIndexes = index == lastIndex || index == lastIndex + 1;
+                    lastIndex = index;
+                    indexes.appendLong(index);
                 }
             }
             return indexes;
@@ -99,21 +106,54 @@ public record ColumnarFrame(byte[] ids, byte[] batches) {
 
         /** Rows that are sorted by series repeat the last id, and those sorted by time have the next one. */
         private int findIndex(ColumnVector column, int row) {
-            boolean isText = column.getType().isStoredAsText();
-            for (int index = Math.max(0, lastIndex); index < Math.min(lastIndex + 2, values.size()); index++) {
-                if (isText
-                        ? values.getText(index).equals(column.getText(row))
-                        : values.getLongs()[index] == column.getLongs()[row]) {
+            if (predictsIndexes) {
+                for (int index = Math.max(0, lastIndex); index < Math.min(lastIndex + 2, values.size()); index++) {
+                    if (hasId(index, column, row)) {
+                        return index;
+                    }
+                }
+            }
+            int hash = HASH_FACTOR
+                    * (values.getType().isStoredAsText()
+                            ? column.getText(row).hashCode()
+                            : Long.hashCode(column.getLongs()[row]));
+            int slot = getFirstSlot(hash);
+            for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
+                int index = (int) slots[slot] - 1;
+                if ((int) (slots[slot] >>> Integer.SIZE) == hash && hasId(index, column, row)) {
                     return index;
                 }
             }
-            Integer index = indexesById.putIfAbsent(
-                    isText ? column.getText(row) : (Object) column.getLongs()[row], values.size());
-            if (index != null) {
-                return index;
-            }
             values.appendRange(column, row, 1);
+            slots[slot] = (long) hash << Integer.SIZE | values.size();
+            if (2 * values.size() > slots.length) {
+                growSlots();
+            }
             return values.size() - 1;
+        }
+
+        private boolean hasId(int index, ColumnVector column, int row) {
+            return values.getType().isStoredAsText()
+                    ? values.getText(index).equals(column.getText(row))
+                    : values.getLongs()[index] == column.getLongs()[row];
+        }
+
+        private int getFirstSlot(int hash) {
+            return hash >>> Integer.numberOfLeadingZeros(slots.length - 1);
+        }
+
+        private void growSlots() {
+            long[] entries = slots;
+            slots = new long[4 * entries.length];
+            for (long entry : entries) {
+                if (entry != 0) {
+                    int slot = getFirstSlot((int) (entry >>> Integer.SIZE));
+                    while (slots[slot] != 0) {
+                        slot = (slot + 1) & (slots.length - 1);
+                    }
+                    slots[slot] = entry;
+                }
+            }
         }
     }
 }

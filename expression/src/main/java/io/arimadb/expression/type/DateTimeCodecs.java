@@ -11,9 +11,14 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.stream.IntStream;
 
 /** The codecs of dates, times and timestamps. The text format is PostgreSQL's {@code DateStyle = ISO}. */
 final class DateTimeCodecs {
+    private static final String[] TWO_DIGITS = IntStream.range(0, 100)
+            .mapToObj(number -> Strings.padStart(Integer.toString(number), 2, '0'))
+            .toArray(String[]::new);
+
     static final Codec DATE = new FunctionCodec<>(
             LocalDate.class,
             (value, _) -> formatDate(value) + formatEra(value),
@@ -89,6 +94,8 @@ final class DateTimeCodecs {
     }
 
     private static String padNumber(long number, int width) {
-        return Strings.padStart(Long.toString(number), width, '0');
+        return width == 2 && number >= 0 && number < TWO_DIGITS.length
+                ? TWO_DIGITS[(int) number]
+                : Strings.padStart(Long.toString(number), width, '0');
     }
 }

@@ -23,7 +23,14 @@ import java.util.function.Supplier;
 
 /** A Parquet file. DuckDB decodes it. */
 final class ParquetFile implements InputFile {
-    private static final long MAX_CELLS_PER_PART = 1 << 19;
+    private static final long MIN_CELLS_PER_PART = 1 << 19;
+    /** Each core has three parts in memory, and a cell of a short text takes 64 bytes. Together they take up to a quarter of the heap. */
+    private static final long MAX_CELLS_PER_PART = Math.max(
+            MIN_CELLS_PER_PART,
+            Runtime.getRuntime().maxMemory() / Runtime.getRuntime().availableProcessors() / (3 * 64 * 4));
+    /** A query visits every row group of the file, and each visit takes as long as decoding a quarter of this many cells. */
+    private static final long CELLS_PER_ROW_GROUP = 1500;
+
     private static final Supplier<FileDatabase> DATABASE = Suppliers.memoize(FileDatabase::new);
     private static final String ROW_NUMBER_COLUMN = "file_row_number";
 
@@ -103,7 +110,9 @@ final class ParquetFile implements InputFile {
     /** A part decodes its row groups from their start, so parts end where those do. Small groups share a part. */
     @Override
     public void visitParts(Predicate<FilePart> visitor) {
-        long maxPartRowCount = Math.ceilDiv(MAX_CELLS_PER_PART, header.size());
+        long maxPartRowCount = Math.ceilDiv(
+                Math.clamp(CELLS_PER_ROW_GROUP * groupRowCounts.length, MIN_CELLS_PER_PART, MAX_CELLS_PER_PART),
+                header.size());
         long start = 0;
         for (int index = 0; index < groupRowCounts.length; ) {
             long end = start + groupRowCounts[index++];

@@ -15,10 +15,12 @@ import java.util.List;
  * takes a lock or a native call for each value. Thread-safe; each query runs on its caller's thread.
  */
 public final class FileDatabase {
-    /** Each part of a file is a query of its own, so the file's metadata is cached. */
+    /** Each part of a file is a query of its own, so the file's metadata is cached. The disabled optimizers read the statistics of all row groups. */
     private static final String SETTINGS = """
             SET autoinstall_known_extensions = false;
             SET threads = 1;
+            SET async_threads = 0;
+            SET disabled_optimizers = 'join_order,statistics_propagation,build_side_probe_side';
             SET GLOBAL TimeZone = 'UTC';
             SET GLOBAL parquet_metadata_cache = true;
             """;
