@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.fragment;
 
 import com.google.common.collect.Lists;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.table.KeyEncoder;
 import io.arimadb.coordinator.table.KeySearch;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -74,12 +76,23 @@ record DuplicateKeySearch(
         return true;
     }
 
-    /** Returns true only if no key occurs twice. It returns false for any stored row within the added blocks' bounds, as a conflict is then likely. */
-    boolean proveUniqueness(TableBlocks addedBlocks, TableBlocks storedBlocks) {
+    /**
+     * Returns true if no key occurs twice, and false if it has not searched. It does not search if a stored row is within the added blocks' bounds, as
+     * a conflict is then likely.
+     *
+     * @param errorFactory creates the error for a key that the added blocks repeat
+     */
+    boolean proveUniqueness(
+            TableBlocks addedBlocks, TableBlocks storedBlocks, LongFunction<ArimadbException> errorFactory) {
         List<KeyBounds> bounds = listBounds(addedBlocks);
-        return isWorthwhile(bounds, addedBlocks, storedBlocks)
-                && findKey(listStoredParts(bounds, storedBlocks), List.of()).isEmpty()
-                && findRepeatedKey(bounds, addedBlocks, List.of()).isEmpty();
+        if (!isWorthwhile(bounds, addedBlocks, storedBlocks)
+                || findKey(listStoredParts(bounds, storedBlocks), List.of()).isPresent()) {
+            return false;
+        }
+        findRepeatedKey(bounds, addedBlocks, List.of()).ifPresent(key -> {
+            throw errorFactory.apply(key);
+        });
+        return true;
     }
 
     private List<KeyBounds> listBounds(TableBlocks addedBlocks) {

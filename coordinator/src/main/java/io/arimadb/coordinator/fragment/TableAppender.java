@@ -133,7 +133,8 @@ final class TableAppender {
         if (upsert == null) {
             transaction.checkKeys(tableName, template.getChecksKeys() ? search : (_, _) -> false);
         } else {
-            upsert.setUniquenessTest(search::proveUniqueness);
+            upsert.setUniquenessTest(
+                    (added, stored) -> search.proveUniqueness(added, stored, upsert::createRepeatedKeyError));
         }
         return rowCount;
     }

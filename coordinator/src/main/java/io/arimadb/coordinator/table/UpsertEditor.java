@@ -36,6 +36,7 @@ public final class UpsertEditor extends SpooledEditor {
 
     private final List<WrittenBlock> blocks = new ArrayList<>();
     private BiPredicate<TableBlocks, TableBlocks> uniquenessTest = (_, _) -> false;
+    private boolean needsDistinctKeys;
     private long rowCount;
 
     UpsertEditor(Target target, @Nullable ConflictAction action) {
@@ -70,6 +71,15 @@ public final class UpsertEditor extends SpooledEditor {
     /** {@code test} gets the added and the stored blocks, and returns true only if no key occurs twice in them. */
     public void setUniquenessTest(BiPredicate<TableBlocks, TableBlocks> test) {
         uniquenessTest = test;
+    }
+
+    /** Asks the writer of the blocks to keep only the first row of each key. */
+    public void requireDistinctKeys() {
+        needsDistinctKeys = true;
+    }
+
+    public boolean needsDistinctKeys() {
+        return needsDistinctKeys;
     }
 
     public ArimadbException createRepeatedKeyError(long key) {

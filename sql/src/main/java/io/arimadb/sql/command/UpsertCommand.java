@@ -63,17 +63,26 @@ public final class UpsertCommand implements InsertCommands.Destination {
             return OptionalLong.empty();
         }
         ConflictAction action = createAction(schema, parameters);
+        try {
+            return upsertBlocks(source, action, /* removesRepeatedKeys= */ false);
+        } catch (ArimadbException e) {
+            if (action != null || e.getCode() != ErrorCode.CARDINALITY_VIOLATION) {
+                throw e;
+            }
+            // DO NOTHING takes the first row of a repeated key. That needs an exchange, which most statements can omit.
+            return upsertBlocks(source, /* action= */ null, /* removesRepeatedKeys= */ true);
+        }
+    }
+
+    private OptionalLong upsertBlocks(
+            InsertCommands.WorkerSource source, @Nullable ConflictAction action, boolean removesRepeatedKeys) {
         try (UpsertEditor editor = context.getTransaction().startUpsert(tableName, action)) {
+            if (removesRepeatedKeys) {
+                editor.requireDistinctKeys();
+            }
             return source.writeBlocks(editor).isPresent()
                     ? OptionalLong.of(editor.applyChanges())
                     : OptionalLong.empty();
-        } catch (ArimadbException e) {
-            // DO NOTHING takes the first row of a repeated key, and only the coordinator sees the rows in the query's
-            // order.
-            if (action == null && e.getCode() == ErrorCode.CARDINALITY_VIOLATION) {
-                return OptionalLong.empty();
-            }
-            throw e;
         }
     }
 

@@ -162,6 +162,18 @@ class PrimaryKeyTest extends SqlTestBase {
     }
 
     @Test
+    void workersKeepOneRowOfEachKeyUnchanged() throws SQLException {
+        execute("CREATE TABLE u (meter text, price numeric)");
+        execute("INSERT INTO u VALUES ('a', 0.30000000000000004), ('b', NULL)");
+        execute("INSERT INTO u VALUES ('a', 2), ('b', 3), ('c', 4)");
+        execute("CREATE TABLE t (meter text PRIMARY KEY, price numeric, note text); SET min_fragment_rows = 0");
+        assertThat(execute("INSERT INTO t SELECT * FROM u WHERE meter = 'a' OR price > 2 ON CONFLICT DO NOTHING"))
+                .isEqualTo(3);
+        assertThat(queryRows("SELECT count(*) FROM t JOIN u USING (meter, price)"))
+                .containsExactly("3");
+    }
+
+    @Test
     void newTableCommitsADictionaryThatExceedsOneRecord() throws SQLException {
         execute(
                 "BEGIN; %s; INSERT INTO t SELECT repeat('x', 200) || i, '2024-01-01', i FROM generate_series(1, 25000) i; COMMIT"

@@ -121,6 +121,32 @@ record FragmentSource(
 
     /** Returns the pipeline whose results are the columns of the selection's table, if the workers can write that. */
     Optional<Pipeline> findInsertion(ColumnSelection selection) {
+        List<BoundExpression> values = listStoredValues(selection);
+        return !values.stream().allMatch(RowEvaluator::canEvaluate)
+                ? Optional.empty()
+                : Optional.of(Pipeline.create(operators, values));
+    }
+
+    /** Returns the source of the first row of each primary key of the selection's table, with all its columns. Requires {@link #findInsertion}. */
+    FragmentSource removeRepeatedKeys(ColumnSelection selection) {
+        List<BoundExpression> values = listStoredValues(selection);
+        List<Integer> keyIndexes = selection.schema().getKeyColumnIndexes();
+        List<Operator> extended = new ArrayList<>(operators);
+        extended.add(new Operator.Projection(values));
+        extended.add(new Operator.FirstRows(keyIndexes, List.of(), /* isFinal= */ false));
+        extended.add(new Operator.Exchange(keyIndexes));
+        extended.add(new Operator.FirstRows(keyIndexes, List.of(), /* isFinal= */ true));
+        List<ColumnBindings.NamedExpression> columns = new ArrayList<>();
+        for (Column column : selection.schema().columns()) {
+            columns.add(new ColumnBindings.NamedExpression(
+                    column.name(),
+                    new BoundExpression.InputColumn(
+                            columns.size(), values.get(columns.size()).type())));
+        }
+        return new FragmentSource(scan, extended, broadcasts, columns);
+    }
+
+    private List<BoundExpression> listStoredValues(ColumnSelection selection) {
         TableSchema schema = selection.schema();
         List<BoundExpression> values = new ArrayList<>();
         for (Column column : schema.columns()) {
@@ -133,9 +159,7 @@ record FragmentSource(
                             : StrictFunctions.createAssignment(
                                     results.get(fieldIndex).expression(), column));
         }
-        return !values.stream().allMatch(RowEvaluator::canEvaluate)
-                ? Optional.empty()
-                : Optional.of(Pipeline.create(operators, values));
+        return values;
     }
 
     /** Has the workers append the results to a table, and returns their count. Returns empty, without writing, if they cannot. */

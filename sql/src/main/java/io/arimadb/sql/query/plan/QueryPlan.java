@@ -13,6 +13,7 @@ import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.SqlParser;
+import io.arimadb.storage.TableSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -137,12 +138,26 @@ public final class QueryPlan {
             List<@Nullable Object> parameters,
             Database database,
             StatementScope scope) {
-        if (!canInsertOnWorkers(selection)) {
+        boolean removesRepeatedKeys = upsert != null && upsert.needsDistinctKeys();
+        // The first row of a key depends on an ORDER BY, which the workers ignore.
+        if (!canInsertOnWorkers(selection)
+                || (removesRepeatedKeys
+                        && select.query()
+                                .containsMatch(node -> node.hasType("ORDER_MODIFIER") && node.hasValue("orders")))) {
             return OptionalLong.empty();
         }
         try (Execution execution = createExecution(parameters, database, scope)) {
             execution.openSources();
-            return select.wholeQuery().orElseThrow().insertRows(tableName, selection, upsert, execution);
+            FragmentSource source = select.wholeQuery().orElseThrow();
+            TableSchema schema = selection.schema();
+            return removesRepeatedKeys
+                    ? source.removeRepeatedKeys(selection)
+                            .insertRows(
+                                    tableName,
+                                    new ColumnSelection(schema, schema.listColumnIndexes()),
+                                    upsert,
+                                    execution)
+                    : source.insertRows(tableName, selection, upsert, execution);
         }
     }
 
