@@ -27,7 +27,7 @@ straggler only when its worker's processor time has not advanced for a second.
 | Question | Options | Choice |
 |---|---|---|
 | Who drives | A catalog search; the calling statement | The statement. Its transaction already commits a table atomically and survives a change of leader. The cost is that the call ends with its own coordinator |
-| Who writes the rows | Each task a block; the statement's coordinator | The coordinator. Tasks would write 6,000 blocks of 200 rows, and the columns of `arima_fits` would need a second definition on the workers |
+| Who writes the rows | Each task a block; the statement's coordinator | The coordinator. Tasks would write 6,000 blocks of 200 rows, and the columns of `arima_fits` would need a second definition on the workers. [Reversed for a million series](million-series.md#the-rows-of-arima_fit_each) |
 | Sizing a task's memory | Count all series first; count inside the task | Inside the task, with the existing `CountKeys`. The first needs a barrier and a new call |
 | Forecast state | For every order; for the best | The best. It is also computed only for that one |
 

@@ -63,7 +63,7 @@ after a restart also gave the sum that the copies had given.
 
 **The first search** describes for 11.2 s, builds for 2.5 s and fits for 2.7 s. The mean worker is busy for 6.5 s of the description, which is Java for 4.3 s, against 2.7 s in a sort of as many bytes; no warm-up
 covers this code. It is idle for the rest, while one machine is saturated throughout. In a load by meter, about five of the 33 sources have rows of a group, but every group calls and waits for all, since the manifest has only
-a block's first and last key. With each block's range of ordinals in the catalog, it would call five. That is the next step, and was not built.
+a block's first and last key. With each block's range of ordinals in the catalog, it would call five. That was [the next step](million-series.md).
 
 **After an append,** the mean worker computes for 2.4 s of the 4.3: 0.45 s to describe, 0.35 s to build, and the rest for two levels of the summary, the moments and the pass. Each of those six steps waits for its slowest
 machine, which takes 1.5 to 2 times the mean. Owners have equal shares whatever their speed, since moving a series costs an exchange.
