@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the default time column of a new table if the sampled rows have another candidate with different times. A candidate is
- * a column of timestamps or dates without missing values. Beside timestamps, a column of times of day completes the dates.
+ * a column of timestamps or dates without missing values. Beside timestamps, a column of times of day completes the dates. The ends of adjacent
+ * intervals and a constant timestamp do not count as different.
  */
 final class CandidateTimeCheck {
     /** {@code instant} is null for a time without an offset. */

@@ -35,7 +35,8 @@ record RepeatedHour(ZoneOffsetTransition transition, List<DeferredRow> rows) {
     }
 
     /**
-     * Resolves a series that has one exact interval from the first occurrence to the second, ascending or descending.
+     * Resolves a series that has one exact interval from the first occurrence to the second, ascending or descending. The interval must
+     * hold from two rows before the hour to two rows after it.
      *
      * @param keysBefore the keys of the series' rows that precede {@link #rows} in the file
      * @param keysAfter the keys of those that follow
