@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.layout;
 
+import java.util.Arrays;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.UnsignedLong;
 import io.arimadb.common.ArimadbException;
@@ -28,6 +29,13 @@ record ChunkPlanner(int chunkRows, KeyRange keyExtent, long storedRowCount, Func
     static final List<CountedInterval> EMPTY_PLAN = List.of(new CountedInterval(KeyRange.ALL, 0));
     /** Finds a dense range beside far outliers in few rounds. */
     private static final int MIN_INTERVALS_PER_ROUND = 64;
+
+    /** Those of some sorted, disjoint intervals from {@code firstIndex} up to {@code endIndex}. */
+    private record Counts(long[] firstKeys, long[] firstRowIndexes, int firstIndex, int endIndex) {
+        Counts slice(int newFirstIndex, int newEndIndex) {
+            return new Counts(firstKeys, firstRowIndexes, newFirstIndex, newEndIndex);
+        }
+    }
 
     /**
      * Returns intervals that partition the key space, empty ones included.
@@ -61,7 +69,13 @@ record ChunkPlanner(int chunkRows, KeyRange keyExtent, long storedRowCount, Func
         counted.removeIf(interval -> interval.rowCount() == 0);
         counted.sort(Comparator.comparingLong(interval -> interval.range().firstKey()));
         List<CountedInterval> plan = new ArrayList<>();
-        addLeaves(KeyRange.ALL, counted, plan);
+        long[] firstKeys = new long[counted.size()];
+        long[] firstRowIndexes = new long[counted.size() + 1];
+        for (int i = 0; i < counted.size(); i++) {
+            firstKeys[i] = counted.get(i).range().firstKey();
+            firstRowIndexes[i + 1] = firstRowIndexes[i] + counted.get(i).rowCount();
+        }
+        addLeaves(KeyRange.ALL, new Counts(firstKeys, firstRowIndexes, 0, counted.size()), plan);
         return plan;
     }
 
@@ -92,20 +106,18 @@ record ChunkPlanner(int chunkRows, KeyRange keyExtent, long storedRowCount, Func
         return rowCount <= chunkRows || range.firstKey() == range.lastKey();
     }
 
-    /** {@code counted} holds the sorted, disjoint intervals inside {@code range}; none of them needs halving. */
-    private void addLeaves(KeyRange range, List<CountedInterval> counted, List<CountedInterval> plan) {
-        long rowCount = sumRowCounts(counted);
+    /** {@code counts} has the intervals inside {@code range}; none of them needs halving. */
+    private void addLeaves(KeyRange range, Counts counts, List<CountedInterval> plan) {
+        long rowCount = counts.firstRowIndexes[counts.endIndex] - counts.firstRowIndexes[counts.firstIndex];
         if (isLeaf(range, rowCount)) {
             plan.add(new CountedInterval(range, rowCount));
             return;
         }
         long middleKey = range.firstKey() + ((range.lastKey() - range.firstKey()) >>> 1);
-        int lowerCount = 0;
-        while (lowerCount < counted.size() && counted.get(lowerCount).range().firstKey() <= middleKey) {
-            lowerCount++;
-        }
-        addLeaves(new KeyRange(range.firstKey(), middleKey), counted.subList(0, lowerCount), plan);
-        addLeaves(new KeyRange(middleKey + 1, range.lastKey()), counted.subList(lowerCount, counted.size()), plan);
+        int found = Arrays.binarySearch(counts.firstKeys, counts.firstIndex, counts.endIndex, middleKey + 1);
+        int middleIndex = found >= 0 ? found : -found - 1;
+        addLeaves(new KeyRange(range.firstKey(), middleKey), counts.slice(counts.firstIndex, middleIndex), plan);
+        addLeaves(new KeyRange(middleKey + 1, range.lastKey()), counts.slice(middleIndex, counts.endIndex), plan);
     }
 
     private void checkChunkCount(long rowCount) {
