@@ -53,7 +53,11 @@ public final class BlockSources {
         @Nullable
         KeyRange commonKeys = KeyRange.ALL;
 
+        /** Encloses the keys of all blocks. In a clustered table, a reader's keys overlap those of few groups. */
+        KeyRange spannedKeys = KeyRange.ALL;
+
         void addBlock(BlockEntry block) {
+            spannedKeys = blocks.isEmpty() ? block.keyRange() : spannedKeys.span(block.keyRange());
             blocks.add(block);
             commonKeys = commonKeys == null
                     ? null
@@ -145,6 +149,9 @@ public final class BlockSources {
         // This runs for every batch of a sort, over all blocks of a load, which mostly has no tombstone.
         boolean hasTombstones = !snapshot.tombstones().isEmpty();
         blocksByReplicas.forEach((replicas, group) -> {
+            if (!ranges.overlaps(group.spannedKeys)) {
+                return;
+            }
             boolean selectsAll = !hasTombstones && group.commonKeys != null && ranges.overlaps(group.commonKeys);
             List<BlockEntry> overlapping = selectsAll
                     ? group.blocks

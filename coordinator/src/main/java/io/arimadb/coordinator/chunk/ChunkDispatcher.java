@@ -59,8 +59,13 @@ public final class ChunkDispatcher {
 
     /** Returns, once the job is done on every chunk, the number of times that a chunk was retried or hedged. */
     public ListenableFuture<Integer> startJob(SeriesContext context, ChunkJob job) {
+        return startJob(context, context.getQueueKey(), job);
+    }
+
+    /** As {@link #startJob(SeriesContext, ChunkJob)}, in the workers' queue {@code queueKey}. */
+    public ListenableFuture<Integer> startJob(SeriesContext context, String queueKey, ChunkJob job) {
         ScheduledChunkJob scheduled =
-                new ScheduledChunkJob(cluster, placement, loads, context, job, treeMergeWorkerCount);
+                new ScheduledChunkJob(cluster, placement, loads, context, queueKey, job, treeMergeWorkerCount);
         return Futures.transform(
                 getScheduler().startJob(scheduled, context.getRetryPolicy()),
                 _ -> scheduled.finishJob(),

@@ -37,6 +37,7 @@ final class ScheduledChunkJob implements Job {
     private final ChunkPlacement placement;
     private final WorkerLoads loads;
     private final SeriesContext context;
+    private final String queueKey;
     private final ChunkJob job;
     private final List<Chunk> chunks;
     private final int treeMergeWorkerCount;
@@ -53,12 +54,14 @@ final class ScheduledChunkJob implements Job {
             ChunkPlacement placement,
             WorkerLoads loads,
             SeriesContext context,
+            String queueKey,
             ChunkJob job,
             int treeMergeWorkerCount) {
         this.cluster = cluster;
         this.placement = placement;
         this.loads = loads;
         this.context = context;
+        this.queueKey = queueKey;
         this.job = job;
         this.chunks = job.getChunks();
         this.treeMergeWorkerCount = treeMergeWorkerCount;
@@ -207,9 +210,8 @@ final class ScheduledChunkJob implements Job {
                                                 .anyMatch(item -> item.getPass().getHistoryReadsCount() > 0);
                                 preemptiblePassId = request.getIsPreemptible() ? request.getPassId() : null;
                                 addBuild(request);
-                                ListenableFuture<ProcessChunksResponse> call =
-                                        routeRequest(request.setQueueKey(context.getQueueKey())
-                                                .build());
+                                ListenableFuture<ProcessChunksResponse> call = routeRequest(
+                                        request.setQueueKey(queueKey).build());
                                 if (isPass || work.includesBuild()) {
                                     loads.trackAttempt(getWorkerId(), context, job, call);
                                 }
@@ -273,9 +275,8 @@ final class ScheduledChunkJob implements Job {
             if (preparationNanos == Long.MAX_VALUE) {
                 return Optional.empty();
             }
-            ActivityRequest request = ActivityRequest.newBuilder()
-                    .setQueueKey(context.getQueueKey())
-                    .build();
+            ActivityRequest request =
+                    ActivityRequest.newBuilder().setQueueKey(queueKey).build();
             return Optional.of(Futures.transform(
                     cluster.client().startCall(getWorkerId(), stub -> stub.getActivity(request)),
                     ActivityResponse::getMarker,

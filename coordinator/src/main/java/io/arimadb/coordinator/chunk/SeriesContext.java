@@ -61,6 +61,11 @@ public final class SeriesContext {
         return priority.toQueueKey(snapshot.id() + ":" + owner.name() + ":" + owner.id());
     }
 
+    /** Returns one queue key for all owners, so that a table's long scans leave a worker's spare thread to short tasks. */
+    public String getTableQueueKey() {
+        return priority.toQueueKey(snapshot.id() + ":(scans)");
+    }
+
     public void startPhase(SeriesPhase.Step newPhase) {
         phase = newPhase;
         phaseListener.accept(newPhase);

@@ -1,6 +1,5 @@
 package io.arimadb.coordinator.layout;
 
-import java.util.Arrays;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.UnsignedLong;
 import io.arimadb.common.ArimadbException;
@@ -11,6 +10,7 @@ import io.arimadb.rpc.proto.KeyGrid;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;

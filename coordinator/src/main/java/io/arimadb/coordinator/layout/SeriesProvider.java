@@ -216,9 +216,9 @@ public final class SeriesProvider implements SeriesSource {
                 digest,
                 context.getQueueKey(),
                 tasks,
-                ownTasks -> passDuration.compareTo(MIN_QUEUED_PASS_DURATION) < 0
-                        ? runner.startPass(ownTasks)
-                        : scanQueue.startPass(key, digest, ownTasks, runner::startPass));
+                ownTasks -> passDuration.compareTo(MIN_QUEUED_PASS_DURATION) >= 0 && ScanQueue.acceptsTasks(ownTasks)
+                        ? scanQueue.startPass(key, digest, ownTasks, runner::startTablePass)
+                        : runner.startPass(ownTasks));
     }
 
     /** Describing many series is an exchange, to which clustering yields as to passes. */

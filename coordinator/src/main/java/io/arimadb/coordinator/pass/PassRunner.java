@@ -71,8 +71,17 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
         return startPass(tasks, new MergeTree());
     }
 
+    /** As {@link #startPass(List)}, for a pass that serves several users. It runs in the table's own queue on the workers. */
+    public ListenableFuture<PassResult> startTablePass(List<PassTask> tasks) {
+        return startPass(tasks, new MergeTree(), context.getTableQueueKey());
+    }
+
     /** Runs {@code tasks} on the chunks that {@code tree} lacks, and adds their results to it. */
     ListenableFuture<PassResult> startPass(List<PassTask> tasks, MergeTree tree) {
+        return startPass(tasks, tree, context.getQueueKey());
+    }
+
+    private ListenableFuture<PassResult> startPass(List<PassTask> tasks, MergeTree tree, String queueKey) {
         Clock clock = dispatcher.getScheduler().getClock();
         long startNanos = clock.getNanos();
         PassId passId = PassId.newBuilder()
@@ -100,7 +109,9 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
                         createRequest(tasks, taskMessages, handoffs, indexes, historyWindow::claimPeerRead, isHeld));
         return Futures.transform(
                 Futures.transformAsync(
-                        prefetchHistories(tasks, tree), _ -> dispatcher.startJob(context, job), directExecutor()),
+                        prefetchHistories(tasks, tree),
+                        _ -> dispatcher.startJob(context, queueKey, job),
+                        directExecutor()),
                 retryCount -> {
                     MergeNode root = job.getRoot();
                     Duration duration = Duration.ofNanos(clock.getNanos() - startNanos);

@@ -21,8 +21,7 @@ import java.util.function.Function;
 
 /**
  * Limits the concurrent scans of one table. Further scans wait in arrival order, and those over the same chunks then run as one pass, with
- * one read of the rows and one message for each worker. Only scans of {@linkplain io.arimadb.model.series.ChunkTask#isLight light} tasks
- * wait or count, so that none waits for a slow order. See journal/scan-queue.md. Thread-safe.
+ * one read of the rows and one message for each worker. See journal/scan-queue.md. Thread-safe.
  */
 public final class ScanQueue {
     /** The second pass occupies the workers during the first one's fan-out and tail. */
@@ -50,8 +49,13 @@ public final class ScanQueue {
         this.executor = executor;
     }
 
+    /** Returns whether a scan of {@code tasks} may queue. No search must wait for another's slow order, and a preparation reads few rows. */
+    public static boolean acceptsTasks(List<PassTask> tasks) {
+        return tasks.stream().map(PassTask::task).allMatch(task -> task.isLight() && !task.isPreparation());
+    }
+
     /**
-     * Returns the results of {@code tasks}.
+     * Returns the results of {@code tasks}, for which {@link #acceptsTasks} holds.
      *
      * @param sequenceDigest the {@link ChunkSequence#getDigest} of the chunks that {@code passStarter} scans
      * @param passStarter may be given the tasks of other scans too
@@ -61,10 +65,6 @@ public final class ScanQueue {
             long sequenceDigest,
             List<PassTask> tasks,
             Function<List<PassTask>, ListenableFuture<PassResult>> passStarter) {
-        if (!tasks.stream()
-                .allMatch(task -> task.task().isLight() && !task.task().isPreparation())) {
-            return passStarter.apply(tasks);
-        }
         Scan scan = new Scan(SettableFuture.create(), sequenceDigest, tasks, passStarter);
         synchronized (this) {
             waitingScans.put(key, scan);

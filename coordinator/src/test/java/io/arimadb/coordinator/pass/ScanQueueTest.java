@@ -62,14 +62,20 @@ class ScanQueueTest implements Clock {
     }
 
     @Test
-    void otherTablesPrioritiesAndSlowTasksDoNotWait() {
+    void otherTablesAndPrioritiesDoNotWait() {
         var _ = queue.startPass(
                 new ScanQueue.Key(2, Priority.INTERACTIVE), DIGEST, List.of(createTask(0.3)), passes::startPass);
         var _ = queue.startPass(
                 new ScanQueue.Key(1, Priority.BATCH), DIGEST, List.of(createTask(0.4)), passes::startPass);
-        var _ = queue.startPass(KEY, DIGEST, List.of(createTask(0.5, DerivativeOrder.HESSIAN)), passes::startPass);
 
-        assertThat(passes.listCoefficients()).hasSize(5);
+        assertThat(passes.listCoefficients()).hasSize(4);
+    }
+
+    @Test
+    void scanWithASlowTaskIsNotAccepted() {
+        assertThat(ScanQueue.acceptsTasks(List.of(createTask(0.3)))).isTrue();
+        assertThat(ScanQueue.acceptsTasks(List.of(createTask(0.3), createTask(0.4, DerivativeOrder.HESSIAN))))
+                .isFalse();
     }
 
     @Test
