@@ -84,11 +84,10 @@ final class ChunkPlacement {
                                         workerId,
                                         stub -> stub.processChunks(request.setQueueKey(context.getQueueKey())
                                                 .build())));
+                EarlyBuilds builds = new EarlyBuilds(cluster, registry, this, context, absent, summaries);
                 try {
-                    sortedRanges.sortRanges(
-                            context,
-                            cluster.getScheduler(),
-                            new EarlyBuilds(cluster, registry, this, context, absent, summaries)::startBuilds);
+                    sortedRanges.sortRanges(context, cluster.getScheduler(), builds::startBuilds);
+                    builds.waitForDescriptions();
                 } finally {
                     summaries.close();
                 }

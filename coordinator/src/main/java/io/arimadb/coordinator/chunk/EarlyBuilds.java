@@ -1,16 +1,20 @@
 package io.arimadb.coordinator.chunk;
 
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.CatalogMessages;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.rpc.proto.BuildChunksResponse;
 import io.arimadb.rpc.proto.WrittenBlock;
+import io.arimadb.rpc.scheduler.Scheduler;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.Tombstones;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.pcollections.TreePMap;
 
@@ -28,12 +31,16 @@ import org.pcollections.TreePMap;
  * left to the search. Not thread-safe.
  */
 final class EarlyBuilds {
+    /** The last batches take a fraction of this. The search's own requests then hedge what a slow worker has left. */
+    private static final Duration COMPLETION_TIMEOUT = Duration.ofSeconds(1);
+
     private final ChunkCluster cluster;
     private final ChunkRegistry registry;
     private final ChunkPlacement placement;
     private final SeriesContext context;
     private final EarlySummaries summaries;
     private final Map<KeyRange, Chunk> remainingByInterval = new HashMap<>();
+    private final List<ListenableFuture<?>> descriptions = new ArrayList<>();
 
     EarlyBuilds(
             ChunkCluster cluster,
@@ -68,6 +75,15 @@ final class EarlyBuilds {
         batches.forEach((workerId, batch) -> startBuild(workers, workerId, batch));
     }
 
+    /** Waits until the chunks are built and described, so that the search need not lay out and request them again. */
+    void waitForDescriptions() {
+        Scheduler scheduler = cluster.getScheduler();
+        if (!descriptions.isEmpty()) {
+            scheduler.await(scheduler.startTimeout(
+                    Futures.nonCancellationPropagating(Futures.successfulAsList(descriptions)), COMPLETION_TIMEOUT));
+        }
+    }
+
     /** Returns false if a concurrent search has started the build. */
     private boolean claimChunk(Chunk chunk, int workerId) {
         synchronized (registry) {
@@ -94,17 +110,16 @@ final class EarlyBuilds {
                                 context.getQueueKey(),
                                 workerId,
                                 List.copyOf(batch.keySet()))));
-        call.addListener(
-                () -> {
-                    if (call.state() == Future.State.SUCCESS) {
-                        placement.addHolder(
-                                context,
-                                new ChunkPlacement.Assignment(
-                                        workers.getStatus(workerId), List.of(), batch.keySet(), Set.of(), null),
-                                call.resultNow().getLoadedChunksList());
-                        summaries.addBuiltChunks(workerId, List.copyOf(batch.keySet()));
-                    }
+        descriptions.add(Futures.transformAsync(
+                call,
+                response -> {
+                    placement.addHolder(
+                            context,
+                            new ChunkPlacement.Assignment(
+                                    workers.getStatus(workerId), List.of(), batch.keySet(), Set.of(), null),
+                            response.getLoadedChunksList());
+                    return summaries.addBuiltChunks(workerId, List.copyOf(batch.keySet()));
                 },
-                cluster.getScheduler().getExecutor());
+                cluster.getScheduler().getExecutor()));
     }
 }

@@ -4,7 +4,9 @@ import static com.google.common.util.concurrent.MoreExecutors.directExecutor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.arimadb.model.summary.Differencing;
 import io.arimadb.model.summary.FirstLevelSums;
 import io.arimadb.model.summary.SummaryTask;
@@ -16,6 +18,7 @@ import io.arimadb.rpc.proto.ChunkItemResult;
 import io.arimadb.rpc.proto.PassInput;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
+import io.arimadb.rpc.proto.RowsMessage;
 import io.arimadb.rpc.proto.ValueSlice;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +26,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
@@ -65,10 +67,11 @@ final class EarlySummaries {
         chunks.forEach(chunk -> indexesByChunk.put(chunk, indexesByChunk.size()));
     }
 
-    /** Starts describing the chunks that a worker has just built. */
-    synchronized void addBuiltChunks(int workerId, List<Chunk> built) {
-        if (isClosed || differencings.isEmpty()) {
-            return;
+    /** Starts describing the chunks that a worker has just built. The future ends once their summaries have started. */
+    @CanIgnoreReturnValue
+    synchronized ListenableFuture<?> addBuiltChunks(int workerId, List<Chunk> built) {
+        if (differencings.isEmpty()) {
+            return Futures.immediateVoidFuture();
         }
         ProcessChunksRequest.Builder request = ProcessChunksRequest.newBuilder();
         built.stream()
@@ -76,7 +79,7 @@ final class EarlySummaries {
                 .sorted()
                 .forEach(index ->
                         request.addItems(createItem(index).setDescribe(true).setIndex(index)));
-        startCall(workerId, request, response -> acceptDescriptions(workerId, response));
+        return startCall(workerId, request, response -> acceptDescriptions(workerId, response));
     }
 
     /** Starts no further calls. */
@@ -128,7 +131,6 @@ final class EarlySummaries {
         startSummaries();
     }
 
-    /** Leaves out each chunk whose history is on another worker, which would cost a call. */
     private void startSummaries() {
         if (tasks.isEmpty()) {
             return;
@@ -143,35 +145,79 @@ final class EarlySummaries {
                 continue;
             }
             pendingIndexes.remove(index);
-            if (previous.workerId == chunk.workerId && previous.rowCount >= historyLength) {
-                ProcessChunksRequest.Builder request =
-                        requestsByWorker.computeIfAbsent(chunk.workerId, _ -> ProcessChunksRequest.newBuilder());
-                PassInput.Builder input = PassInput.newBuilder()
-                        .setFirstRowIndex(historyLength)
-                        .setHistoryChunk(createItem(index - 1).getView());
-                request.addItems(createItem(index).setIndex(index).setPass(input))
-                        .setMaxChunkRowCount(Math.max(request.getMaxChunkRowCount(), (int) chunk.rowCount));
+            if (previous.rowCount < historyLength) {
+                continue;
+            }
+            if (previous.workerId == chunk.workerId) {
+                addPassItem(
+                        requestsByWorker.computeIfAbsent(chunk.workerId, _ -> createPassRequest()),
+                        index,
+                        PassInput.newBuilder()
+                                .setFirstRowIndex(historyLength)
+                                .setHistoryChunk(createItem(index - 1).getView()));
+            } else {
+                startReadingHistory(index, previous, historyLength);
             }
         }
-        requestsByWorker.forEach((workerId, request) ->
-                startCall(workerId, request.addAllTasks(Lists.transform(tasks, TaskMessages::toMessage)), _ -> {}));
+        requestsByWorker.forEach((workerId, request) -> startCall(workerId, request, _ -> {}));
+    }
+
+    /** Reads the rows that the search's own passes send with the chunk at {@code index}, and keeps them for those. */
+    private void startReadingHistory(int index, RegularChunk previous, int historyLength) {
+        int rowCount = ReadResults.roundHistoryLength(historyLength);
+        if (rowCount <= previous.rowCount) {
+            ChunkItem item = createItem(index - 1)
+                    .setRead(ValueSlice.newBuilder()
+                            .setFirstIndex((int) previous.rowCount - rowCount)
+                            .setCount(rowCount))
+                    .build();
+            startCall(
+                    previous.workerId,
+                    ProcessChunksRequest.newBuilder().addItems(item),
+                    response -> response.getResultsList().forEach(result -> {
+                        chunks.get(index - 1).results.addResult(item, result);
+                        startSummaryWithHistory(index, result.getRows(), historyLength);
+                    }));
+        }
+    }
+
+    private synchronized void startSummaryWithHistory(int index, RowsMessage rows, int historyLength) {
+        ProcessChunksRequest.Builder request = createPassRequest();
+        addPassItem(
+                request,
+                index,
+                PassInput.newBuilder()
+                        .setFirstRowIndex(historyLength)
+                        .addAllHistory(ChunkMessages.sliceTail(List.of(rows), historyLength)));
+        startCall(requireNonNull(regularChunksByIndex.get(index)).workerId, request, _ -> {});
+    }
+
+    private ProcessChunksRequest.Builder createPassRequest() {
+        return ProcessChunksRequest.newBuilder().addAllTasks(Lists.transform(tasks, TaskMessages::toMessage));
+    }
+
+    private void addPassItem(ProcessChunksRequest.Builder request, int index, PassInput.Builder input) {
+        int rowCount = (int) requireNonNull(regularChunksByIndex.get(index)).rowCount;
+        request.addItems(createItem(index).setIndex(index).setPass(input))
+                .setMaxChunkRowCount(Math.max(request.getMaxChunkRowCount(), rowCount));
     }
 
     private ChunkItem.Builder createItem(int index) {
         return ChunkReference.ofWholeChunk(chunks.get(index)).createItem();
     }
 
-    private void startCall(
+    /** The future ends after {@code listener}, or when the call fails. */
+    @CanIgnoreReturnValue
+    private ListenableFuture<?> startCall(
             int workerId, ProcessChunksRequest.Builder request, Consumer<ProcessChunksResponse> listener) {
         if (isClosed) {
-            return;
+            return Futures.immediateVoidFuture();
         }
-        ListenableFuture<ProcessChunksResponse> call = caller.apply(workerId, request);
-        call.addListener(
-                () -> {
-                    if (call.state() == Future.State.SUCCESS) {
-                        listener.accept(call.resultNow());
-                    }
+        return Futures.transform(
+                caller.apply(workerId, request),
+                response -> {
+                    listener.accept(response);
+                    return response;
                 },
                 directExecutor());
     }

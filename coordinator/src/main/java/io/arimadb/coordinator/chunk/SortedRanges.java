@@ -40,7 +40,7 @@ import java.util.function.Supplier;
  * before they are replicated or committed, so the two share one exchange. Thread-safe.
  */
 public final class SortedRanges {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     /** The first batch of a cold worker can take several seconds. */
     private static final Duration STALL_REPORT_DELAY = Duration.ofSeconds(10);
@@ -119,13 +119,14 @@ public final class SortedRanges {
     /**
      * Waits until the table's ranges are sorted, unless the sort stalls, or an earlier search has seen it stall.
      *
-     * @param progressListener receives, at each poll, the sort's base and all its blocks so far
+     * @param progressListener receives, at each poll and at the end, the sort's base and all its blocks so far
      */
     void sortRanges(
             SeriesContext context,
             Scheduler scheduler,
             BiConsumer<TableSnapshot, Map<KeyRange, WrittenBlock>> progressListener) {
         long tableId = context.getSnapshot().id();
+        Sort earlierSort = sortsByTableId.get(tableId);
         ListenableFuture<?> sortEnd = sortStarter.apply(context.getSnapshot());
         IntSupplier progress = () -> {
             RunningSort running = runningSortsByTableId.get(tableId);
@@ -147,6 +148,9 @@ public final class SortedRanges {
         Sort sort = sortsByTableId.get(tableId);
         if (sort != null) {
             context.addBytesRedistributed(sort.unclaimedBytes.getAndSet(0));
+            if (!sort.equals(earlierSort)) {
+                progressListener.accept(sort.base, sort.blocks);
+            }
         }
     }
 

@@ -13,6 +13,7 @@ import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkItem;
 import io.arimadb.rpc.proto.ProcessChunksRequest;
 import io.arimadb.rpc.proto.ProcessChunksResponse;
+import io.arimadb.rpc.proto.ValueSlice;
 import io.arimadb.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,7 +48,18 @@ class EarlySummariesTest {
 
         // The history of chunk 4 is on another worker.
         summaries.addBuiltChunks(1, chunks.subList(4, 6));
-        assertThat(listSummarizedIndexes()).containsExactlyInAnyOrder(1, 2, 3, 7, 5, 6);
+        assertThat(listSummarizedIndexes()).containsExactlyInAnyOrder(1, 2, 3, 7, 4, 5, 6);
+        assertThat(passes.stream().flatMap(pass -> pass.getItemsList().stream()))
+                .filteredOn(item -> item.getPass().getHistoryCount() > 0)
+                .extracting(ChunkItem::getIndex)
+                .containsExactly(4);
+        assertThat(chunks.get(3)
+                        .results
+                        .findResult(ChunkReference.ofWholeChunk(chunks.get(3))
+                                .createItem()
+                                .setRead(ValueSlice.newBuilder().setCount(ReadResults.LONG_HISTORY_LENGTH))
+                                .build()))
+                .isNotNull();
         assertThat(passes)
                 .allSatisfy(pass -> assertThat(pass.getTasksList())
                         .map(task -> task.getSummary().getCenter())

@@ -97,10 +97,13 @@ final class ChunkLoader {
                 for (PlannedChunk chunk : remaining) {
                     if (!store.containsChunk(chunk.getId())) {
                         CompletableFuture<?> otherBuild = runningBuilds.putIfAbsent(chunk.getId(), ownBuild);
-                        if (otherBuild == null) {
-                            claimed.add(chunk);
-                        } else {
+                        if (otherBuild != null) {
                             otherBuilds.put(chunk, otherBuild);
+                        } else if (store.containsChunk(chunk.getId())) {
+                            // Another build has ended since the first check, and reports the chunk as its own.
+                            runningBuilds.remove(chunk.getId());
+                        } else {
+                            claimed.add(chunk);
                         }
                     }
                 }

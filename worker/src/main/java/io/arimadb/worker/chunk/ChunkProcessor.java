@@ -41,6 +41,8 @@ final class ChunkProcessor {
     /** A request waits only for requests that are running, and its caller can cancel it, so this is a safeguard. */
     private static final Duration QUEUE_TIMEOUT = Duration.ofHours(1);
 
+    private static final int MAX_LOOKUP_ROW_COUNT = 1 << 15;
+
     private final ChunkStore store;
     private final BudgetedCache statistics;
     private final FairExecutor executor;
@@ -87,11 +89,13 @@ final class ChunkProcessor {
         ResponseCollector collector = new ResponseCollector(request.getSegmentBoundariesList());
         ChunkItem firstItem = request.getItems(0);
         if (!firstItem.hasPass()) {
-            processChains(
-                    collector,
-                    concurrency,
-                    chain -> executor.call(request.getQueueKey(), () -> inspectChunk(chain.getFirst()))
-                            .ifPresent(collector::addResult));
+            processChains(collector, concurrency, chain -> {
+                int position = chain.getFirst();
+                Optional<ChunkItemResult> result = isLookup(request.getItems(position))
+                        ? inspectChunk(position)
+                        : executor.call(request.getQueueKey(), () -> inspectChunk(position));
+                result.ifPresent(collector::addResult);
+            });
         } else if (firstItem.getPass().getOutputTargetsCount() > 0) {
             for (int position = 0; position < request.getItemsCount(); position++) {
                 writeOutputs(position).ifPresent(collector::addResult);
@@ -227,6 +231,12 @@ final class ChunkProcessor {
         if (previous != null) {
             collector.addNode(previous);
         }
+    }
+
+    /** Returns whether the item takes microseconds. In the executor's queue, it would wait for the summaries of the same search. */
+    private static boolean isLookup(ChunkItem item) {
+        return !item.getView().hasSelection()
+                && (item.hasDescribe() || (item.hasRead() && item.getRead().getCount() <= MAX_LOOKUP_ROW_COUNT));
     }
 
     private Optional<ChunkItemResult> inspectChunk(int position) {
