@@ -24,6 +24,15 @@ final class BatchSizer {
     private static final int LATER_SHARE_DIVISOR = 2;
 
     /** From this cluster size, running batches are repeated on idle workers once three quarters of the workers are idle. */
+    /** A batch takes at most this part of an equal share. A larger one hides its worker's progress, and delays its chunks' builds. */
+    private static final int MAX_SHARE_DIVISOR = 4;
+
+    /**
+     * While most workers are busy, a helper ends with at most this many equal shares. Sending is a fixed cost, so a worker that computes 1.3
+     * times as fast can sort 1.7 times as much, and every later pass would wait for it.
+     */
+    private static final double MAX_HELPER_SHARES = 1.2;
+
     private static final int MIN_SPECULATING_WORKER_COUNT = 8;
 
     private final long totalBytes;
@@ -66,9 +75,12 @@ final class BatchSizer {
     long getBatchBytes(int workerId, int coreCount, int sourceCount) {
         Progress progress = getProgress(workerId);
         long byteCount = progress.sortedBytes == 0
-                ? totalBytes / Math.max(1, workerCount) / FIRST_SHARE_DIVISOR
+                ? getEqualShareBytes() / FIRST_SHARE_DIVISOR
                 : (getShareBytes(progress) - progress.runningBytes) / LATER_SHARE_DIVISOR;
-        return Math.clamp(byteCount / Math.max(1, coreCount), getMinBatchBytes(sourceCount), MAX_BATCH_BYTES);
+        return Math.clamp(
+                Math.min(byteCount / Math.max(1, coreCount), getEqualShareBytes() / MAX_SHARE_DIVISOR),
+                getMinBatchBytes(sourceCount),
+                MAX_BATCH_BYTES);
     }
 
     /** Returns a measure of the time that a worker needs for its running batches, and for {@code queuedBytes} more. */
@@ -85,6 +97,14 @@ final class BatchSizer {
         double excessTime = estimateRemainingTime(ownerId, queuedBytes) - estimateRemainingTime(helperId, 0);
         Progress helper = getProgress(helperId);
         long byteCount = (long) (excessTime / (1 / getWeight(helper) + 1 / getWeight(getProgress(ownerId))));
+        if (2 * busyWorkerCount > workerCount) {
+            long allowedBytes =
+                    (long) (MAX_HELPER_SHARES * getEqualShareBytes()) - helper.sortedBytes - helper.runningBytes;
+            if (allowedBytes < getMinBatchBytes(sourceCount) / 2) {
+                return 0;
+            }
+            byteCount = Math.min(byteCount, allowedBytes);
+        }
         return helper.runningCount == 0
                 ? Math.max(1, byteCount)
                 : byteCount < getMinBatchBytes(sourceCount) ? 0 : byteCount;
@@ -113,6 +133,10 @@ final class BatchSizer {
         progress.runningBytes -= byteCount;
         progress.sortedBytes += newBytes;
         sortedBytes += newBytes;
+    }
+
+    private long getEqualShareBytes() {
+        return totalBytes / Math.max(1, workerCount);
     }
 
     private long getShareBytes(Progress progress) {

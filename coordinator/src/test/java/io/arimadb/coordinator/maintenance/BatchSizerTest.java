@@ -58,6 +58,31 @@ class BatchSizerTest {
     }
 
     @Test
+    void batchHasAtMostAQuarterOfAnEqualShare() {
+        BatchSizer smallSizer = new BatchSizer(200 * MIB, 2);
+        smallSizer.startBatch(FAST_ID, 10 * MIB);
+        smallSizer.endBatch(FAST_ID, 10 * MIB, 10 * MIB);
+
+        assertThat(smallSizer.getBatchBytes(FAST_ID, 1, 1)).isEqualTo(25 * MIB);
+    }
+
+    @Test
+    void helperExceedsItsLimitOnlyOnceHalfOfTheWorkersAreIdle() {
+        BatchSizer largeSizer = new BatchSizer(400 * MIB, 4);
+        List.of(SLOW_ID, 3, 4).forEach(workerId -> largeSizer.startBatch(workerId, 20 * MIB));
+        largeSizer.startBatch(FAST_ID, 100 * MIB);
+        largeSizer.endBatch(FAST_ID, 100 * MIB, 100 * MIB);
+        assertThat(largeSizer.getHelpBytes(FAST_ID, SLOW_ID, 80 * MIB, 1)).isEqualTo(20 * MIB);
+
+        largeSizer.startBatch(FAST_ID, 20 * MIB);
+        largeSizer.endBatch(FAST_ID, 20 * MIB, 20 * MIB);
+        assertThat(largeSizer.getHelpBytes(FAST_ID, SLOW_ID, 60 * MIB, 1)).isZero();
+
+        largeSizer.endBatch(3, 20 * MIB, 20 * MIB);
+        assertThat(largeSizer.getHelpBytes(FAST_ID, SLOW_ID, 60 * MIB, 1)).isCloseTo(55 * MIB, within(1024L));
+    }
+
+    @Test
     void mostWorkersAreIdleOnceAQuarterHaveBatches() {
         BatchSizer largeSizer = new BatchSizer(2048 * MIB, 8);
         List.of(1, 1, 2, 3).forEach(workerId -> largeSizer.startBatch(workerId, MIB));
