@@ -41,3 +41,5 @@ On a loaded machine, a test once counted one chunk too many after a correction. 
 in between, maintenance drops the changed chunk, and the preload builds its old version again. A sleep of 3 s at that point reproduced it: 20,512 rows were built instead of 20,256.
 
 The preload now checks, once it holds the chunks and before it builds any, that no row has changed, and otherwise starts again. After three such attempts it continues, so that continuous writes cannot starve it.
+`SeriesPreloaderTest` commits the write from inside the opening of the series. The end-to-end test now waits for the preload before it writes, and runs without hedges: a preload that a search cancels can build a
+chunk that no response reports.

@@ -23,6 +23,7 @@ import io.arimadb.coordinator.membership.HeartbeatMembership;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.MembershipService;
 import io.arimadb.coordinator.placement.ReplicaPolicy;
+import io.arimadb.coordinator.rehearsal.SearchRehearsal;
 import io.arimadb.coordinator.series.ShortSearchClient;
 import io.arimadb.coordinator.table.BlockClient;
 import io.arimadb.coordinator.table.ReplicatedTables;
@@ -101,6 +102,7 @@ public final class Coordinator implements AutoCloseable {
             closeActions.push(fits::stopDriver);
             closeActions.push(new ClusterMetrics(catalog, membership, maintenance, fits::getAssignerStatus)::close);
             closeActions.push(EstimatorWarmUp.schedule(catalog)::close);
+            catalog.addLeaderService(SearchRehearsal.createService(catalog, config.tls()));
 
             closeActions.push(RpcServer.start(
                     config.bindHost(),

@@ -59,6 +59,18 @@ public final class EstimatorWarmUp {
         });
     }
 
+    /** Waits while a search runs on a busy machine, and briefly if the machine is saturated. */
+    public static void waitForIdleCores(Catalog catalog) {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        while (!catalog.getLocalState().getPinnedSnapshots().isEmpty()
+                && countIdleCores(system) < MIN_IDLE_CORE_COUNT) {
+            Blocking.sleep(SEARCH_POLL_INTERVAL);
+        }
+        if (system.getCpuLoad() > SATURATED_CPU_LOAD) {
+            Blocking.sleep(SATURATED_DELAY);
+        }
+    }
+
     private static double countIdleCores(OperatingSystemMXBean system) {
         return system.getAvailableProcessors() * (1 - system.getCpuLoad());
     }
@@ -79,17 +91,10 @@ public final class EstimatorWarmUp {
         LocalTimedSeries series =
                 LocalTimedSeries.of(new Readings(keys, values, rowCount), SeriesColumns.INTEGER_KEYS, 2);
         ChunkedSeries rows = series.getValues();
-        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         for (int i = 0; i < searchCount; i++) {
             OrderFitter fitter = new OrderFitter(OrderList.parse(orders), FitOptions.DEFAULT);
             for (var order : OrderList.parse(orders)) {
-                while (!catalog.getLocalState().getPinnedSnapshots().isEmpty()
-                        && countIdleCores(system) < MIN_IDLE_CORE_COUNT) {
-                    Blocking.sleep(SEARCH_POLL_INTERVAL);
-                }
-                if (system.getCpuLoad() > SATURATED_CPU_LOAD) {
-                    Blocking.sleep(SATURATED_DELAY);
-                }
+                waitForIdleCores(catalog);
                 var _ = fitter.fitOrder(rows, series, order, FitListener.NONE);
             }
         }

@@ -107,6 +107,11 @@ public final class Maintenance implements Catalog.LeaderService {
                 new OrphanedTransactions(context, coordinators, epoch)::runRound);
     }
 
+    /** Ends the compactions of the latest {@link #createRounds}, and starts no others. */
+    public void cancelCompactions() {
+        requireNonNull(compactor).close();
+    }
+
     @Override
     public Catalog.Registration start(long epoch) {
         List<BackgroundLoop> loops = createRounds(epoch).entrySet().stream()
