@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.chunk.Chunk;
 import io.arimadb.coordinator.chunk.ChunkDispatcher;
+import io.arimadb.coordinator.chunk.ReadResults;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.SeriesRows;
@@ -52,10 +53,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     /** A history of at least this length goes from worker to worker. The coordinator caches shorter ones. */
     static final int MIN_PEER_HISTORY_LENGTH = Integer.getInteger("arimadb.minPeerHistoryLength", 1 << 13);
 
-    private static final int SHORT_READ_LENGTH = 512;
-    private static final int LONG_READ_LENGTH = 4096;
-
-    /** In a series of at least this many chunks, an evaluation's history above {@link #SHORT_READ_LENGTH} can go between workers too. */
+    /** In a series of at least this many chunks, an evaluation's history above {@link ReadResults#SHORT_HISTORY_LENGTH} can go between workers too. */
     private static final int MIN_PEER_CHUNK_COUNT = 1024;
 
     /** Each run's history takes a call between workers, so a request with more runs carries them, unless later passes need them again. */
@@ -129,7 +127,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
     private ListenableFuture<?> prefetchHistories(List<PassTask> tasks, MergeTree tree) {
         int historyLength = getHistoryLength(tasks);
         if (historyLength == 0
-                || historyLength > Math.min(LONG_READ_LENGTH, MIN_PEER_HISTORY_LENGTH - 1)
+                || historyLength > Math.min(ReadResults.LONG_HISTORY_LENGTH, MIN_PEER_HISTORY_LENGTH - 1)
                 || choosePeerHistoryLength(tasks, sequence.getChunks().size()) > 0) {
             return Futures.immediateVoidFuture();
         }
@@ -285,7 +283,7 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
             return historyLength;
         }
         return tasks.getFirst().task().isEvaluation()
-                        && historyLength > SHORT_READ_LENGTH
+                        && historyLength > ReadResults.SHORT_HISTORY_LENGTH
                         && sequence.getChunks().size() >= MIN_PEER_CHUNK_COUNT
                         && sequence.getRowCount() / sequence.getChunks().size() >= MIN_PEER_HISTORY_LENGTH
                         && (runCount <= MAX_PEER_RUN_COUNT
@@ -340,13 +338,8 @@ public record PassRunner(ChunkDispatcher dispatcher, SeriesContext context, Chun
         return Optional.of(peerReads);
     }
 
-    /** Rounds the length up, so that passes with different history lengths share the cached values. */
     private static int chooseReadCount(long endRowIndex, int historyLength) {
-        return (int) Math.min(
-                endRowIndex,
-                historyLength <= SHORT_READ_LENGTH
-                        ? SHORT_READ_LENGTH
-                        : IntMath.ceilingPowerOfTwo(Math.max(historyLength, LONG_READ_LENGTH)));
+        return (int) Math.min(endRowIndex, ReadResults.roundHistoryLength(historyLength));
     }
 
     private ListenableFuture<ChunkItem> addHistory(ChunkItem item, int historyLength) {
