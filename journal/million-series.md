@@ -51,6 +51,14 @@ With 240,000 rows on a busy machine, the coordinator spent 3.7 s on making rows,
 The columns that depend on a fit moved to the module of the messages, and the request has one row with the other values. So there is still one definition. The keys are distinct by construction, so nothing
 reads them back. With `resume`, the coordinator still writes the rows, since a block belongs to one transaction and a task does not know which will be open when it ends.
 
+This change alone was timed alternately on a quiet 32-core machine with six workers, for 480,000 rows of 40,000 short series. The sums of their log-likelihoods were equal. One coordinator keeps up with so few workers, so the call is no faster there.
+The processor time includes the compiler and the clustering of the first call's table.
+
+| The second call, s | Before | After |
+|---|---|---|
+| The coordinator's processor time | 24.8, 38.7, 29.2 | 11.6, 13.1, 13.3 |
+| Duration | 9.5, 16.0, 9.9 | 10.6, 10.8, 10.3 |
+
 ## Measurements
 
 One run on 30 one-core workers and an eight-core coordinator, with the same 1,000 series a worker, before the changes to stealing and to the probes. The machines differ from those of the 100 workers, so the columns are not an alternated comparison.
