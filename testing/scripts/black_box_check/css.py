@@ -29,11 +29,13 @@ class CssModel:
 
     def compute_step_to_minimum(self) -> np.ndarray:
         """Returns the Gauss-Newton step, from central differences."""
-        columns = [
+        derivatives = [
             (self._filter_series(self.coefficients + shift) - self._filter_series(self.coefficients - shift)) / 2e-6
             for shift in 1e-6 * np.eye(len(self.coefficients))
         ]
-        return -np.linalg.lstsq(np.column_stack(columns), self._filter_series(self.coefficients), rcond=None)[0]
+        # The normal equations, since numpy.linalg.lstsq of NumPy 1.24 gave wrong solutions for 2,500,000 rows.
+        gradient = np.einsum("ik,k->i", derivatives, self._filter_series(self.coefficients))
+        return -np.linalg.solve(np.einsum("ik,jk->ij", derivatives, derivatives), gradient)
 
     def compute_forecast(self, step_count: int) -> list[float] | None:
         """Returns None if the forecast still depends on how the recurrence starts."""
