@@ -7,6 +7,7 @@ import com.google.common.math.DoubleMath;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.CellTable;
 import io.arimadb.cli.load.file.Row;
+import io.arimadb.cli.load.file.SharedTexts;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.expression.type.ColumnTypes;
@@ -22,7 +23,6 @@ import java.util.Optional;
 
 /** Converts the cells of one file, apart from its times, to the types of the table. Thread-safe. */
 final class CellConverter {
-    private static final SharedTexts SHARED_TEXTS = new SharedTexts();
 
     private final SourceFile file;
     private final int seriesColumnIndex;
@@ -77,7 +77,7 @@ final class CellConverter {
             for (int row = 0; row < texts.length; row++) {
                 texts[row] = cells.getText(field.source(), row);
             }
-            SHARED_TEXTS.shareTexts(texts);
+            SharedTexts.INSTANCE.shareTexts(texts);
             for (String text : texts) {
                 appendValue(text, field, decimalSeparator, column);
             }

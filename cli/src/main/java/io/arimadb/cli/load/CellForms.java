@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.SynchronousQueue;
@@ -61,12 +62,12 @@ final class CellForms {
         layout.getColumnNames().forEach(_ -> columns.add(new LinkedHashMap<>()));
     }
 
-    /** Reads all parts of {@code input}, on all cores. */
-    static CellForms scanFile(InputFile input, RowLayout layout, LoadOptions options) {
+    /** Reads all parts of {@code input}, on all cores. The forms of {@code unusedColumns} may be incomplete. */
+    static CellForms scanFile(InputFile input, RowLayout layout, LoadOptions options, Set<Integer> unusedColumns) {
         CellForms forms = new CellForms(layout, options);
         Deque<Future<CellForms>> parts = new ArrayDeque<>();
         input.visitParts(part -> {
-            parts.add(SCANNERS.submit(() -> new CellForms(layout, options).scanPart(part)));
+            parts.add(SCANNERS.submit(() -> new CellForms(layout, options).scanPart(part, unusedColumns)));
             if (parts.size() > THREAD_COUNT) {
                 forms.appendPart(Blocking.await(parts.remove()));
             }
@@ -85,8 +86,8 @@ final class CellForms {
         return columns.get(column).values();
     }
 
-    private CellForms scanPart(FilePart part) {
-        Optional<CellTable> table = layout.readCells(part);
+    private CellForms scanPart(FilePart part, Set<Integer> unusedColumns) {
+        Optional<CellTable> table = layout.readCells(part, unusedColumns);
         if (table.isEmpty()) {
             part.readRows(this::addRow);
             return this;
@@ -94,7 +95,9 @@ final class CellForms {
         CellTable cells = table.get();
         int tailStart = Math.max(0, cells.getRowCount() - Footer.MAX_ROW_COUNT);
         for (int column = 0; column < columns.size(); column++) {
-            addColumn(cells, column, tailStart);
+            if (!unusedColumns.contains(column)) {
+                addColumn(cells, column, tailStart);
+            }
         }
         for (int row = tailStart; row < cells.getRowCount(); row++) {
             addRow(cells.getRow(row).copyCells());

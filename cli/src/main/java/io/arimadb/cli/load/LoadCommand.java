@@ -183,7 +183,8 @@ public final class LoadCommand implements Callable<Integer> {
             }
         };
         List<SourceFile> files = paths.parallelStream()
-                .map(path -> SourceFile.open(path, options, columnNames, existingSchema, noticeConsumer))
+                .map(path -> SourceFile.open(
+                        path, options, columnNames, replaceOptions.seriesColumns, existingSchema, noticeConsumer))
                 .toList();
         List<SourceFile> filesWithRows = new ArrayList<>();
         for (SourceFile file : files) {

@@ -128,8 +128,13 @@ final class RowLayout {
 
     /** Returns the rows that {@link #convertRow} would yield for {@code part}, if they are its own and form a table. */
     Optional<CellTable> readCells(FilePart part) {
+        return readCells(part, Set.of());
+    }
+
+    /** See {@link FilePart#readCells(int, Set)}. */
+    Optional<CellTable> readCells(FilePart part, Set<Integer> unusedColumns) {
         return filters.isEmpty() && dateColumns.isEmpty() && unpivotedColumns.isEmpty()
-                ? part.readCells(fileColumnNames.size())
+                ? part.readCells(fileColumnNames.size(), unusedColumns)
                 : Optional.empty();
     }
 

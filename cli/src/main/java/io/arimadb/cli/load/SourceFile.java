@@ -1,6 +1,7 @@
 package io.arimadb.cli.load;
 
 import static io.arimadb.expression.type.TextValues.quoteForMessage;
+import static java.util.stream.Collectors.toSet;
 
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
@@ -20,8 +21,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +47,12 @@ record SourceFile(
         LoadOptions options,
         boolean isNewTable,
         Consumer<String> noticeConsumer) {
-    /** Opens a file. {@code givenNames} replace the header's names, unless empty. */
+    /** Opens a file. {@code givenNames} replace the header's names, unless empty. {@code seriesNames} are those of --series-columns. */
     static SourceFile open(
             Path path,
             LoadOptions options,
             List<String> givenNames,
+            List<String> seriesNames,
             @Nullable TableSchema existingSchema,
             Consumer<String> noticeConsumer) {
         InputFile input;
@@ -83,7 +87,8 @@ record SourceFile(
                 version,
                 layout,
                 readSample(input, layout, /* mayHaveFooter= */ !options.isLookup),
-                CellForms.scanFile(input, layout, options),
+                CellForms.scanFile(
+                        input, layout, options, findTextIds(input, layout, options, seriesNames, existingSchema)),
                 new HashMap<>(),
                 options,
                 existingSchema == null,
@@ -202,6 +207,33 @@ record SourceFile(
     private static InvalidInputException createError(String location, String columnName, String value, String problem) {
         return new InvalidInputException(
                 "%s, column \"%s\", value %s: %s", location, columnName, quoteForMessage(value), problem);
+    }
+
+    /** Returns the series columns that are certainly stored as text. No rule depends on their forms, and decoding them is most of a Parquet file's cost. */
+    private static Set<Integer> findTextIds(
+            InputFile input,
+            RowLayout layout,
+            LoadOptions options,
+            List<String> seriesNames,
+            @Nullable TableSchema existingSchema) {
+        Function<String, Integer> columnFinder =
+                name -> ColumnNames.findIndex(layout.getColumnNames(), FileColumnNames.truncateName(name));
+        Stream<Integer> columns = existingSchema == null
+                ? seriesNames.stream()
+                        .map(columnFinder)
+                        .filter(column -> options.columnTypes.keySet().stream()
+                                .map(columnFinder)
+                                .noneMatch(column::equals))
+                : existingSchema.hasSeriesColumn()
+                                && existingSchema.getSeriesColumn().type() == ColumnType.TEXT
+                        ? Stream.of(columnFinder.apply(
+                                existingSchema.getSeriesColumn().name()))
+                        : Stream.empty();
+        return columns.filter(column -> column >= 0
+                        && column < input.getHeader().size()
+                        && input.findColumnType(column).equals(Optional.of(ColumnType.TEXT))
+                        && layout.findFileColumn(column) == column)
+                .collect(toSet());
     }
 
     private static boolean hasTimeColumn(InputFile input, List<String> names, @Nullable TableSchema existingSchema) {

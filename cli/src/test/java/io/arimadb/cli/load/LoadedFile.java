@@ -36,12 +36,22 @@ record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
 
     static LoadedFile loadWithSeriesColumns(
             TableSchema existingSchema, List<Integer> seriesColumns, Path path, String... arguments) throws Exception {
+        return loadFile(existingSchema, seriesColumns, List.of(), path, arguments);
+    }
+
+    static LoadedFile loadFile(
+            TableSchema existingSchema,
+            List<Integer> seriesColumns,
+            List<String> seriesNames,
+            Path path,
+            String... arguments)
+            throws Exception {
         LoadOptions options = new LoadOptions();
         Main.createCommandLine(options).parseArgs(arguments);
         options.validate();
         options.resolveLookup(existingSchema);
         Set<String> notices = new LinkedHashSet<>();
-        SourceFile file = SourceFile.open(path, options, List.of(), existingSchema, notices::add);
+        SourceFile file = SourceFile.open(path, options, List.of(), seriesNames, existingSchema, notices::add);
         TableSchema schema = existingSchema == null ? SchemaInference.inferSchema(file, seriesColumns) : existingSchema;
         LoadedFile result = new LoadedFile(schema, new ArrayList<>(), new ArrayList<>());
         RowEncoder encoder = new RowEncoder(file, schema, seriesColumns);

@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,11 +74,34 @@ class ParquetTypesTest {
         assertThatThrownBy(() -> LoadedFile.loadIntoTable(schema, file)).hasMessageContaining(location);
     }
 
+    /** The small row groups share parts, and the large one has several. */
+    @ParameterizedTest
+    @CsvSource({"2048", "400000"})
+    void partsHaveEachRowOnce(int groupRowCount) throws Exception {
+        int rowCount = 300_000;
+        Path path = writeParquet(
+                ("SELECT 'm' || i // 3 %% 1000 AS meter, i AS ts, CASE WHEN i %% 7 > 0 THEN i END AS v,"
+                                + " CASE WHEN i %% 5 > 0 THEN repeat('é', i %% 9 + 1) END AS note FROM range(%d) t(i)")
+                        .formatted(rowCount),
+                "(ROW_GROUP_SIZE %d)".formatted(groupRowCount));
+        LoadedFile file = LoadedFile.loadFile(null, List.of(0), List.of("meter"), path);
+        assertThat(file.schema().listPrimaryKeyNames()).containsExactly("meter", "ts");
+        assertThat(file.rows())
+                .isEqualTo(IntStream.range(0, rowCount)
+                        .mapToObj(row -> "m" + row / 3 % 1000 + "|" + row + "|" + (row % 7 > 0 ? row : "NULL") + "|"
+                                + (row % 5 > 0 ? "é".repeat(row % 9 + 1) : "NULL"))
+                        .toList());
+    }
+
     private Path writeParquet(String query) throws SQLException {
+        return writeParquet(query, "");
+    }
+
+    private Path writeParquet(String query, String options) throws SQLException {
         Path file = directory.resolve("data.parquet");
         try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
                 var statement = duckDb.createStatement()) {
-            statement.execute("COPY (%s) TO %s".formatted(query, quoteString(file.toString())));
+            statement.execute("COPY (%s) TO %s %s".formatted(query, quoteString(file.toString()), options));
         }
         return file;
     }

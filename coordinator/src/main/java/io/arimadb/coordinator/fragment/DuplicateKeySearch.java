@@ -33,6 +33,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -69,7 +70,7 @@ record DuplicateKeySearch(
             return false;
         }
         List<KeyInput.Part> storedParts = listStoredParts(bounds, storedBlocks);
-        findRepeatedKey(bounds, addedBlocks, findKey(storedParts, List.of()).isPresent() ? storedParts : List.of())
+        findRepeatedKey(bounds, addedBlocks, hasRow(storedParts) ? storedParts : List.of())
                 .ifPresent(key -> {
                     throw encoder.createViolation(key);
                 });
@@ -85,8 +86,7 @@ record DuplicateKeySearch(
     boolean proveUniqueness(
             TableBlocks addedBlocks, TableBlocks storedBlocks, LongFunction<ArimadbException> errorFactory) {
         List<KeyBounds> bounds = listBounds(addedBlocks);
-        if (!isWorthwhile(bounds, addedBlocks, storedBlocks)
-                || findKey(listStoredParts(bounds, storedBlocks), List.of()).isPresent()) {
+        if (!isWorthwhile(bounds, addedBlocks, storedBlocks) || hasRow(listStoredParts(bounds, storedBlocks))) {
             return false;
         }
         findRepeatedKey(bounds, addedBlocks, List.of()).ifPresent(key -> {
@@ -120,7 +120,12 @@ record DuplicateKeySearch(
         IntStream.range(0, bounds.size())
                 .filter(index -> !storedParts.isEmpty() || overlapsAnother(bounds, index))
                 .forEach(index -> parts.add(new KeyInput.Part(addedBlocks, index, List.of())));
-        return findKey(parts, REPEATED_KEYS);
+        return findKey(parts, REPEATED_KEYS, LongStream::min);
+    }
+
+    /** Stops at the first row, and starts with the newest blocks, which corrections most often concern. */
+    private boolean hasRow(List<KeyInput.Part> parts) {
+        return findKey(parts.reversed(), List.of(), LongStream::findFirst).isPresent();
     }
 
     private static boolean overlapsAnother(List<KeyBounds> bounds, int index) {
@@ -159,8 +164,9 @@ record DuplicateKeySearch(
                 /* matchesNull= */ false);
     }
 
-    /** Returns the least result of {@code operators} on the keys of {@code parts}. */
-    private OptionalLong findKey(List<KeyInput.Part> parts, List<Operator> operators) {
+    /** Applies {@code operators} to the keys of {@code parts}, and {@code selector} to the least result of each task. */
+    private OptionalLong findKey(
+            List<KeyInput.Part> parts, List<Operator> operators, Function<LongStream, OptionalLong> selector) {
         if (parts.isEmpty()) {
             return OptionalLong.empty();
         }
@@ -176,10 +182,9 @@ record DuplicateKeySearch(
                         ZoneOffset.UTC,
                         reservationFactory);
                 ResultReader reader = run.readRows(Pipeline.create(leastKeys, List.of(KEY)))) {
-            return Stream.generate(reader::readBatch)
+            return selector.apply(Stream.generate(reader::readBatch)
                     .takeWhile(Objects::nonNull)
-                    .flatMapToLong(keys -> Arrays.stream(keys.getColumn(0).copyLongs()))
-                    .min();
+                    .flatMapToLong(keys -> Arrays.stream(keys.getColumn(0).copyLongs())));
         }
     }
 }

@@ -98,6 +98,11 @@ public record ValueVector(ColumnType type, long[] longs, String[] dictionary, bo
 
     /** Returns the values at the first {@code count} of {@code rows}. */
     public ValueVector selectRows(int[] rows, int count) {
+        return selectRows(rows, count, NO_LONGS);
+    }
+
+    /** As {@link #selectRows(int[], int)}, but overwrites {@code buffer} and uses it in the result, if it is long enough. */
+    public ValueVector selectRows(int[] rows, int count, long[] buffer) {
         if (isAbsent()) {
             return this;
         }
@@ -105,7 +110,7 @@ public record ValueVector(ColumnType type, long[] longs, String[] dictionary, bo
         for (int index = 0; index < selectedNulls.length; index++) {
             selectedNulls[index] = nulls[rows[index]];
         }
-        long[] selected = new long[count];
+        long[] selected = buffer.length >= count ? buffer : new long[count];
         for (int index = 0; index < count; index++) {
             selected[index] = longs[rows[index]];
         }

@@ -17,9 +17,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A Parquet file. DuckDB decodes it. */
 final class ParquetFile implements InputFile {
@@ -31,7 +33,8 @@ final class ParquetFile implements InputFile {
     /** A query visits every row group of the file, and each visit takes as long as decoding a quarter of this many cells. */
     private static final long CELLS_PER_ROW_GROUP = 1500;
 
-    private static final Supplier<FileDatabase> DATABASE = Suppliers.memoize(FileDatabase::new);
+    private static final Supplier<FileDatabase> DATABASE =
+            Suppliers.memoize(() -> new FileDatabase(SharedTexts.INSTANCE::shareTexts));
     private static final String ROW_NUMBER_COLUMN = "file_row_number";
 
     private final Path path;
@@ -154,7 +157,7 @@ final class ParquetFile implements InputFile {
 
         @Override
         public void readRows(Consumer<Row> consumer) {
-            CellTable cells = readCells();
+            CellTable cells = readCells(Set.of());
             for (int row = 0; row < cells.getRowCount(); row++) {
                 consumer.accept(cells.getRow(row).copyCells());
             }
@@ -162,15 +165,25 @@ final class ParquetFile implements InputFile {
 
         @Override
         public Optional<CellTable> readCells(int columnCount) {
-            return columnCount == columns.size() ? Optional.of(readCells()) : Optional.empty();
+            return readCells(columnCount, Set.of());
         }
 
-        private CellTable readCells() {
+        @Override
+        public Optional<CellTable> readCells(int columnCount, Set<Integer> unusedColumns) {
+            return columnCount == columns.size() ? Optional.of(readCells(unusedColumns)) : Optional.empty();
+        }
+
+        private CellTable readCells(Set<Integer> unusedColumns) {
             // A column of the file can hide DuckDB's row numbers. OFFSET is slower, since it reads the skipped rows.
             String selection = header.stream().anyMatch(ROW_NUMBER_COLUMN::equalsIgnoreCase)
                     ? "LIMIT %s OFFSET %s".formatted(endRow - startRow, startRow)
                     : "WHERE %1$s >= %2$s AND %1$s < %3$s".formatted(ROW_NUMBER_COLUMN, startRow, endRow);
-            String expressions = columns.stream().map(ParquetColumn::expression).collect(joining(", "));
+            String expressions = IntStream.range(0, columns.size())
+                    .mapToObj(index ->
+                            unusedColumns.contains(index) && columns.get(index).type() == ColumnType.TEXT
+                                    ? "''"
+                                    : columns.get(index).expression())
+                    .collect(joining(", "));
             ParquetCells cells = new ParquetCells(
                     columns,
                     readColumns(

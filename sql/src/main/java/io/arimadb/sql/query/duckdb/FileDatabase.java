@@ -9,6 +9,7 @@ import io.arimadb.storage.ColumnVector;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * An in-memory DuckDB instance that reads the files of a client, and lasts until its process ends. It copies whole vectors, where the JDBC driver
@@ -26,8 +27,11 @@ public final class FileDatabase {
             """;
 
     private final long handle;
+    private final Consumer<String[]> textSharer;
 
-    public FileDatabase() {
+    /** @param textSharer may replace the strings of a vector by equal ones, so that a column does not retain one for each row */
+    public FileDatabase(Consumer<String[]> textSharer) {
+        this.textSharer = textSharer;
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment output = arena.allocate(JAVA_LONG);
             DuckDbErrors.checkState(NativeFunction.OPEN_EXT.call(0, output.address(), 0, 0), "start");
@@ -61,13 +65,16 @@ public final class FileDatabase {
         return columns;
     }
 
-    private static void appendChunks(MemorySegment result, List<ColumnVector> columns) {
+    private void appendChunks(MemorySegment result, List<ColumnVector> columns) {
         for (long chunk = NativeFunction.fetchChunk(result); chunk != 0; chunk = NativeFunction.fetchChunk(result)) {
             try {
                 int rowCount = (int) NativeFunction.DATA_CHUNK_GET_SIZE.call(chunk);
                 for (int index = 0; index < columns.size(); index++) {
                     VectorReader.appendVector(
-                            NativeFunction.DATA_CHUNK_GET_VECTOR.call(chunk, index), rowCount, columns.get(index));
+                            NativeFunction.DATA_CHUNK_GET_VECTOR.call(chunk, index),
+                            rowCount,
+                            textSharer,
+                            columns.get(index));
                 }
             } finally {
                 NativeFunction.DESTROY_DATA_CHUNK.release(chunk);

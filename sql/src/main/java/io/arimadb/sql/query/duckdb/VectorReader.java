@@ -29,6 +29,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a DuckDB vector to the Java values that {@link PgType} specifies, or to a column. */
@@ -65,7 +66,7 @@ final class VectorReader {
     }
 
     /** Appends a vector of VARCHAR to a column that is stored as text, one of DOUBLE to a floating-point column, or one of BIGINT to any other. */
-    static void appendVector(long vector, int rowCount, ColumnVector column) {
+    static void appendVector(long vector, int rowCount, Consumer<String[]> textSharer, ColumnVector column) {
         boolean isText = column.getType().isStoredAsText();
         MemorySegment data = MemorySegment.ofAddress(NativeFunction.VECTOR_GET_DATA.call(vector))
                 .reinterpret((long) rowCount * (isText ? STRING_BYTES : Long.BYTES));
@@ -78,7 +79,9 @@ final class VectorReader {
                 column.appendNull();
                 start++;
             } else if (isText) {
-                column.appendTexts(readTexts(data, words, bytes, start, end), 0, end - start);
+                String[] texts = readTexts(data, words, bytes, start, end);
+                textSharer.accept(texts);
+                column.appendTexts(texts, 0, texts.length);
                 start = end;
             } else {
                 column.appendLongs(words, start, end - start);

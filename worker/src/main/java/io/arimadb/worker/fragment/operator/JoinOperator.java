@@ -18,6 +18,7 @@ final class JoinOperator extends BufferingOperator {
     private final Join plan;
     private final UnaryOperator<VectorBatch> keyFunction;
     private final BroadcastTable broadcast;
+    private final long[][] buffersByColumn;
     private int[] lastGroups = {};
 
     JoinOperator(BatchSource input, Join plan, UnaryOperator<VectorBatch> keyFunction, BroadcastTable broadcast) {
@@ -25,6 +26,7 @@ final class JoinOperator extends BufferingOperator {
         this.plan = plan;
         this.keyFunction = keyFunction;
         this.broadcast = broadcast;
+        buffersByColumn = new long[plan.columnCount()][0];
     }
 
     @Override
@@ -94,7 +96,12 @@ final class JoinOperator extends BufferingOperator {
     private VectorBatch selectMatches(int[] matches, int count, boolean hasNulls) {
         return new VectorBatch(plan.columnCount(), count, index -> {
             ValueVector column = broadcast.getRows().getColumn(index);
-            return hasNulls ? column.selectRowsOrNull(matches, count) : column.selectRows(matches, count);
+            if (hasNulls) {
+                return column.selectRowsOrNull(matches, count);
+            }
+            ValueVector selected = column.selectRows(matches, count, buffersByColumn[index]);
+            buffersByColumn[index] = selected.longs();
+            return selected;
         });
     }
 }

@@ -1,4 +1,4 @@
-package io.arimadb.cli.load;
+package io.arimadb.cli.load.file;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,18 +11,22 @@ import org.jspecify.annotations.Nullable;
  * One string for each of a bounded number of texts. Rows wait for their frame, and the garbage collector would otherwise copy a string for each
  * of them. A file that is sorted by time repeats its series in one order, so most texts are found after their predecessor, without hashing. Thread-safe.
  */
-final class SharedTexts {
+public final class SharedTexts {
     private static final int MAX_TEXT_COUNT =
             (int) Math.min(1 << 21, Runtime.getRuntime().maxMemory() >> 11);
     private static final int MAX_TEXT_LENGTH = 64;
+
+    public static final SharedTexts INSTANCE = new SharedTexts();
 
     /** An element is set before its index is in the map. A reader may see null for a later one. */
     private final @Nullable String[] texts = new String[MAX_TEXT_COUNT + 1];
 
     private final Map<String, Integer> indexesByText = new ConcurrentHashMap<>();
 
+    private SharedTexts() {}
+
     /** Replaces elements of {@code cells} by equal strings. */
-    void shareTexts(String[] cells) {
+    public void shareTexts(String[] cells) {
         BitSet missingRows = new BitSet();
         int index = -1;
         for (int row = 0; row < cells.length; row++) {
