@@ -51,6 +51,7 @@ final class KalmanFilter {
     private @Nullable StartCovariance startCovariance;
 
     private double lastVariance = 1;
+    private boolean toleratesRoundedGains;
     private int startRowCount;
     private int head;
     private int maxRank;
@@ -102,6 +103,7 @@ final class KalmanFilter {
             ModelEquation equation, double[] values, DD[] firstRow, @Nullable MissingValues missingValues) {
         KalmanFilter filter = new KalmanFilter(equation, missingValues);
         filter.startCovariance = new StartCovariance(equation.expandModel(), firstRow);
+        filter.toleratesRoundedGains = equation.toleratesRoundedGains(firstRow[0].hi());
         double[] lags = interpolateLags(values, equation.order().getDifferencingLag());
         double[] predictions = filter.predictFromLags(lags, equation.getMean());
         Arrays.setAll(filter.state, i -> predictions[i] - equation.intercept());
@@ -267,6 +269,10 @@ final class KalmanFilter {
         if (++startRowCount % state.length == 0) {
             Blocking.checkInterrupted();
             startCovariance = start.isNegligible() ? null : start;
+            // The stationary variance has been subtracted by now.
+            if (startRowCount == 2 * state.length && toleratesRoundedGains) {
+                start.roundToDoubles();
+            }
         }
         return error / Math.sqrt(lastVariance);
     }

@@ -1,6 +1,7 @@
 package io.arimadb.model.forecast;
 
 import io.arimadb.model.DoubleDoubles;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.ModelSpec;
@@ -21,7 +22,8 @@ record ModelEquation(
         double[] coefficients,
         SparsePolynomial valuePolynomial,
         SparsePolynomial residualPolynomial,
-        double intercept) {
+        double intercept,
+ EstimatorVersion version) {
     /** The most rows that a filter reads to forget its start. */
     static final int MAX_WARM_UP_LENGTH = 1 << 18;
 
@@ -33,18 +35,27 @@ record ModelEquation(
     /** Compensated arithmetic subtracts a larger variance with an error of over 1e-10. */
     private static final double MAX_STATIONARY_VARIANCE = 1e22;
 
+    /** Limits the product of the MA roots' distances from the unit circle. At 2.5e-5, doubles moved a forecast by 6e-6 standard errors. */
+    private static final double MIN_ROUNDED_MA_MARGIN = 2e-3;
+
+    private static final double MAX_ROUNDED_VARIANCE = 1e4;
+
     static ModelEquation of(FittedModel model) {
-        return of(model.order(), model.coefficients());
+        return of(model.order(), model.coefficients(), model.version());
     }
 
     static ModelEquation of(Order order, double[] coefficients) {
+        return of(order, coefficients, EstimatorVersion.FIRST);
+    }
+
+    private static ModelEquation of(Order order, double[] coefficients, EstimatorVersion version) {
         double[] phi = LagPolynomials.expandAr(order, coefficients);
         return new ModelEquation(
                 order,
                 coefficients,
                 new SparsePolynomial(LagPolynomials.multiply(LagPolynomials.expandDifferencing(order), phi)),
                 new SparsePolynomial(LagPolynomials.expandMa(order, coefficients)),
-                getMean(order, coefficients) * Arrays.stream(phi).sum());
+                getMean(order, coefficients) * Arrays.stream(phi).sum(), version);
     }
 
     double getMean() {
@@ -76,6 +87,15 @@ record ModelEquation(
                 .flatMapToDouble(ma -> LagPolynomials.findInverseRoots(ma.copyFrom(coefficients)).stream()
                         .mapToDouble(root -> StrictMath.pow(root.norm(), length / ma.period())))
                 .reduce(0, Math::max);
+    }
+
+    /** Returns whether the roots are so far from the unit circle that rounding a filter's gains to doubles changes no forecast. */
+    boolean toleratesRoundedGains(double stationaryVariance) {
+        return version.isAtLeast(EstimatorVersion.SECOND)
+                && stationaryVariance <= MAX_ROUNDED_VARIANCE
+                && order.getMaPolynomials().stream()
+                        .flatMap(ma -> LagPolynomials.findInverseRoots(ma.copyFrom(coefficients)).stream())
+                        .mapToDouble(root -> Math.max(0, 1 - root.norm())).reduce(1, (left, right) -> left * right) >= MIN_ROUNDED_MA_MARGIN;
     }
 
     int getStateLength() {

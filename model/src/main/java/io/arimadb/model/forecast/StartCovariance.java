@@ -43,6 +43,7 @@ final class StartCovariance {
 
     private DD variance;
     private DD changeScale;
+    private boolean isCompensated = true;
 
     /** @param firstRow that of the stationary covariance of {@code model} */
     StartCovariance(ExpandedModel model, DD[] firstRow) {
@@ -85,6 +86,12 @@ final class StartCovariance {
         changeScale = changeScale.multiply(variance).divide(nextVariance);
         variance = nextVariance;
         System.arraycopy(changeHigh, 1, changeHigh, 0, size);
+        if (!isCompensated) {
+            System.arraycopy(gainHigh, 0, previousGainHigh, 0, size);
+            LagSequences.addScaled(changeHigh, 0, gainFactor.hi(), gainHigh, 0, size);
+            LagSequences.addScaled(previousGainHigh, 0, changeFactor.hi(), changeHigh, 0, size);
+            return;
+        }
         System.arraycopy(changeLow, 1, changeLow, 0, size);
         if (first.isZero()) {
             return;
@@ -93,6 +100,12 @@ final class StartCovariance {
         System.arraycopy(gainLow, 0, previousGainLow, 0, size);
         addProducts(gainHigh, gainLow, gainFactor, changeHigh, changeLow);
         addProducts(changeHigh, changeLow, changeFactor, previousGainHigh, previousGainLow);
+    }
+
+    /** Continues without compensation, in a third of the time. */
+    void roundToDoubles() {
+        isCompensated = false;
+        changeLow[0] = 0;
     }
 
     boolean isNegligible() {

@@ -20,6 +20,12 @@ public record Range(double[] array, int first, int length) {
         return Arrays.copyOfRange(array, first, first + length);
     }
 
+    public void subtractConstant(double constant) {
+        for (int i = first; i < first + length; i++) {
+            array[i] -= constant;
+        }
+    }
+
     public Range copyReversed() {
         double[] reversed = new double[length];
         for (int i = 0; i < length; i++) {

@@ -7,7 +7,9 @@ import io.arimadb.common.BudgetedCache;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import jdk.incubator.vector.DoubleVector;
@@ -84,6 +86,19 @@ public final class ChunkValues {
                 mask,
                 rowCount,
                 (key, computation) -> cache.getValue(new CacheKey(chunkId, key), key.estimateBytes(), computation),
+                keyReader);
+    }
+
+    /** Returns the same values, which keep the statistics of their mask. Those take about 8 bytes for each filled row. */
+    public ChunkValues withMaskStatistics() {
+        Map<StatisticKey, Object> values = new ConcurrentHashMap<>();
+        return new ChunkValues(
+                columns,
+                mask,
+                rowCount,
+                (key, computation) -> key.dependsOnValues()
+                        ? statistics.apply(key, computation)
+                        : values.computeIfAbsent(key, _ -> computation.get()),
                 keyReader);
     }
 

@@ -5,6 +5,8 @@ import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Polynomial;
+import io.arimadb.model.likelihood.Range;
+import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.optimizer.Quadratic;
 import io.arimadb.model.start.RowVectors.Terms;
 import io.arimadb.model.summary.LagSequences;
@@ -65,9 +67,9 @@ final class AdjointExpansion {
         endRow = firstGroupRow + Math.ceilDiv(residualCount, LANE_COUNT) * LANE_COUNT;
         firstRow = endRow - residualCount;
         values = arrays.takeArray(endRow, endRow - series.length, endRow);
-        double mean = hasMean() ? coefficients[coefficients.length - 1] : 0;
-        for (int row = 0; row < series.length; row++) {
-            values[endRow - series.length + row] = series[row] - mean;
+        System.arraycopy(series, 0, values, endRow - series.length, series.length);
+        if (hasMean()) {
+            new Range(values, endRow - series.length, series.length).subtractConstant(coefficients[coefficients.length - 1]);
         }
         input = arrays.takeArray(endRow, 0, endRow);
         gradient = new double[coefficients.length];
@@ -222,8 +224,9 @@ final class AdjointExpansion {
 
     /** Returns the values after all AR polynomials but {@code omitted}, lagged by {@code lag}. */
     private Source createArSource(int lag, Polynomial... omitted) {
-        Terms terms = Terms.of(expandArWithout(omitted), 0, 1, 1);
-        return (target, first, end) -> RowVectors.applyTerms(terms, values, lag, target, first, end);
+        double[] weights = expandArWithout(omitted);
+        int[] lags = RowVectors.listLags(weights, 0);
+        return (target, first, end) -> VectorLoops.sumLaggedMultiples(new Range(target, first, end - first), weights, lags, values, first - lag);
     }
 
     private double[] expandArWithout(Polynomial... omitted) {

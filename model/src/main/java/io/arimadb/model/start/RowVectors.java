@@ -3,7 +3,7 @@ package io.arimadb.model.start;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 import static io.arimadb.model.series.ChunkValues.SPECIES;
 
-import java.util.stream.IntStream;
+import com.google.common.primitives.ImmutableIntArray;
 import jdk.incubator.vector.DoubleVector;
 
 /**
@@ -20,9 +20,7 @@ final class RowVectors {
     record Terms(int[] lags, double[] weights) {
         /** Returns the terms of {@code polynomial} from {@code firstLag} on, times {@code factor}, with their lags times {@code direction}. */
         static Terms of(double[] polynomial, int firstLag, double factor, int direction) {
-            int[] lags = IntStream.range(firstLag, polynomial.length)
-                    .filter(lag -> polynomial[lag] != 0)
-                    .toArray();
+            int[] lags = listLags(polynomial, firstLag);
             double[] weights = new double[lags.length];
             for (int i = 0; i < lags.length; i++) {
                 weights[i] = factor * polynomial[lags[i]];
@@ -32,14 +30,15 @@ final class RowVectors {
         }
     }
 
-    /** Sets {@code target} to {@code terms} of {@code source}, lagged by {@code lag} more. */
-    static void applyTerms(Terms terms, double[] source, int lag, double[] target, int first, int end) {
-        int[] lags = terms.lags;
-        double[] weights = terms.weights;
-        scale(source, lag + lags[0], weights[0], target, first, end);
-        for (int term = 1; term < lags.length; term++) {
-            addScaled(source, lag + lags[term], weights[term], target, first, end);
+    /** Returns the lags from {@code firstLag} on at which {@code polynomial} is not zero. */
+    static int[] listLags(double[] polynomial, int firstLag) {
+        ImmutableIntArray.Builder lags = ImmutableIntArray.builder();
+        for (int lag = firstLag; lag < polynomial.length; lag++) {
+            if (polynomial[lag] != 0) {
+                lags.add(lag);
+            }
         }
+        return lags.build().toArray();
     }
 
     /**
@@ -122,12 +121,6 @@ final class RowVectors {
         DoubleVector.fromArray(SPECIES, laneSums, index).add(sum2).intoArray(laneSums, index);
         index += LANE_COUNT;
         DoubleVector.fromArray(SPECIES, laneSums, index).add(sum3).intoArray(laneSums, index);
-    }
-
-    private static void scale(double[] source, int lag, double factor, double[] target, int first, int end) {
-        for (int row = first; row < end; row += SPECIES.length()) {
-            DoubleVector.fromArray(SPECIES, source, row - lag).mul(factor).intoArray(target, row);
-        }
     }
 
     private static void addScaledBackwards(double[] signal, int lag, double factor, int first, int end) {

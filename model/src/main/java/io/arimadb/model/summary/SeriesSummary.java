@@ -226,6 +226,11 @@ public final class SeriesSummary {
     }
 
     private static double findMagnitude(double[] values) {
-        return Math.max(Doubles.max(values), -Doubles.min(values));
+        // The bits of magnitudes have their order, and a maximum of integers is vectorized.
+        long maxBits = 0;
+        for (double value : values) {
+            maxBits = Math.max(maxBits, Double.doubleToRawLongBits(value) & Long.MAX_VALUE);
+        }
+        return Double.longBitsToDouble(maxBits);
     }
 }

@@ -87,7 +87,7 @@ final class BlockSignals {
         }
         Arrays.fill(differences, 0, firstIndex, 0);
         if (model.hasMean()) {
-            subtractConstant(differences, firstIndex, firstIndex + values.length(), model.mean());
+            new Range(differences, firstIndex, values.length()).subtractConstant(model.mean());
         }
     }
 
@@ -96,11 +96,5 @@ final class BlockSignals {
         System.arraycopy(source, 0, target, 0, rowCount);
         Arrays.fill(target, rowCount, rowCount + model.getStateSize(), 0);
         return target;
-    }
-
-    private static void subtractConstant(double[] values, int first, int end, double constant) {
-        for (int i = first; i < end; i++) {
-            values[i] -= constant;
-        }
     }
 }
