@@ -95,3 +95,20 @@ was the rows and their messages, and the rest compilation, collection and backgr
 | 50 times statsforecast, on real demand with plain orders: 35 times | The exact exploration, which runs where the spectrum is not confirmed, doubles the exact evaluations |
 
 The weekly goal needs fewer exact evaluations: the approximation omits the start of a slow seasonal root, so a run takes five or six. A correction for that term is not built.
+
+## A last round of profiles
+
+Milliseconds of one thread for a series, side by side on a busy Xeon, where a plain search takes 15.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| The AR filter of the exact Hessians in one loop | Daily | 45 | 43 to 44 |
+| | Weekly | 201 to 206 | 188 to 200 |
+| Also the forecast state in doubles, after the stationary variance is subtracted | Weekly | 186 to 193 | 169 to 171 |
+| The same recursion without its copies, still compensated | Weekly | | No gain, reverted |
+| The filled series' Hessian instead of differences from 16,384 rows on, if the steps confirm it | Plain with missing days | 46 | 37. **Rejected:** 2 of 431 standard errors were 1.6% and 2.6% off, both at an MA root above 0.99 |
+
+In doubles, a forecast moved by up to 6e-6 standard errors. I blamed AR roots near 1, but the cause was mainly two MA roots of 0.995, so both are now limited.
+
+The daily and weekly goals stay missed. An order takes a run of 3 to 4 exact evaluations and 1 more to refine it, and orders with canceling seasonal roots take runs of 7 to 15 from further starts. The approximation's seasonal MA coordinate is
+0.45 from the exact one for daily orders, but only 0.05 for weekly ones, so correcting it would save about one evaluation in five of the daily orders alone. No other part is above 15%.

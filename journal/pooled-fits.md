@@ -34,3 +34,25 @@ an MA root of 0.998 took 6: 30 evaluations in 6 scans, against 12 in one. In a w
 the small matrices 9%, and copying the histories 5%. A start from lagged products that skip the joins would save about a third of the evaluations, and is not built.
 
 A series with a short gap, and a seasonal order, keep the general solvers. Twelve daily orders on 200 series took 76 to 81 core-seconds pooled, against 0.3 concatenated.
+
+## Seasonal orders
+
+The gap solver seeded every chunk from up to four earlier ones, although a long gap makes all of them irrelevant. A chunk now solves the whole segments that end in it, with or without short gaps. The orders of a search then share
+a pass and one read of the rows. A segment is solved by itself, so its filtered rows stay in the cache between the two sweeps, and the filters got loops for their usual shapes. Those changes keep the bits of version 1.
+
+The passes of twelve daily orders on 70 series took 16,000 CPU ns a row before and 6,100 after, in three runs side by side on a busy Xeon. The changes were not timed singly. **That is still about 100 times the concatenated search.**
+
+| What limits it | Measurement |
+|---|---|
+| The number of evaluations | 180, against 12. The filled series' joins put its minimum far from the likelihood's, so an order takes 8 to 15 steps and a Hessian from differences |
+| The filters of an evaluation, about 14 of its 34 ns a row | About 14 passes over a segment in the level 2 cache. The four scalar recursions of a plain MA term are 16% |
+| A segment's matrices, about 12 ns | Five products and a factorization of 56 rows. They grow with the cube of the season |
+| The response tables of each chunk, about 4 ns | |
+
+| Option | Verdict |
+|---|---|
+| A start and a Hessian from a sixteenth of each chunk | Not built. By its counts it saves a third of the work, and adds a dozen round trips |
+| A solver for complete segments alone, whose matrix has a displacement structure | Not built. It removes the products but not the filters, and real meters have gaps |
+| Generated kernels with eight segments in their lanes, as for plain orders | Not built. It is the only option that would reach a few ns a row |
+
+The plain orders' passes took 60 ns a row on that machine, for 28 evaluations in five passes. The kernels were 46%, decoding and differencing 26%, and the starts' matrices 20%. No order can take fewer than two evaluations, so the goal of 33 ns needs cheaper ones.

@@ -64,7 +64,7 @@ I suspected that the errors are rounded to doubles, differently at each `b`. Tel
 | Least squares on integrated errors is inconsistent, which put the start far up a valley | It is repeated with a further difference while the errors' autocorrelation exceeds 0.9 | `(1,0,0)` on a trend of 3,000 rows: 1,908 passes before, 1,178 after |
 | With the mean thousands of deviations away, the sum of squares is quartic in the mean and the AR coefficients, and finite differences misjudged the valley's curvature | [Differences by the intercept](likelihood-estimator.md#finite-differences) | 162 passes |
 
-A new survey of the same design has 1 failure in 252: `(3,0,2)` on a trend of 20,000 residual deviations. Seven other fits with `d = 0` on a trend or a twice-integrated series take over 2,000 passes.
+A new survey of the same design has 1 failure in 252: `(3,0,2)` on a trend of 20,000 residual deviations. Seven other fits with `d = 0` on a trend or a twice-integrated series take over 2,000 passes. That failure is [fixed](bugs/estimator/regression-on-trend.md).
 
 ## An approximate summary
 

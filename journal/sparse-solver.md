@@ -98,3 +98,14 @@ The gain is in the slow roots. `(5,2,3)` on 4e6 rows took 18.8 s with days and 4
 - **Fewer evaluations.** A sample of each chunk could correct the start and the Hessian, and save one evaluation of three or four. By the gaps' count it needs about 3e8 rows to be accurate enough.
 - **Ending with the last step instead of evaluating it** would save nearly one more. A fit must end with a pass at its coefficients.
 - **Eight orders in the lanes of a vector** would divide the work for each missing row, which is a third with single gaps. A lone order would pay for all eight.
+
+## On the reference cluster
+
+A warm search of 3e9 rows with missing days took 7.7 s, although a worker computed for only 3.1. The table had 6,000 chunks in short runs, and the driver sent each one's 4,096 rows of history in each of three passes: 626 MB.
+Workers now read those histories from each other, 32 at a time, and cache them. Five local workers with 1,931 chunks completed such a search with 1.4 MB from the driver. That run's chunks were not checked to be in short runs.
+
+The computation is unchanged. On a busy Xeon its 32 evaluations took 129 to 150 ns a row: the four sweeps 58%, the solve 24%, and the reads 5%. A step of the sweeps takes about three times its 37 vector operations, so the latency above is not
+the only limit: a block of 4,096 steps is two unaligned arrays of 256 KB. Aligned native buffers and omitting the first sweep's zeros would gain about 10% and 4%, where the goal needs half. A first sweep without stores, from the partial
+fractions of `1 / (theta(B) theta(F))`, might gain a quarter. None is built.
+
+A weekly order with missing days took 800 ns a row and evaluation there, 69% of it in matrix products at 20 multiply-adds a ns. On three years with 1% missing, a warm fit took 1.07 to 1.11 s: 36% for the Hessian's differences, 26% for four steps, and 22% for the forecast state.

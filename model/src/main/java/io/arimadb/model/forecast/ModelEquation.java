@@ -23,7 +23,7 @@ record ModelEquation(
         SparsePolynomial valuePolynomial,
         SparsePolynomial residualPolynomial,
         double intercept,
- EstimatorVersion version) {
+        EstimatorVersion version) {
     /** The most rows that a filter reads to forget its start. */
     static final int MAX_WARM_UP_LENGTH = 1 << 18;
 
@@ -55,7 +55,8 @@ record ModelEquation(
                 coefficients,
                 new SparsePolynomial(LagPolynomials.multiply(LagPolynomials.expandDifferencing(order), phi)),
                 new SparsePolynomial(LagPolynomials.expandMa(order, coefficients)),
-                getMean(order, coefficients) * Arrays.stream(phi).sum(), version);
+                getMean(order, coefficients) * Arrays.stream(phi).sum(),
+                version);
     }
 
     double getMean() {
@@ -94,8 +95,10 @@ record ModelEquation(
         return version.isAtLeast(EstimatorVersion.SECOND)
                 && stationaryVariance <= MAX_ROUNDED_VARIANCE
                 && order.getMaPolynomials().stream()
-                        .flatMap(ma -> LagPolynomials.findInverseRoots(ma.copyFrom(coefficients)).stream())
-                        .mapToDouble(root -> Math.max(0, 1 - root.norm())).reduce(1, (left, right) -> left * right) >= MIN_ROUNDED_MA_MARGIN;
+                                .flatMap(ma -> LagPolynomials.findInverseRoots(ma.copyFrom(coefficients)).stream())
+                                .mapToDouble(root -> Math.max(0, 1 - root.norm()))
+                                .reduce(1, (left, right) -> left * right)
+                        >= MIN_ROUNDED_MA_MARGIN;
     }
 
     int getStateLength() {

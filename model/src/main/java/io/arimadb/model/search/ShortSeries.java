@@ -93,7 +93,8 @@ public final class ShortSeries implements RegressionSource {
                         .formatKey(getPlan().statistics().last().key()));
         long rowCount = readings.count() + filledCount;
         long regressorBytes = regressors == null ? 0 : RegressionInputs.estimateBytes(rowCount, regressors.spec());
-        resources.holdBytes((Double.BYTES + Long.BYTES + 1) * rowCount + 2L * Integer.BYTES * filledCount + regressorBytes);
+        resources.holdBytes(
+                (Double.BYTES + Long.BYTES + 1) * rowCount + 2L * Integer.BYTES * filledCount + regressorBytes);
         return resources.callWithMemory("filling gaps", FILLING_BYTES_PER_ROW * rowCount, () -> {
             if (fill.kind() == GapFill.Kind.MARK) {
                 Readings marked = fill.fillGaps(readings, grid);

@@ -20,7 +20,9 @@ record SingleChunk(LocalSeries rows, SearchResources resources, FitListener list
                 new LocalSeries(
                         rows.getRowCount() == 0
                                 ? List.of()
-                                : List.of(ChunkValues.copyOf(rows).withKeys(() -> keys).withMaskStatistics())),
+                                : List.of(ChunkValues.copyOf(rows)
+                                        .withKeys(() -> keys)
+                                        .withMaskStatistics())),
                 resources,
                 FitListener.NONE);
     }

@@ -69,7 +69,8 @@ final class AdjointExpansion {
         values = arrays.takeArray(endRow, endRow - series.length, endRow);
         System.arraycopy(series, 0, values, endRow - series.length, series.length);
         if (hasMean()) {
-            new Range(values, endRow - series.length, series.length).subtractConstant(coefficients[coefficients.length - 1]);
+            new Range(values, endRow - series.length, series.length)
+                    .subtractConstant(coefficients[coefficients.length - 1]);
         }
         input = arrays.takeArray(endRow, 0, endRow);
         gradient = new double[coefficients.length];
@@ -226,7 +227,8 @@ final class AdjointExpansion {
     private Source createArSource(int lag, Polynomial... omitted) {
         double[] weights = expandArWithout(omitted);
         int[] lags = RowVectors.listLags(weights, 0);
-        return (target, first, end) -> VectorLoops.sumLaggedMultiples(new Range(target, first, end - first), weights, lags, values, first - lag);
+        return (target, first, end) -> VectorLoops.sumLaggedMultiples(
+                new Range(target, first, end - first), weights, lags, values, first - lag);
     }
 
     private double[] expandArWithout(Polynomial... omitted) {

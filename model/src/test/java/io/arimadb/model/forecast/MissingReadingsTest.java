@@ -148,14 +148,21 @@ class MissingReadingsTest {
     /** The first version compensates on all rows. */
     @ParameterizedTest
     @CsvSource({"0.9, -0.3, 0.5, -0.995", "0.997, -0.88, 0.999997, -0.97", "0.995, -0.995, 0.9999995, 0.995"})
-    void aStationaryStartInDoublesForecastsAsACompensatedOne(double ar, double ma, double seasonalAr, double seasonalMa) {
+    void aStationaryStartInDoublesForecastsAsACompensatedOne(
+            double ar, double ma, double seasonalAr, double seasonalMa) {
         FittedModel model = createModel("(1,1,1)(1,1,1)[12]", ar, ma, seasonalAr, seasonalMa);
-        TimedSeries series = toTimedSeries(FilterCase.simulate(model.order().toString(), ar + " " + ma + " " + seasonalAr + " " + seasonalMa, 20_000).readings(), 1);
+        TimedSeries series = toTimedSeries(
+                FilterCase.simulate(
+                                model.order().toString(), ar + " " + ma + " " + seasonalAr + " " + seasonalMa, 20_000)
+                        .readings(),
+                1);
 
         assertThat(Forecaster.forecastFromEnd(model, series, 100, 0.9).steps())
                 .zipSatisfy(
-                        Forecaster.forecastFromEnd(model.withVersion(EstimatorVersion.FIRST), series, 100, 0.9).steps(),
-                        (step, expected) -> assertThat(step.forecast()).isCloseTo(expected.forecast(), within(1e-8 * expected.standardError())));
+                        Forecaster.forecastFromEnd(model.withVersion(EstimatorVersion.FIRST), series, 100, 0.9)
+                                .steps(),
+                        (step, expected) -> assertThat(step.forecast())
+                                .isCloseTo(expected.forecast(), within(1e-8 * expected.standardError())));
     }
 
     @Test
