@@ -1,5 +1,12 @@
 package io.arimadb.storage;
 
+import com.google.common.collect.Lists;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * The least and the greatest of some keys in two orders. Consecutive parts of a file that is sorted in either order have disjoint bounds in it,
  * even though their ranges of packed keys overlap.
@@ -30,6 +37,36 @@ public record KeyBounds(KeyRange byTime, KeyRange bySeries) {
 
     public boolean mayShareKey(KeyBounds other) {
         return byTime.overlaps(other.byTime) && bySeries.overlaps(other.bySeries);
+    }
+
+    /** Returns the indexes of those {@code bounds} that {@linkplain #mayShareKey may share a key} with another. The parts of a sorted input need no pairwise test. */
+    public static IntStream findOverlappingIndexes(List<KeyBounds> bounds) {
+        BitSet candidates = findOverlaps(Lists.transform(bounds, KeyBounds::byTime));
+        candidates.and(findOverlaps(Lists.transform(bounds, KeyBounds::bySeries)));
+        int[] indexes = candidates.stream().toArray();
+        return Arrays.stream(indexes)
+                .filter(index -> Arrays.stream(indexes)
+                        .anyMatch(other -> other != index && bounds.get(index).mayShareKey(bounds.get(other))));
+    }
+
+    private static BitSet findOverlaps(List<KeyRange> ranges) {
+        BitSet overlapping = new BitSet();
+        // Of the earlier ranges, the one that ends last.
+        int longestIndex = -1;
+        for (int index : IntStream.range(0, ranges.size())
+                .boxed()
+                .sorted(Comparator.comparingLong(index -> ranges.get(index).firstKey()))
+                .toList()) {
+            if (longestIndex >= 0 && ranges.get(index).overlaps(ranges.get(longestIndex))) {
+                overlapping.set(index);
+                overlapping.set(longestIndex);
+            }
+            if (longestIndex < 0
+                    || ranges.get(index).lastKey() > ranges.get(longestIndex).lastKey()) {
+                longestIndex = index;
+            }
+        }
+        return overlapping;
     }
 
     /** Returns the first and the last time of the keys. */

@@ -2,6 +2,11 @@ package io.arimadb.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -32,6 +37,27 @@ class KeyBoundsTest {
         KeyRange range = new KeyRange(Long.MIN_VALUE, 7);
         assertThat(bounds).isEqualTo(new KeyBounds(range, range));
         assertThat(bounds.getOrdinals(KeyCodec.IDENTITY)).isEqualTo(new RankRange(0, 0));
+    }
+
+    @Test
+    void findsTheOverlapsThatPairwiseTestsFind() {
+        Random random = new Random(1);
+        Supplier<KeyRange> rangeSource = () -> {
+            int firstKey = random.nextInt(-40, 40);
+            return new KeyRange(firstKey, firstKey + random.nextInt(1 + random.nextInt(40)));
+        };
+        for (int round = 0; round < 2000; round++) {
+            List<KeyBounds> bounds = Stream.generate(() -> new KeyBounds(rangeSource.get(), rangeSource.get()))
+                    .limit(round % 12)
+                    .toList();
+            assertThat(KeyBounds.findOverlappingIndexes(bounds).toArray())
+                    .isEqualTo(IntStream.range(0, bounds.size())
+                            .filter(index -> bounds.stream()
+                                            .filter(bounds.get(index)::mayShareKey)
+                                            .count()
+                                    > 1)
+                            .toArray());
+        }
     }
 
     private static KeyBounds findBounds(KeyCodec codec, long... keys) {

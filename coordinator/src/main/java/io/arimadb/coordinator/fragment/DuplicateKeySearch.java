@@ -3,6 +3,7 @@ package io.arimadb.coordinator.fragment;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.table.KeyEncoder;
 import io.arimadb.coordinator.table.KeySearch;
 import io.arimadb.coordinator.table.TableBlocks;
@@ -47,8 +48,11 @@ record DuplicateKeySearch(
         Map<BlockId, KeyBounds> boundsByBlock,
         Function<String, MemoryBudget.Reservation> reservationFactory)
         implements KeySearch {
-    /** A probe of one added key from the coordinator takes about as long as a scan of this many stored ones. */
-    private static final int MAX_STORED_ROWS_PER_ADDED_ROW = 256;
+    /** A probe of one added key from the coordinator takes about as long as one core's scan of this many stored ones. */
+    private static final int SCANNED_ROWS_PER_PROBE = 32;
+
+    /** On a small cluster, the probes compete with other work for the same cores. */
+    private static final int MIN_CORE_COUNT = 8;
 
     private static final SqlType BIGINT = SqlType.of(PgType.INT8);
     private static final BoundExpression KEY = new BoundExpression.InputColumn(0, BIGINT);
@@ -103,8 +107,15 @@ record DuplicateKeySearch(
     }
 
     private static boolean isWorthwhile(List<KeyBounds> bounds, TableBlocks addedBlocks, TableBlocks storedBlocks) {
+        long coreCount = storedBlocks.getClient().membership().getWorkers().stream()
+                .filter(WorkerStatus::live)
+                .mapToLong(WorkerStatus::coreCount)
+                .sum();
         return !bounds.contains(KeyBounds.ALL)
-                && storedBlocks.getStoredRowCount() <= MAX_STORED_ROWS_PER_ADDED_ROW * addedBlocks.getStoredRowCount();
+                && storedBlocks.getStoredRowCount()
+                        <= SCANNED_ROWS_PER_PROBE
+                                * Math.max(MIN_CORE_COUNT, coreCount)
+                                * addedBlocks.getStoredRowCount();
     }
 
     private List<KeyInput.Part> listStoredParts(List<KeyBounds> bounds, TableBlocks storedBlocks) {
@@ -117,8 +128,7 @@ record DuplicateKeySearch(
     private OptionalLong findRepeatedKey(
             List<KeyBounds> bounds, TableBlocks addedBlocks, List<KeyInput.Part> storedParts) {
         List<KeyInput.Part> parts = new ArrayList<>(storedParts);
-        IntStream.range(0, bounds.size())
-                .filter(index -> !storedParts.isEmpty() || overlapsAnother(bounds, index))
+        (storedParts.isEmpty() ? KeyBounds.findOverlappingIndexes(bounds) : IntStream.range(0, bounds.size()))
                 .forEach(index -> parts.add(new KeyInput.Part(addedBlocks, index, List.of())));
         return findKey(parts, REPEATED_KEYS, LongStream::min);
     }
@@ -126,15 +136,6 @@ record DuplicateKeySearch(
     /** Stops at the first row, and starts with the newest blocks, which corrections most often concern. */
     private boolean hasRow(List<KeyInput.Part> parts) {
         return findKey(parts.reversed(), List.of(), LongStream::findFirst).isPresent();
-    }
-
-    private static boolean overlapsAnother(List<KeyBounds> bounds, int index) {
-        for (int other = 0; other < bounds.size(); other++) {
-            if (other != index && bounds.get(index).mayShareKey(bounds.get(other))) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Returns filters that pass every key within {@code bounds}. */
