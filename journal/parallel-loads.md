@@ -67,10 +67,23 @@ log their rows, and the merge follows each series to its successor, at 30 ns a r
 
 ## Parquet
 
-DuckDB's vectors are copied into columns, and a cell becomes text only for a message or for a conversion that has rules, such as a double into an integer column. The file is still read twice.
+A cell becomes text only for a message or for a conversion that has rules, such as a double into an integer column. The file is read twice, but a text id only once.
+
+Parquet first loaded at a third of CSV's rate. The causes, in the order in which profiles showed them:
+
+| Cause | Evidence | Cure |
+|---|---|---|
+| The JDBC driver takes a lock or a native call for each value | 29% of the client for 2e7 rows | Whole vectors are copied through the C API |
+| A part of 175,000 rows decoded two row groups | Found by reading | Parts end where row groups do |
+| Each part is a query, and a query visits every row group of its file, for 27 µs each. That is quadratic | 73% of the client for 1.5e8 rows was native, and 29% after the cure. With 2e7 rows it did not show | Parts grow with the number of row groups, as far as the heap allows. Without the optimizers that read all statistics, a visit takes 18 µs |
+| Larger parts kept a string for each row alive | Collections were 21% of the client | Each vector's strings are shared at once |
+
+`LIMIT` with `OFFSET` prunes no better than a filter on the row number. One streaming query for the whole file has no quadratic term, but its parts would own native memory,
+and many small files would be decoded by one thread. It was not built.
 
 `export` gives DuckDB the rows of a binary COPY as a table function, so nothing is staged. One connection and one thread decode them.
 
-## Not built
+## Lookup tables
 
-An upsert still passes through the coordinator, so `--replace` does where stored rows lie within the files' times. Otherwise it inserts its staged rows on the workers.
+A lookup file takes the same path with the constant key 0. Header and footer detection rest on numbers and times, and took the rows of an all-text file for titles, so both are off. It needs `--lookup`:
+falling back to a lookup table when no time is found would accept a file of readings whose time format is unknown.

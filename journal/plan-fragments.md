@@ -92,6 +92,31 @@ arimadb had searches beside it, whose p95 rose from 0.41 s to 0.86 s.
 run and 0.48 s after thirty. Of those, 0.1 s remain with a filter that leaves one time, and 0.24 s without the join. The worker's profile is flat: decoding, runs of keys, the join and the sum.
 Lower [compilation thresholds](parallel-loads.md#the-client) were the only change for it, and their gain was not timed apart. A loop that joins and sums in one pass, without vectors between the operators, is not built.
 
+## Assigning tasks
+
+On 100 workers, an aggregate of 3e9 rows in 5,030 blocks took 9.7 to 12.2 s, and the workers were idle for 79% of it. After each result, the job looked up the replicas of every unassigned task until no worker had
+capacity left. One worker without a remaining block made that all of them. Results that arrive during an assignment now share the next, and a task is skipped while its last known replicas are busy. The aggregate then took 4.8 s at first and 2.7 s again.
+A task for several blocks would also cut the calls, but a sum's bits would then depend on placement.
+
+## Upserts
+
+The workers write the proposed rows as blocks of the table, as for an INSERT. What follows depends on the keys:
+
+| Case | The coordinator |
+|---|---|
+| No stored row lies within the blocks' bounds | Adds the blocks |
+| The conflict replaces whole rows | Reads the keys in order, probes them for the tombstones, and adds the blocks |
+| It keeps a column, computes one, or does nothing | Reads the rows in key order, and edits them as before |
+| `DO NOTHING` meets a repeated key | Runs the statement again with the operators of `DISTINCT ON`. Always using them would cost an exchange, five times the plain copy |
+
+For 4.8e6 rows into 3e8 rows of 1e5 series, on 32 cores without another writer, a new day took 0.6 to 1.2 s. A stored day took 1.8 to 3.5 s once the table was clustered, and 7.6 to 14 s during its clustering. In the
+fastest of those, half was probes, one batch after another. Giving 2.4e7 rows with repeats a key took 4.2 and 2.3 s.
+
+`load --replace` used to try a plain INSERT first, to get the workers. If another load committed the same keys first, that failed as a duplicate instead of as a conflict.
+
+Rows from `generate_series` still come from DuckDB as boxed values, at 0.8 µs each: 3.9 s for the same day. The profile is flat across the two processes' codecs, the conversion, the sort and the probes. A worker's source of
+series, with a cross join, is not built.
+
 ## Not built
 
 Joins of two large tables, ordered-set aggregates, windows without PARTITION BY, and the final sort run in DuckDB, which now spills to disk. Rows for a table with a

@@ -38,3 +38,10 @@ transaction pins blocks by table id, and would have read a table of id 0 whose b
 ADD COLUMN copies the rows to a new id, which inherits the name, owner, grants, change log and searches. Reading a missing column as NULL would take no time, but every reader,
 sorter and concatenator of blocks assumes one list of columns, and a compaction or a writer that began before the change would add blocks of the old width. With a new id,
 the existing checks refuse both.
+
+It took 0.29 s for 4.8e6 rows and 7.2 s for 3e8 rows with a primary key, on 32 cores with three replicas.
+
+## Beside PostgreSQL
+
+A script of 136 lines of ordinary statements on these features ran in PostgreSQL 15, and here with and without fragments. It included conditions on views with windows, `LIMIT`, `DISTINCT ON`, `ROLLUP` and outer
+joins, temporary tables that hide a view's table, and swaps and savepoints around ALTER TABLE. No answer differed. Refused here were `pg_temp.name`, `ON COMMIT DROP`, temporary views, `RENAME COLUMN`, `DROP COLUMN` and a whole-row value.
