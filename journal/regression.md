@@ -97,6 +97,13 @@ a worker's 50 chunks give about seven nodes of the merge tree, so the driver's m
 
 The energies took a fifth of the time of the products. On 1e7 rows and three workers, `(2,1,1)` took one pass, and its coefficients were within 2e-13 of the sequential fit's.
 
+**The goal of 2 s warm is missed by far.** On the next start of the reference cluster, all workers computed the products at once, but for 50 to 100 s each, where 17 s was expected from the first run. The
+first search was canceled after 150 s in all, and its gradient passes took about 12 s each, so no warm search was timed.
+
+I suspected the sweep over 9 MB of sums for every 1,024 rows, and built one sweep for eight blocks, with the sums in vector registers and the same bits. In three alternating runs on a busy Xeon, 33 columns
+took 1,830 to 2,270 ns a row against 2,100 to 2,490, which is within the noise, so it was reverted. Five columns take 36 ns a row each, so the library's scalar transforms are over half of the time.
+`BlockTransform` needs about 10 ns, and is the next step. The gradient passes were not profiled at this size.
+
 ## vic_elec
 
 150 terms: `fourier => '48:12; 336:27; 17531.64:3'`, and 72 columns of a table. Those are degrees above 18 and 26 and below 16 of the **observed** temperature and of its means over 6, 24 and 72 hours, holidays on workdays
