@@ -54,7 +54,7 @@ One run with the changes above, and with that release's faster passes and batch 
 | 2 s beside `arima_fit_each` / `INSERT ... SELECT` | 4.3 / 2.8 | On 3e9 rows, 2.0 / 1.6. Every slower search was on one series of 3e8 rows whose over-differenced orders take up to eleven passes, and 2 s without any other work |
 
 Those orders are also the tail of the first window, at 5 to 9 s, probably while the workers compile the compensated kernel. Two things were not tried. A limit above 96 fits for a table would use the idle time and share more of each scan.
-Concurrent searches of one snapshot could share the fits of equal orders, but with eight random searches that is at most 45% of them, and much less while the table is written.
+Concurrent searches of one snapshot could share the fits of equal orders, but with eight random searches that is at most 45% of them, and much less while the table is written. [A later entry](scan-queue.md#the-burst) raised that limit.
 
 ## On one machine
 
