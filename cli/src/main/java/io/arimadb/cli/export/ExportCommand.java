@@ -73,14 +73,12 @@ public final class ExportCommand implements Callable<Integer> {
             String select = tableName == null
                     ? CharMatcher.whitespace().or(CharMatcher.is(';')).trimTrailingFrom(requireNonNull(query))
                     : "SELECT * FROM " + quoteIdentifier(tableName);
-            // COPY of a table bypasses the query engine. A query can end with a comment.
+            // COPY of a table bypasses the query engine, and has no order. A query can end with a comment.
+            boolean isQuery = tableName == null || client.findSchema(tableName).isEmpty();
             String copy = "COPY %s TO STDOUT "
-                    .formatted(
-                            tableName != null && client.findSchema(tableName).isPresent()
-                                    ? quoteIdentifier(tableName)
-                                    : "(" + select + "\n)");
+                    .formatted(isQuery ? "(" + select + "\n)" : quoteIdentifier(requireNonNull(tableName)));
             rowCount = name.endsWith(".parquet")
-                    ? writeParquet(client, select, copy + "(FORMAT binary)", partialFile.path())
+                    ? writeParquet(client, select, copy + "(FORMAT binary)", isQuery, partialFile.path())
                     : writeCsv(client, copy + "(FORMAT csv, HEADER)", partialFile.path(), name.endsWith(".gz"));
         }
         partialFile.moveToTarget();
@@ -97,7 +95,8 @@ public final class ExportCommand implements Callable<Integer> {
         }
     }
 
-    private static long writeParquet(Client client, String select, String copy, Path path) throws SQLException {
+    private static long writeParquet(Client client, String select, String copy, boolean keepsOrder, Path path)
+            throws SQLException {
         // Both statements then see one definition of each table.
         client.connection().setAutoCommit(false);
         client.connection().setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
@@ -112,7 +111,7 @@ public final class ExportCommand implements Callable<Integer> {
                         metadata.getColumnLabel(index), findType(metadata.getColumnTypeName(index))));
             }
         }
-        long rowCount = new ParquetWriter(columns, client.getCopyManager().copyOut(copy)).writeFile(path);
+        long rowCount = new ParquetWriter(columns, client.getCopyManager().copyOut(copy), keepsOrder).writeFile(path);
         client.connection().commit();
         return rowCount;
     }

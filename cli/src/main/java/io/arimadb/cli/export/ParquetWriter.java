@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.duckdb.DuckDBDataChunkWriter;
@@ -26,14 +27,20 @@ final class ParquetWriter implements DuckDBTableFunction<Object, Object, Object>
     /** The signature, the flags and the length of an empty extension. */
     private static final int COPY_HEADER_BYTES = 19;
 
+    /** Converting and encoding a row take about four times as long as reading it, which one thread does at a time. */
+    private static final int MAX_THREAD_COUNT = 6;
+
     private final List<ExportedColumn> columns;
     private final CopyOut copy;
+    private final boolean keepsOrder;
     private boolean isFirstMessage = true;
 
     /** DuckDB would pass on only its text. */
     private volatile @Nullable SQLException copyFailure;
 
-    ParquetWriter(List<ExportedColumn> columns, CopyOut copy) {
+    /** @param keepsOrder whether the file must have the rows in the order of {@code copy}, which limits the work to one thread */
+    ParquetWriter(List<ExportedColumn> columns, CopyOut copy, boolean keepsOrder) {
+        this.keepsOrder = keepsOrder;
         this.columns = columns;
         this.copy = copy;
     }
@@ -49,8 +56,9 @@ final class ParquetWriter implements DuckDBTableFunction<Object, Object, Object>
                     .withName("read_copy")
                     .withFunction(this)
                     .register(duckDb);
-            statement.execute("COPY (SELECT %s FROM read_copy() AS copied) TO %s (FORMAT parquet, USE_TMP_FILE false)"
-                    .formatted(conversions, quoteString(path.toString())));
+            statement.execute(
+                    "COPY (SELECT %s FROM read_copy() AS copied) TO %s (FORMAT parquet, USE_TMP_FILE false, PRESERVE_ORDER %s)"
+                            .formatted(conversions, quoteString(path.toString()), keepsOrder));
         } catch (SQLException e) {
             throw requireNonNullElse(copyFailure, e);
         }
@@ -67,7 +75,7 @@ final class ParquetWriter implements DuckDBTableFunction<Object, Object, Object>
 
     @Override
     public Object init(DuckDBTableFunctionInitInfo info) {
-        info.setMaxThreads(1);
+        info.setMaxThreads(keepsOrder ? 1 : MAX_THREAD_COUNT);
         return this;
     }
 
@@ -75,15 +83,23 @@ final class ParquetWriter implements DuckDBTableFunction<Object, Object, Object>
     public long apply(DuckDBTableFunctionCallInfo info, DuckDBDataChunkWriter output) throws SQLException {
         List<DuckDBWritableVector> vectors =
                 IntStream.range(0, columns.size()).mapToObj(output::vector).toList();
-        long capacity = output.capacity();
-        int rowCount = 0;
-        while (rowCount < capacity && copy.isActive()) {
+        List<ByteBuffer> rows = readRows(output.capacity());
+        for (int index = 0; index < rows.size(); index++) {
+            writeRow(rows.get(index), vectors, index);
+        }
+        return rows.size();
+    }
+
+    /** Returns the next rows, each positioned at its first field. */
+    private synchronized List<ByteBuffer> readRows(long maxCount) throws SQLException {
+        List<ByteBuffer> rows = new ArrayList<>();
+        while (rows.size() < maxCount && copyFailure == null && copy.isActive()) {
             ByteBuffer message = readMessage();
             if (message.hasRemaining() && message.getShort() >= 0) {
-                writeRow(message, vectors, rowCount++);
+                rows.add(message);
             }
         }
-        return rowCount;
+        return rows;
     }
 
     /** Returns one row, the trailer, or no bytes at the end. */

@@ -94,6 +94,21 @@ class ExportCommandTest {
     }
 
     @Test
+    void parquetKeepsTheOrderOfAQuery() throws Exception {
+        Path file = directory.resolve("ordered.parquet");
+        runCommand("export --query", "SELECT i FROM generate_series(0, 299999) AS i ORDER BY i", file)
+                .checkSuccess();
+
+        try (Client duckDb = new Client(DriverManager.getConnection("jdbc:duckdb:"))) {
+            assertThat(duckDb.executeQuery(
+                                    "SELECT count(*) AS n FROM read_parquet(%s, file_row_number = true) WHERE i = file_row_number"
+                                            .formatted(quoteString(file.toString())))
+                            .getColumn("n", Long.class))
+                    .containsExactly(300_000L);
+        }
+    }
+
+    @Test
     void failedQueryLeavesNoFile() throws Exception {
         Programs.Result result = runCommand(
                 "export --query",
