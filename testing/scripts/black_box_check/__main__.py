@@ -70,12 +70,12 @@ def check_history(
         violations += check_table(history, name, search_states)
 
     def run_reference(version: int, launcher: Path) -> None:
-        print(f"{time.monotonic():.1f}: repeating the searches of cluster version {version} without faults", flush=True)
         directory = options.output_directory / f"reference-{version}"
         first_port = options.first_port + 50 + 30 * version
         with contextlib.closing(Cluster(directory, launcher, first_port, 1, 2, options.chunk_rows)) as cluster:
             repeat_searches(cluster, version, tables, search_states, options.sequential_count)
 
+    print(f"{time.monotonic():.1f}: repeating the searches without faults", flush=True)
     with ThreadPoolExecutor() as executor:
         list(executor.map(run_reference, launchers.keys(), launchers.values()))
     for operation, state in search_states.items():
