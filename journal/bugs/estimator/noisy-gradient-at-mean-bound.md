@@ -34,4 +34,7 @@ each followed their own noise for up to three steps. One of 400 seasonal fits of
 covers only the cancellation, and three of 1,000 seasonal fits still differed by 2.8e-7 to 5.1e-7. So a confirmation in doubles also discards steps of less than 1e-5 standard errors. It still takes longer ones, so a wrong gradient shows.
 The coefficients are no nearer to the exact maximum than before. They no longer depend on the chunks.
 
+That hid a real error at first. With seeds on one side and none on the other, so that the two searches round differently, 6 of about 200 regressions still differed, by up to 3.4e-5. Their compensated runs assumed that the
+likelihood is exact to 1e-15, and so rejected good steps whose gain the rounding of the errors hid. They now expect that rounding, averaged over the rows. The estimate for doubles, which counts the mean too, was too large: a run stalled 4.5% early.
+
 Centering the gap solver on the values instead of the mean would remove the noise itself. It was not built, since it would change the solver's messages and leave the regressions as they are.

@@ -13,5 +13,6 @@ I first suspected that the errors are rounded differently at each point. By its 
 | The regression is solved with a mean that restores the intercept | A run that had failed after 500 steps converges in 30 |
 | A run in doubles ends as soon as the cancellation predicts their failure. Before, only its start was tested | Runs from zero took 500 steps in doubles, and now 20 to 30. That fit's 11,400 passes became about 2,200 |
 | A seasonal regression on a complete series may use compensated arithmetic, which its kernel always had | `(1,0,1)(1,0,0)[12]` on a twice-integrated series had failed |
+| A seasonal run that fails in doubles continues in the compensated row filter, if the rows times the squared state size are at most 2^25 | The same order with gaps had failed in 2 of about 200 surveyed regressions. Longer series can still fail |
 
 **Test.** `RegressionEstimatorTest.trendWithCancelingRootsConverges`.

@@ -6,6 +6,7 @@ import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.ChunkedFilter;
@@ -19,6 +20,9 @@ import java.util.function.Function;
 
 /** Selects the evaluator of an order's likelihood. */
 final class Likelihoods {
+    /** The rows times the square of the state size that the compensated row filter evaluates in about half a second. */
+    private static final long MAX_FILTER_WORK = 1 << 25;
+
     private Likelihoods() {}
 
     static LikelihoodSpec getSpec(Order order, FitOptions options) {
@@ -47,8 +51,17 @@ final class Likelihoods {
             ParameterTransform transform,
             FitOptions options,
             FitListener listener) {
+        Precision maxPrecision = getMaxPrecision(series, order, options);
+        long stateSize = ExpandedModel.getStateSize(order);
+        boolean affordsFilter = options.version().isAtLeast(EstimatorVersion.SECOND)
+                && series.getRowCount() <= MAX_FILTER_WORK / (stateSize * stateSize);
         return new LikelihoodIteration(
-                factory, transform, getMaxPrecision(series, order, options), options.version(), listener);
+                factory,
+                transform,
+                maxPrecision,
+                affordsFilter ? Precision.COMPENSATED : maxPrecision,
+                options.version(),
+                listener);
     }
 
     /** The gap solver has no compensated form, and the filter that replaces it takes milliseconds a row for a weekly order. */

@@ -63,18 +63,24 @@ public final class LikelihoodIteration {
     private final Likelihood rows;
     private final ParameterTransform transform;
     private final Precision maxPrecision;
+    private final Precision recoveryPrecision;
     private final EstimatorVersion version;
     private int reportedPassCount;
     private int evaluationCount;
 
-    /** {@code likelihoodFactory} creates the evaluator, which reports its passes to the given listener. */
+    /**
+     * @param likelihoodFactory creates the evaluator, which reports its passes to the given listener
+     * @param recoveryPrecision at least {@code maxPrecision}; continues a run that has failed
+     */
     public LikelihoodIteration(
             Function<PassListener, Likelihood> likelihoodFactory,
             ParameterTransform transform,
             Precision maxPrecision,
+            Precision recoveryPrecision,
             EstimatorVersion version,
             FitListener listener) {
         this.maxPrecision = maxPrecision;
+        this.recoveryPrecision = recoveryPrecision;
         this.version = version;
         this.transform = transform;
         rows = likelihoodFactory.apply((sumOfSquares, boundaryMismatch) -> {
@@ -111,13 +117,14 @@ public final class LikelihoodIteration {
             double[] start, @Nullable Quadratic approximation, HessianSource filledSeries, boolean needsCompensation) {
         Result result =
                 iterate(start, approximation, filledSeries, needsCompensation ? maxPrecision : Precision.DOUBLE, null);
-        return result.outcome == Outcome.MAXIMUM || result.precision == maxPrecision
+        Precision nextPrecision = result.outcome == Outcome.FAILED ? recoveryPrecision : maxPrecision;
+        return result.outcome == Outcome.MAXIMUM || result.precision == nextPrecision
                 ? result
                 : iterate(
                         result.point,
                         result.expansion.isFinite() ? result.expansion : null,
                         HessianSource.NONE,
-                        maxPrecision,
+                        nextPrecision,
                         result);
     }
 
@@ -154,7 +161,7 @@ public final class LikelihoodIteration {
     /** Returns the expansion at {@code coefficients} with a Hessian from finite differences, or null if an evaluation is rejected. */
     public @Nullable Quadratic findExpansion(double[] coefficients) {
         LikelihoodObjective objective = new LikelihoodObjective(
-                this::evaluateAll, transform, Precision.DOUBLE, version, null, HessianSource.NONE, null);
+                new CountingLikelihood(), transform, Precision.DOUBLE, version, null, HessianSource.NONE, null);
         Quadratic expansion = runOptimizer(
                         objective,
                         transform.toPoint(DoubleDoubles.fromDoubles(coefficients)),
@@ -184,7 +191,7 @@ public final class LikelihoodIteration {
         // The other evaluator may have found that doubles do not suffice at this point.
         Precision precision = Comparators.max(minPrecision, end.sums.precision());
         LikelihoodObjective objective = new LikelihoodObjective(
-                this::evaluateAll, transform, precision, version, end.expansion, HessianSource.NONE, end.point);
+                new CountingLikelihood(), transform, precision, version, end.expansion, HessianSource.NONE, end.point);
         return runOptimizer(objective, end.point, precision, maxStepCount, end);
     }
 
@@ -195,7 +202,7 @@ public final class LikelihoodIteration {
             Precision precision,
             @Nullable Result earlier) {
         LikelihoodObjective objective = new LikelihoodObjective(
-                this::evaluateAll, transform, precision, version, approximation, filledSeries, null);
+                new CountingLikelihood(), transform, precision, version, approximation, filledSeries, null);
         return runOptimizer(objective, start, precision, MAX_STEP_COUNT, earlier);
     }
 
@@ -210,7 +217,7 @@ public final class LikelihoodIteration {
                 transform,
                 start,
                 maxStepCount,
-                step -> precision == maxPrecision || objective.canUseDoubles(step));
+                step -> precision.compareTo(maxPrecision) >= 0 || objective.canUseDoubles(step));
         // A step that consists of rounding errors can be negligible by chance, and another evaluator's would differ.
         boolean hasRoundedValues = rows.roundsValues()
                 || (precision == Precision.DOUBLE && objective.getSums().precision() == Precision.DOUBLE);
@@ -226,9 +233,17 @@ public final class LikelihoodIteration {
                 earlier == null ? objective.getStartValue() : earlier.startValue);
     }
 
-    private List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision) {
-        List<LikelihoodSums> sums = rows.evaluateAll(candidates, minPrecision);
-        evaluationCount++;
-        return sums;
+    private final class CountingLikelihood implements Likelihood {
+        @Override
+        public List<LikelihoodSums> evaluateAll(List<DD[]> candidates, Precision minPrecision) {
+            List<LikelihoodSums> sums = rows.evaluateAll(candidates, minPrecision);
+            evaluationCount++;
+            return sums;
+        }
+
+        @Override
+        public boolean roundsValues() {
+            return rows.roundsValues();
+        }
     }
 }

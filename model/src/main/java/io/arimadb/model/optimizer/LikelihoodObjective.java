@@ -122,9 +122,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         lastStep = step;
         LocalModel model = step.model();
         double length = step.getLength();
-        relativeError = precision == Precision.COMPENSATED
-                ? COMPENSATED_ERROR
-                : NewtonOptimizer.SUMMATION_ERROR + createRoundingCheck().estimateSumError(model);
+        relativeError = estimateRelativeError(model);
         if (hessianPoint == null || MathArrays.distanceInf(model.getPoint(), hessianPoint) > HESSIAN_RADIUS) {
             hessianPoint = null;
             slowStepCount += step.isNewton() && length <= lastStepLength / 2 ? 0 : 1;
@@ -215,6 +213,15 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
                         * Math.sqrt(2 * predictedDecrease * (double) getSums().residualCount());
         return !version.isAtLeast(EstimatorVersion.SECOND)
                 || createRoundingCheck().isDistanceNegligible(step, distance / MAX_ERROR_PER_TOLERANCE);
+    }
+
+    private double estimateRelativeError(LocalModel model) {
+        if (precision == Precision.DOUBLE) {
+            return NewtonOptimizer.SUMMATION_ERROR + createRoundingCheck().estimateSumError(model);
+        }
+        return likelihood.roundsValues() && version.isAtLeast(EstimatorVersion.SECOND)
+                ? NewtonOptimizer.SUMMATION_ERROR + createRoundingCheck().estimateValueError(model)
+                : COMPENSATED_ERROR;
     }
 
     private RoundingCheck createRoundingCheck() {

@@ -137,6 +137,14 @@ public record RoundingCheck(ParameterTransform transform, long rowCount, DoubleS
         return estimateFilterError(model) + boundaryMismatch.getAsDouble();
     }
 
+    /** Returns the relative error of a sum of squares from rounding each value independently, which averages over the rows. */
+    double estimateValueError(LocalModel model) {
+        double[] point = model.getPoint();
+        double cancellation = computeCancellation(
+                new double[point.length], model.getSumOfSquares().value());
+        return ROUNDING_ERROR * cancellation * transform.computeMaNoiseGain(point) / Math.sqrt((double) rowCount);
+    }
+
     /** The AR filters cancel the leading digits of values that dwarf the residuals, and the MA filters amplify the error. */
     private double estimateFilterError(LocalModel model) {
         return SUMMATION_ERROR

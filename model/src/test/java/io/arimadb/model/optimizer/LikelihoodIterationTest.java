@@ -44,13 +44,39 @@ class LikelihoodIterationTest {
         assertRelativelyClose("coefficients", result.coefficients(), MINIMUM, 1e-7);
     }
 
+    @Test
+    void aRunThatFailsInDoublesContinuesInTheRecoveryPrecision() {
+        Likelihood likelihood = (candidates, precision) -> candidates.stream()
+                .map(coefficients -> precision == Precision.DOUBLE
+                        ? LikelihoodSums.createRejected(coefficients.length)
+                        : evaluate(coefficients, precision, 0))
+                .toList();
+
+        Result result = new LikelihoodIteration(
+                        _ -> likelihood,
+                        TRANSFORM,
+                        Precision.DOUBLE,
+                        Precision.COMPENSATED,
+                        EstimatorVersion.LATEST,
+                        FitListener.NONE)
+                .maximize(new double[2], null, false);
+
+        assertThat(result.outcome()).isEqualTo(Outcome.MAXIMUM);
+        assertRelativelyClose("coefficients", result.coefficients(), MINIMUM, 1e-7);
+    }
+
     /** In doubles, the evaluations put the minimum {@code mismatch} standard errors too high. */
     private static Result maximize(double mismatch) {
         Likelihood likelihood = (candidates, precision) -> candidates.stream()
                 .map(coefficients -> evaluate(coefficients, precision, precision == Precision.DOUBLE ? mismatch : 0))
                 .toList();
         return new LikelihoodIteration(
-                        _ -> likelihood, TRANSFORM, Precision.COMPENSATED, EstimatorVersion.LATEST, FitListener.NONE)
+                        _ -> likelihood,
+                        TRANSFORM,
+                        Precision.COMPENSATED,
+                        Precision.COMPENSATED,
+                        EstimatorVersion.LATEST,
+                        FitListener.NONE)
                 .maximize(new double[2], null, false);
     }
 

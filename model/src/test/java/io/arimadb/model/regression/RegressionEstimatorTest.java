@@ -115,6 +115,23 @@ class RegressionEstimatorTest {
         assertThat(model.regression().coefficients()[0]).isCloseTo(0.7, within(0.02));
     }
 
+    /** The rounding of the errors hides the gain of the last steps, which must still be taken for two paths to end together. */
+    @Test
+    void runsWithOtherRoundingErrorsEndTogetherOnTwiceIntegratedErrors() {
+        double[] errors = TestSeries.integrateValues(
+                TestSeries.integrateValues(TestSeries.simulateArma(3000, 5153, List.of(), List.of())));
+        RegressionCase data = RegressionCase.simulate(removeRuns(errors, 10, 3, 5153), "24:1");
+
+        FittedModel actual = data.fitChunked("(2,0,1)", FitAssertions.UNSEEDED, 4);
+        FittedModel expected = data.fitSequentially("(2,0,1)", FitAssertions.UNSEEDED.withSeedStates(true));
+
+        FitAssertions.assertRelativelyClose(
+                "coefficients",
+                RegressionCase.listCoefficients(actual),
+                RegressionCase.listCoefficients(expected),
+                FitAssertions.TOLERANCE);
+    }
+
     /** Two chunks have lanes that are long enough for the vector path, and 40 have none. */
     @ParameterizedTest
     @CsvSource(
