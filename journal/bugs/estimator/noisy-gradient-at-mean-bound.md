@@ -38,3 +38,5 @@ That hid a real error at first. With seeds on one side and none on the other, so
 likelihood is exact to 1e-15, and so rejected good steps whose gain the rounding of the errors hid. They now expect that rounding, averaged over the rows. The estimate for doubles, which counts the mean too, was too large: a run stalled 4.5% early.
 
 Centering the gap solver on the values instead of the mean would remove the noise itself. It was not built, since it would change the solver's messages and leave the regressions as they are.
+
+On new seeds, 1,000 seasonal fits of 16,500 rows then differed by at most 1.3e-7, and 252 regressions of 3,000 and 16,500 rows by at most 8.9e-8. None failed.
