@@ -5,7 +5,7 @@ This supersedes the batch sizes of [the exchange](exchange.md), and the relay th
 ## Problem
 
 On one machine, a worker spends 2.5 s on its 3e7 feeder rows in a cold search, and 3.6 s at full precision. The reference cluster took 17
-and 41 s, and 6.2 s at 30 s after a restart. The goals were 5, 12 and 1.5 s. **All three were missed on 100 workers**, by 1.9 s, by more than 7 s and by 0.5 s, and again in [a second attempt](#second-attempt).
+and 41 s, and 6.2 s at 30 s after a restart. The goals were 5, 12 and 1.5 s. **All three were missed on 100 workers**, by 1.9 s, by more than 7 s and by 0.5 s, and again in [a second](#second-attempt) and [a third attempt](#third-attempt).
 
 ## Questions for clusters
 
@@ -187,3 +187,87 @@ were not timed on it. In the fastest, the workers compute for 90 s, or 2.8 s on 
 | Searches of an unsorted table on a follower | They would need the leader's uncommitted blocks and its count mirrored, on the critical path. The workers are the limit of such a search. Tables of many series, which do not wait for the sort, now go to any driver |
 | Rehearsing the placement on a synthetic table | At most 0.3 s, once in a leader's life |
 | Folding the barriers after the sort into the pass | They are 0.3 to 1.3 s, but the pass needs its start, which needs every chunk's first level |
+
+## Third attempt
+
+### No regression on one machine
+
+The second attempt's figures were worse than the first's, on other machines. Timed alternately on one 32-core machine with 1e9 rows, commit 56b8c78d took 7.0, 5.2, 5.5 and 6.4 s, and 33bd3c59 took
+5.4, 5.2, 5.4 and 6.6 s. The two were not compared on a cluster.
+
+### Questions for clusters
+
+| Question | Workers |
+|---|---|
+| What do the workers and the leader compute in the first cold search that they do not in the second? | 20 |
+| Do more equal shares shorten the search, although they may lengthen the sort? | 32 |
+
+The orders were one random list with all three `d`, which also needs the second level and the moments. The reference cluster took [10.3 s](where-the-time-goes.md) for such a list, 4.7 s of them after the sort.
+
+| 20 workers, seconds | First table | Second table |
+|---|---|---|
+| The search | 6.4 | 4.8 |
+| No worker has a call | 0.67 | 0.29 |
+| The leader's Java threads, without the warm-up and the explorations / its compilers | 1.7 / 4.2 | 0.8 / 1.1 |
+| The mean worker: computing / compilers and collector / tunnel and stolen / idle | 2.4 / 0.9 / 1.0 / 2.1 | 2.2 / 0.5 / 0.9 / 1.2 |
+
+In the first, a worker's samples were 0.44 s for two first levels, 0.30 for builds, 0.27 each for the second level and the pass, 0.19 for writing, 0.15 for moments, 0.14 for slicing and 0.12 for concatenation.
+The idle time had three causes.
+
+- **The sort made the shares uneven.** Workers ended with 17 to 84 chunks of a mean of 50, and with 29 to 88 on the reference cluster, although most took between 7 and 12 ms a chunk in the pass. Every worker sends the same bytes,
+  so only the rest of its core sorts, and a slightly faster machine has much more of that. A batch of 20 ranges also hid its worker's progress for 2 s, so healthy workers lost their last ranges.
+- **The early summaries stopped with the sort.** The last batches were built behind one barrier and summarized behind the next. A description waited in the executor behind the summaries, and each run's history took a call in between.
+- **The leader ran its code for the first time,** two fifths of it in the interpreter, while all workers waited.
+
+### Changes
+
+These are later tables of one start on 32 workers, two runs each and in rotation. They are timed in the workers' logs, from the count to the end of the pass, which omits about 0.2 s. Full precision was not run.
+
+| Version | Seconds | Largest share |
+|---|---|---|
+| Before, except that descriptions and short reads bypass the executor, and that the search polls the sort every 0.1 s | 5.5 (the start's second table), 4.8 | 75, 77 |
+| The last batches are built, described and summarized like the others, and histories are read early | 4.7, 4.6 | 68, 67 |
+| That, and a helper ends with at most 1.2 shares | 4.3, 4.6 | 62, 60 |
+| That, and batches of at most a quarter share: chosen | 4.1, 4.4 | 60, 62 |
+| The same with at most 1.0 shares | 5.2, 4.1 | 56, 55 |
+
+Each step is within the noise, and their sum is about 0.5 s. The limit ends once half of the workers are idle, so a machine that is really slow still loses its ranges.
+
+**The leader rehearses.** `SearchRehearsal` runs the real planner, placement, sort job and passes on a private catalog, against a loopback server that answers for 96 workers. The second attempt had rejected that, counting only the placement.
+
+| The first search after the start, alternately | Before | With the changes above and three rehearsals |
+|---|---|---|
+| 32 workers, timed as above | 6.6, 7.2 | 6.7 (on new machines, with a profiler on the leader), 5.8 |
+| of which from the count to the first batch | 0.35, 0.30 | 0.30, 0.17 |
+| One machine, 1e9 rows, without the limits on shares and batches | 6.4, 5.1, 5.2 | 4.2, 4.8, 4.4 |
+
+That version rehearsed on every coordinator. On one machine it cost about 90 s of processor time, and up to 2 s of the load, which is more than the search gained. Only the leader sorts, so
+now only it rehearses, twice, and only during a long load: after a restart or a failover, the compiler would compete with searches.
+
+### For 1,000 workers
+
+These were chosen by reading the code, and none was timed alone.
+
+| Change | Why |
+|---|---|
+| An idle worker connects to its row and its column | From 512 workers on it connected to none, so the first sort began with over 120 TLS handshakes on one core |
+| A reader calls all its relays at once | With eight at a time, 31 relays took four rounds, and a relay saw fewer requests together that it could combine |
+| A new range's replicas are estimated from its worker's replica set | The exact choice orders all workers, and ran once for each of them before the first batch |
+
+### Not built
+
+| Idea | Why |
+|---|---|
+| Taking replication and the commit off the search's path | They are not on it. Only the sorter's own write is: 0.19 s, of which 0.10 are the first touch of the page cache. Workers waited 0.01 s for their disks |
+| Building chunks from the sorter's output | It saves opening the block and copying its pages, about 0.04 s of a build's 0.30. The rest decodes, packs and interleaves |
+| Summaries stored with the sorted blocks | The cold search is the one that would compute them, and a restart's preload ends before its search |
+| A longer warm-up on workers | Compilers and the collector take 0.4 s more in the first search than in the second, spread over dozens of methods. About a third is page-level code, whose warm-up reads arrays where a sort reads mapped files |
+
+### What limits each goal
+
+**Feeders, 5 s.** On the reference cluster the mean worker was busy for 5.9 s: 2.9 computing, 1.1 compiling and collecting, and 1.9 in the tunnel or stolen. These changes remove none of that, only idle time. Three barriers
+remain, since the second level needs the first level's minima and the pass needs the second's. Each waits for the slowest machine, because no chunk has a second copy yet.
+
+**Full precision, 12 s, and restart, 1.5 s.** Neither was profiled again, so the [second attempt's limits](#what-limits-each-goal-now) stand: 11.3 s of a worker's time, and warm-ups that have not ended after 30 s.
+
+**One machine, 2.5 s.** The second attempt's 90 s of processor time are 2.8 s on 32 cores, and nothing here shortens them.
