@@ -221,7 +221,7 @@ The idle time had three causes.
 
 ### Changes
 
-These are later tables of one start on 32 workers, two runs each and in rotation. They are timed in the workers' logs, from the count to the end of the pass, which omits about 0.2 s. Full precision was not run.
+These are later tables of one start on 32 workers, two runs each and in rotation. They are timed in the workers' logs, from the count to the end of the pass, which omits about 0.2 s. Full precision was not run on a cluster.
 
 | Version | Seconds | Largest share |
 |---|---|---|
@@ -243,6 +243,15 @@ Each step is within the noise, and their sum is about 0.5 s. The limit ends once
 
 That version rehearsed on every coordinator. On one machine it cost about 90 s of processor time, and up to 2 s of the load, which is more than the search gained. Only the leader sorts, so
 now only it rehearses, twice, and only during a long load: after a restart or a failover, the compiler would compete with searches.
+
+| The final version on one machine, alternately; seconds | Before | After |
+|---|---|---|
+| The load of 1e9 feeder rows | 23.3, 16.9, 16.8 | 17.9, 17.4, 18.5 |
+| Its cold search | 6.8, 5.6, 6.2 | 3.8, 3.9, 4.0 |
+| Then a load of 4e8 rows at full precision | 19.9, 27.1, 26.7 | 17.0, 17.6, 17.5 |
+| Its cold search | 6.1, 2.4, 4.7 | 5.8, 5.7, 5.7 |
+
+All six runs gave the same sums of log-likelihoods. The two faster searches at full precision followed the two slower loads, and I did not find out why. So that case shows no gain, and may have lost.
 
 ### For 1,000 workers
 
