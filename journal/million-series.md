@@ -76,6 +76,25 @@ The counts of the full size were rehearsed on one machine with 60 rows a series,
 three workers. The dictionary, the commit records and a restart from that catalog needed no change. The driver used about 1.2 core-seconds for a warm search. A call of one order
 wrote 1e6 rows in one commit, for about 1 ms of the coordinator's time a task.
 
+On 100 workers, with all changes and those to the rest of the system, one run took 8.5 s for the first concatenated search, and 28.2 and 19.2 s for two calls of `arima_fit_each`.
+
+## At the full size
+
+One run had 3e10 rows of 1e6 series on 496 one-core workers, so each had twice the rows that the goals assume. About a tenth of the machines' time was stolen by their hosts.
+
+| Statement | Seconds | Goal on 1,000 | When half, 90% and all of the workers had finished |
+|---|---|---|---|
+| `arima_generate` | 114 | | 43, 61 and 111 s |
+| Concatenated, first | 44.2 | 10 | The description at 4.6, 6.0 and 16.0 s. The builds, from 18.2 s, at 20.3, 21.0 and 31.2 s |
+| Concatenated, warm, the median of ten | 2.2 | 0.5 | The pass at 0.76, 0.95 and 1.87 s |
+| `arima_fit_each`, first call, 1.2e7 rows | 90.8 | 30 | 78.6, 79.2 and 88.4 s |
+
+The exchange is gone: the mean worker sent 7 MiB in the first search, and in `arima_fit_each` the workers waited 1% of the time. There they computed 55% of it, and the transport and the tunnel took 21%.
+
+The first search is lost in its tails, which are 28 of its 44 s. One machine took 15 s to describe what the median one did in 4, and was the last to build too. I had made an owner's hedge wait until it stops answering or
+computing, because a hedge fetched all its series again. That no longer holds for a table in series order, where two more replicas store them. So a slow owner should be hedged by the others' durations, in smaller tasks, and should
+lose its series for the builds. That was not built, as no time was left to test it on many machines.
+
 ## What limits it now
 
 | Goal | Measurement |
