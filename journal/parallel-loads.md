@@ -83,6 +83,17 @@ and many small files would be decoded by one thread. It was not built.
 
 `export` gives DuckDB the rows of a binary COPY as a table function, so nothing is staged. One connection and one thread decode them.
 
+## What limits the rate
+
+For 1.5e8 rows of CSV by time on a warm cluster, 20 to 28 of the 32 cores were busy after the client's first second. The client took 840 to 1,100 ns a row, and the three workers together about 330. The goal allows 1,070 for all, so
+no serial stage is the limit, and on a shared machine the client would have to take a third less. Its profile is flat: tokenizing twice is 18%, the frames 13%, finding the parts 9%, and the cells' forms 8%. Parsing once would need the forms before the first row is sent, or
+rows that can be withdrawn. Rows in no order also parse every time, hash every id, and exchange their keys: they took 15 to 17 s.
+
+A frame's ids now have an open-addressing table, in place of a hash map that was 8% of the client for such rows. The client's thresholds for compiling the storage code are lower too. Neither was timed apart.
+
+`export` writes 2.0e6 rows a second to Parquet and 1.5e6 to CSV, for 3.3e7 rows with a text id. For Parquet, one thread of the client decodes the rows and compresses them, and a third of its profile is the driver's calls for each value.
+For CSV, the session's thread formats them. A third of that was padding numbers, which now come from a table; it was not timed again.
+
 ## Lookup tables
 
 A lookup file takes the same path with the constant key 0. Header and footer detection rest on numbers and times, and took the rows of an all-text file for titles, so both are off. It needs `--lookup`:

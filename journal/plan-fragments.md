@@ -88,9 +88,26 @@ arimadb had searches beside it, whose p95 rose from 0.41 s to 0.86 s.
 
 ## Meters to feeders
 
-[Later figures](release-0.6.0.md#preparing-data) leave only this step above twice DuckDB's time, at 2.9 times. On a similar table of 3e8 rows and 32 cores it took 2.5 s at first, 0.65 s in the fifth
-run and 0.48 s after thirty. Of those, 0.1 s remain with a filter that leaves one time, and 0.24 s without the join. The worker's profile is flat: decoding, runs of keys, the join and the sum.
-Lower [compilation thresholds](parallel-loads.md#the-client) were the only change for it, and their gain was not timed apart. A loop that joins and sums in one pass, without vectors between the operators, is not built.
+This step was furthest from DuckDB, at 2.9 times. The worker's processor profile was flat: decoding, runs of keys, the join and the sum. Its allocation profile was not: 58 bytes a row, or 17 GB a statement,
+of which 44 were arrays of one batch that died with it. The scan, the join and the group table now overwrite theirs. That needed only a rule, since every operator already copied the rows that it kept.
+
+`bench prepare --rows 3e8 --meters 100000 --workers 1 --runs 8 --steps FEEDERS`, alternately on an idle 32-core machine, three times each. The later version also has the new [assignment](#assigning-tasks) and unrelated changes.
+
+| Seconds | First run | Second | Third to eighth: median (range) |
+|---|---|---|---|
+| Before | 1.5 to 1.8 | 5.2 to 8.6 | 0.70 (0.63 to 0.90) |
+| After | 1.1 to 1.4 | 3.9 to 6.9 | 0.45 (0.39 to 1.19) |
+| DuckDB, once | 0.38 | 0.30 | 0.30 (0.30 to 0.31) |
+
+With the join's output array still new for each batch, one run on another machine showed no gain, and that allocation then headed the profile. The slow second run was not profiled; the clustering of the new table is the likely cause.
+
+What limits the remaining goals:
+
+| Goal | Measurement |
+|---|---|
+| The first run as fast as later ones | It is three times slower while the operators are compiled. Lower thresholds for the storage code did not change it in one trial. No warm-up of fragments is built |
+| 2e7 rows in twice DuckDB's 0.04 s | A warm statement and its DROP take 0.20 s of the session: the scan and exchange 64 ms, merging and writing durable blocks 45, two commits 41, planning 27, the broadcast 17. These follow each other, so a scan in no time would leave 0.14 s. Tasks smaller than a block were therefore not built |
+| A tenth of PostgreSQL's 1.3 s there | The same fixed costs |
 
 ## Assigning tasks
 
