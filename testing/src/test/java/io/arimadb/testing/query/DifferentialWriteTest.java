@@ -141,8 +141,9 @@ class DifferentialWriteTest {
                 select.formatted(8, "true") + update + "kwh = 0",
                 "INSERT INTO written SELECT 'm0', '2100-01-01', kwh, note FROM fixes " + replace,
                 "INSERT INTO written SELECT 'm0', '2100-01-01', kwh, 'last' FROM fixes ORDER BY 3 DESC ON CONFLICT DO NOTHING",
-                select.formatted(10, "kwh > 3995") + "ON CONFLICT DO NOTHING",
-                "INSERT INTO written SELECT 'm0', '2101-01-01', kwh::int, note FROM fixes ON CONFLICT DO NOTHING",
+                // Without ORDER BY, any row of a repeated key may be kept, so these rows are equal.
+                "INSERT INTO written SELECT meter, ts, kwh FROM fixes WHERE kwh > 3995 ON CONFLICT DO NOTHING",
+                "INSERT INTO written SELECT 'm0', '2101-01-01', 7, 'equal' FROM fixes ON CONFLICT DO NOTHING",
                 "INSERT INTO written (ts, meter) SELECT ts::date + 30000, meter FROM fixes ON CONFLICT DO NOTHING",
                 select.formatted(9, "kwh > 3900") + "ORDER BY note DESC ON CONFLICT DO NOTHING",
                 "INSERT INTO written SELECT meter, ts + interval '3 days', kwh, note FROM written " + replace)) {
