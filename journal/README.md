@@ -126,6 +126,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Loading files](file-loading.md). **Superseded in part** by [rules](loader-rules.md)
 - [Rules instead of guesses in the loader](loader-rules.md)
 - [Loads on all cores and workers, and export](parallel-loads.md)
+- [An analyst's steps: obstacles and times](analyst-steps.md)
 
 ## Tests
 
