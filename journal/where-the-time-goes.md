@@ -9,6 +9,8 @@ Processes on one machine have equal speeds, one page cache and no network, so th
 | Do the sampler and the call log work on separate machines, whose clocks differ? | 10 |
 | For a cold search, a warm one and one after a write of 3e9 rows: when does each phase end on half, 90% and all of the workers, what do they do until then, and why are the last ones last? | The reference cluster |
 | What limits a concatenated search and `arima_fit_each` on 1e5 meters, a tenth of the largest target? | The same |
+| Do the coordinators cope with 999 workers: joins, heartbeats, placement, and a call to each in every phase? One shared machine lacks the process ids for their threads | 13, of which nine run 111 workers each in one JVM |
+| Does a power loss on all machines, or the loss of a zone with the leader, lose an acknowledged row or change a model's bits? Does the sequence for 1,000 machines work at a tenth? | The reference cluster |
 
 ## Method
 
