@@ -70,6 +70,7 @@ of its time, and some name reproduction scripts that are not in the repository. 
 - [Searches whose chunks exceed the workers' memory](search-admission.md)
 - [From 100 to 1,000 machines](scaling.md)
 - [Where the time goes](where-the-time-goes.md)
+- [One run on 500 machines](large-cluster.md)
 - [Searches as worker tasks, and fits of many series](many-series-fits.md)
 - [Pooled fits](pooled-fits.md)
 - [Merged series on a cluster: owners and their copies](series-copies.md)
