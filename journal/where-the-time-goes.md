@@ -11,6 +11,7 @@ Processes on one machine have equal speeds, one page cache and no network, so th
 | What limits a concatenated search and `arima_fit_each` on 1e5 meters, a tenth of the largest target? | The same |
 | Do the coordinators cope with 999 workers: joins, heartbeats, placement, and a call to each in every phase? One shared machine lacks the process ids for their threads | 13, of which nine run 111 workers each in one JVM |
 | Does a power loss on all machines, or the loss of a zone with the leader, lose an acknowledged row or change a model's bits? Does the sequence for 1,000 machines work at a tenth? | The reference cluster |
+| Where does the time go in the release's final code? | The same |
 
 ## Method
 
@@ -93,3 +94,78 @@ After a write, workers mostly wait: for six serial round trips to one worker, or
 | `orders => 'auto'`, which chose twelve orders with two seasons | 36; canceled after 30 when repeated | 1.5 for plain orders | 12 s of summaries, and then many separate passes. Workers were idle for 52% |
 
 A filter with `sin` is not evaluated on the workers, so my first copy sent every row through the coordinator, and I canceled it. A sequential fit of eleven orders had not ended when the cluster did, nine minutes later.
+
+## The main job, after the changes
+
+The same commands ran on the release's final code. **These hosts had no AVX-512**: 78 were Zen 3 and 26 Zen 4, with half the multiply-add rate of the first run's. So the totals do not measure the changes; the idle shares and the coordinator's
+times roughly do. All 41 cold and warm searches gave the first run's model hashes.
+
+| Search | Seconds | Limit | Ratio | How the limit was counted |
+|---|---|---|---|---|
+| Cold, the first after the start | 9.7 | 0.95 | 10 | The first run's 0.77 s for the exchange and the writes, and the warm limit |
+| Warm: p50 / slowest of 40 | 0.94 / 1.31 | 0.18 | 5 | 147 multiply-adds a row, in 8 lanes at 0.31 ns: 0.17 s, and five round trips |
+| After an append: p50 / slowest of 3 | 1.04 / 1.24 | 0.18 | 6 | As warm |
+| After a correction | 1.15 / 1.29 | 0.18 | 6 | As warm |
+| After 8,000 corrected days | 6.2 | 0.18 | 35 | As warm |
+| 30 s after all processes were killed and had rejoined | 2.05 | 0.18 | 11 | As warm |
+
+| Phase | Start | 50% | 90% | Last | Computing | Compiler, GC | Sending | Stolen | Disk | Waiting for peers | Waiting for the driver |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| **Cold**: count keys | 0.16 | 0.23 | 0.26 | 0.35 | 23 | 32 | 8 | 1 | 2 | 3 | 32 |
+| Sort | 0.45 | 4.97 | 5.13 | 5.49 | 45 | 13 | 25 | 12 | 0 | 3 | 2 |
+| First level, during the sort | 1.80 | 5.68 | 5.76 | 6.02 | 47 | 13 | 20 | 10 | 0 | 1 | 10 |
+| Moments | 6.12 | 7.31 | 7.58 | 7.77 | 68 | 11 | 9 | 4 | 0 | 0 | 9 |
+| Second level | 6.21 | 7.52 | 7.84 | 8.04 | 62 | 10 | 8 | 3 | 0 | 0 | 17 |
+| Its reduction | 8.04 | 8.11 | 8.19 | 8.27 | 8 | 4 | 12 | 1 | 0 | 4 | 71 |
+| Pass | 8.31 | 9.07 | 9.24 | 9.40 | 61 | 4 | 12 | 3 | 0 | 1 | 18 |
+| The whole search, which ends at 9.66 | 0 | 9.07 | 9.24 | 9.42 | 44 | 10 | 16 | 7 | 0 | 1 | 22 |
+| **Warm**: pass | 0.14 | 0.74 | 0.81 | 0.88 | 76 | 2 | 7 | 2 | 0 | 0 | 13 |
+| The whole search, 0.94 | 0 | 0.74 | 0.81 | 0.88 | 65 | 2 | 6 | 2 | 0 | 0 | 26 |
+| **After an append**: pass | 0.30 | 0.89 | 0.94 | 1.00 | 75 | 2 | 9 | 2 | 0 | 0 | 13 |
+| **After a correction**: pass | 0.44 | 1.02 | 1.06 | 1.11 | 81 | 1 | 5 | 1 | 0 | 1 | 11 |
+| **After 8,000 days**: rebuild | 0.24 | 0.87 | 0.99 | 1.30 | 47 | 12 | 8 | 2 | 0 | 10 | 20 |
+| First level | 1.35 | 2.39 | 2.68 | 3.38 | 56 | 13 | 7 | 2 | 0 | 0 | 21 |
+| Moments and second level | 3.46 | 4.18 | 4.39 | 5.29 | 65 | 3 | 9 | 2 | 0 | 0 | 21 |
+| Pass | 5.40 | 5.99 | 6.06 | 6.14 | 73 | 3 | 7 | 2 | 0 | 1 | 13 |
+| The whole search, 6.22 | 0 | 6.00 | 6.06 | 6.15 | 37 | 6 | 6 | 2 | 0 | 0 | 49 |
+| **Restart**: pass | 0.39 | 1.14 | 1.32 | 1.82 | 58 | 8 | 8 | 3 | 0 | 0 | 22 |
+
+| Phase | The last tenth, against the mean | Why they were last |
+|---|---|---|
+| Cold second level | 9% more chunks, in 1.25 s against 1.01 | More work, on slower machines |
+| Cold pass | 58 chunks against 50, in 0.72 s against 0.57 | More work |
+| Warm pass | 61 chunks against 55, in 0.56 s against 0.51 | They took over the chunks of slower workers |
+| Both levels after 8,000 days | 64 chunks against 50, in 1.04 s against 0.73 and 0.84 against 0.58 | More work. Summaries are not shared |
+| Pass after a restart | Compiling and collecting took 0.26 s against 0.08 | The warm-up had not ended |
+
+A cold search at full precision moved 22.6 GB and took 23.5 s, after a load of 235 s. The earlier 15.6 and 18.0 s were on other hosts.
+
+In the cold search, the workers' idle share fell from 39% to 23%, the time without any call from 1.41 to 0.66 s, and the leader's processor time from 17.5 to 9.8 core-seconds. The warm search's 0.2 s without a call hardly changed, although the
+driver sends 3.9 MiB instead of 5.8.
+
+## What stands in the way
+
+No search is within twice its limit.
+
+| Search | Obstacle | Measurement |
+|---|---|---|
+| Warm | The workers' computing | 0.51 s against 0.17 with AVX2, and 0.24 against 0.09 on Zen 5. [The loops and the code around them](warm-search.md) share that. The driver's 0.18 s alone equal the limit |
+| Cold | The same, and the tunnel | The mean worker computes for 4.0 s and compiles for 0.9 s. Sending and stolen time are 2.1 s more, so 5 s is out of reach on these hosts even without waiting |
+| After a small write | Serial round trips before the pass | It starts at 0.30 to 0.44 s, against 0.14 warm |
+| After many corrections | Every changed chunk is summarized anew, behind three barriers | 1.8 s of computing before the pass, and 1.9 s between the 90% and the last worker |
+
+## Other statements, midway through the changes
+
+These ran on Zen 5 again, before the last changes to the sort, to searches with gaps and to the check of an append's keys.
+
+| Statement on 3e9 rows | Seconds | Where the time went |
+|---|---|---|
+| Feeders: cold, after other tables / warm p50 | 7.3 / 0.6 | The sort ends at 3.6 / 3.8 / 3.9 s, and the moments at 5.2 / 5.5 / 6.3 |
+| Meters concatenated: cold / warm | 8.5 / 0.41 to 0.97 | Six barriers, with workers idle for 56% |
+| `arima_fit_each`: first / second | 28.2 / 19.2 | Computing 57% / 66%, compiler and GC 23% / 12%, waiting 5% |
+| The aggregate: first / repeated | 4.8 / 2.7 | |
+| An upsert of a new day of every meter | Canceled after 60, twice | The coordinator probed about 15 blocks at a time for the keys, and spent 29 core-seconds on collections. Workers were idle for 83%. The check now scans on the workers, which was not timed at this size |
+| 0.5% of days missing / 1% singly, repeated | 8.5, 15 / 9.7, 12.6 | Three or four passes, for which the driver sent 800 to 900 MiB. Workers now cache those histories, which was not timed at this size |
+| 32 regressors | Canceled after 90, 30 and 30 | The cross products took each worker 50 to 100 s, and a pass 12 s |
+
+Four stored regressors were never timed at this size. [Another entry](large-cluster.md) has the faults of that run, and the profile of 500 machines.
