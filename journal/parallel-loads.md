@@ -69,7 +69,7 @@ log their rows, and the merge follows each series to its successor, at 30 ns a r
 
 A cell becomes text only for a message or for a conversion that has rules, such as a double into an integer column. The file is read twice, but a text id only once.
 
-Parquet first loaded at a third of CSV's rate. The causes, in the order in which profiles showed them:
+Parquet first loaded at two thirds of CSV's rate. The causes, in the order in which profiles showed them:
 
 | Cause | Evidence | Cure |
 |---|---|---|
@@ -77,6 +77,15 @@ Parquet first loaded at a third of CSV's rate. The causes, in the order in which
 | A part of 175,000 rows decoded two row groups | Found by reading | Parts end where row groups do |
 | Each part is a query, and a query visits every row group of its file, for 27 µs each. That is quadratic | 73% of the client for 1.5e8 rows was native, and 29% after the cure. With 2e7 rows it did not show | Parts grow with the number of row groups, as far as the heap allows. Without the optimizers that read all statistics, a visit takes 18 µs |
 | Larger parts kept a string for each row alive | Collections were 21% of the client | Each vector's strings are shared at once |
+
+`bench load --rows 1e8 --inputs BY_TIME,PARQUET --runs 2`, alternately on an idle 32-core machine, gave these million rows a second. The old version has two runs and the new one three, as the run that wrote the files timed out.
+
+| | CSV on a new cluster | CSV again | Parquet |
+|---|---|---|---|
+| Before | 7.1 to 7.8 | 10.7 to 11.3 | 6.9 to 7.5 |
+| After | 7.3 to 8.5 | 11.6 to 12.8 | 8.0 to 10.3 |
+
+So Parquet is still slower than CSV. Loading DuckDB delays its first row by about a second, and the file's two passes still visit all row groups for each part. The last version was not profiled.
 
 `LIMIT` with `OFFSET` prunes no better than a filter on the row number. One streaming query for the whole file has no quadratic term, but its parts would own native memory,
 and many small files would be decoded by one thread. It was not built.
