@@ -58,7 +58,7 @@ class Prefix:
         while reads := [item for item in prefix.list_candidates() if is_read(item) and item not in tested]:
             tested.update(reads)
             for read in reads:
-                if is_explained(read, self.state):
+                if is_explained(read, self.state, self.list_snapshots(read)):
                     prefix = prefix.append_operation(read, self.state)
         snapshots = {
             (operation, operation.request.region.select_values(self.state).tobytes())
@@ -67,9 +67,11 @@ class Prefix:
         }
         return replace(prefix, snapshots=prefix.snapshots | snapshots)
 
+    def list_snapshots(self, operation: Operation) -> list[np.ndarray]:
+        return [np.frombuffer(values) for owner, values in self.snapshots if owner is operation]
+
     def append_write(self, operation: Operation) -> Iterator["Prefix"]:
-        snapshots = [np.frombuffer(values) for owner, values in self.snapshots if owner is operation]
-        for snapshot in snapshots or [None]:
+        for snapshot in self.list_snapshots(operation) or [None]:
             effect = operation.request.apply_to(self.state, snapshot)
             if effect and operation.result in {None, effect[1]}:
                 yield self.append_operation(operation, effect[0]).append_matching_reads()
@@ -115,8 +117,10 @@ def is_read(operation: Operation) -> bool:
     return not isinstance(operation.request, Write) or operation.outcome == "duplicate key"
 
 
-def is_explained(read: Operation, state: np.ndarray) -> bool:
+def is_explained(read: Operation, state: np.ndarray, snapshots: list[np.ndarray]) -> bool:
     """Accepts every search, whose result is checked later."""
     if isinstance(read.request, Query):
         return np.array_equal(read.request.compute_result(state), read.result)
-    return isinstance(read.request, Search) or read.request.has_duplicate_key(state)
+    if isinstance(read.request, Search) or read.request.has_duplicate_key(state):
+        return True
+    return any(read.request.meets_concurrent_insert(state, snapshot) for snapshot in snapshots)

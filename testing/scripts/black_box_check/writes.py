@@ -9,7 +9,7 @@ from tables import Region
 # The kinds that fail if one of their keys exists.
 INSERT_KINDS = {"insert", "copy", "load"}
 # The kinds that choose their rows in a snapshot. Only the chosen rows must be unchanged at the commit (docs/sql.md).
-SNAPSHOT_KINDS = {"insert missing", "update", "delete", "delete by value"}
+SNAPSHOT_KINDS = {"insert missing", "update", "delete", "delete by value", "rollback"}
 DELETE_THRESHOLD = 21
 
 
@@ -22,6 +22,11 @@ class Write:
 
     def has_duplicate_key(self, state: np.ndarray) -> bool:
         return self.kind in INSERT_KINDS and not np.isnan(self.region.select_values(state)).all()
+
+    def meets_concurrent_insert(self, state: np.ndarray, snapshot: np.ndarray) -> bool:
+        """A transaction that deletes and inserts its region fails on a key that was added after `snapshot`."""
+        is_new = np.isnan(snapshot) & ~np.isnan(self.region.select_values(state)).ravel()
+        return self.kind == "rollback" and is_new.any()
 
     def apply_to(self, state: np.ndarray, snapshot: np.ndarray | None) -> tuple[np.ndarray, int] | None:
         """Returns the next state and the row count that the server must report, or None if the write cannot commit.
