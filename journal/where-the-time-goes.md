@@ -143,6 +143,16 @@ A cold search at full precision moved 22.6 GB and took 23.5 s, after a load of 2
 In the cold search, the workers' idle share fell from 39% to 23%, the time without any call from 1.41 to 0.66 s, and the leader's processor time from 17.5 to 9.8 core-seconds. The warm search's 0.2 s without a call hardly changed, although the
 driver sends 3.9 MiB instead of 5.8.
 
+`bench analysts` followed on the same machines, and was not profiled. No request or check failed.
+
+| Searches in 60 s, with 240 writes | p50 / p95 / maximum, s | Goal at p95 |
+|---|---|---|
+| 400, from the end of the loads | 4.4 / 62 / 73; under 1e6 rows, 1.6 / 10 / 16 | 3 and 0.3, missed |
+| 40, while a worker lost power at about 19 s and the leader was killed at 37 s | 0.79 / 1.9 / 3.5 | 2 |
+
+The 154 searches of 3e9 rows need 79 s of each worker at the warm 0.51 s, so they cannot fit in the minute without sharing more than the reading of the rows. They took about 120 s. An [earlier burst](analysts-under-load.md) of that rate, on other hosts and
+not right after the loads, had a p95 of 11.9 s. The two versions never ran on the same machines, so a regression is not excluded, above all for short series, whose p95 was then 0.9 s.
+
 ## What stands in the way
 
 No search is within twice its limit.
