@@ -12,6 +12,7 @@ Processes on one machine have equal speeds, one page cache and no network, so th
 | Do the coordinators cope with 999 workers: joins, heartbeats, placement, and a call to each in every phase? One shared machine lacks the process ids for their threads | 13, of which nine run 111 workers each in one JVM |
 | Does a power loss on all machines, or the loss of a zone with the leader, lose an acknowledged row or change a model's bits? Does the sequence for 1,000 machines work at a tenth? | The reference cluster |
 | Where does the time go in the release's final code? | The same |
+| Did the last changes repair the upsert of a day, and speed up searches with gaps? | The same |
 
 ## Method
 
@@ -174,8 +175,11 @@ These ran on Zen 5 again, before the last changes to the sort, to searches with 
 | Meters concatenated: cold / warm | 8.5 / 0.41 to 0.97 | Six barriers, with workers idle for 56% |
 | `arima_fit_each`: first / second | 28.2 / 19.2 | Computing 57% / 66%, compiler and GC 23% / 12%, waiting 5% |
 | The aggregate: first / repeated | 4.8 / 2.7 | |
-| An upsert of a new day of every meter | Canceled after 60, twice | The coordinator probed about 15 blocks at a time for the keys, and spent 29 core-seconds on collections. Workers were idle for 83%. The check now scans on the workers, which was not timed at this size |
-| 0.5% of days missing / 1% singly, repeated | 8.5, 15 / 9.7, 12.6 | Three or four passes, for which the driver sent 800 to 900 MiB. Workers now cache those histories, which was not timed at this size |
+| An upsert of a new day of every meter | Canceled after 60, twice | The coordinator probed about 15 blocks at a time for the keys, and spent 29 core-seconds on collections. Workers were idle for 83%. The check now scans on the workers |
+| 0.5% of days missing / 1% singly, repeated | 8.5, 15 / 9.7, 12.6 | Three or four passes, for which the driver sent 800 to 900 MiB. Workers now cache those histories |
 | 32 regressors | Canceled after 90, 30 and 30 | The cross products took each worker 50 to 100 s, and a pass 12 s |
+
+A last, short run had the final code and a Zen 5 client; I did not fetch its workers' samples. The upsert of a new day took 10.5 s, and that of the same day again 15.3 s, against a goal of 5. The table then had exactly 4.8e6 more rows.
+With missing days, the first search took 23.0 s and the next two 14.3 and 6.8 s, with the earlier sum of log-likelihoods. So the cached histories gain little at this size, and the goal of 1.5 s is missed.
 
 Four stored regressors were never timed at this size. [Another entry](large-cluster.md) has the faults of that run, and the profile of 500 machines.
