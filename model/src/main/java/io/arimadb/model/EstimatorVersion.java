@@ -10,9 +10,11 @@ public enum EstimatorVersion {
     /** That of cluster version 1. */
     FIRST,
     /** That of cluster version 2. */
-    SECOND;
+    SECOND,
+    /** That of cluster version 3. */
+    THIRD;
 
-    public static final EstimatorVersion LATEST = SECOND;
+    public static final EstimatorVersion LATEST = THIRD;
 
     /** Converts a field of a message. A message that predates the field has 0, which is {@link #FIRST}. */
     public static EstimatorVersion fromMessage(int number) {

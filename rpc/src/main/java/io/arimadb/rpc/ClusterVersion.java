@@ -17,6 +17,8 @@ public record ClusterVersion(int number) {
 
     public static final ClusterVersion SECOND = new ClusterVersion(2);
 
+    public static final ClusterVersion THIRD = new ClusterVersion(3);
+
     /** The format of release 0.5.2, the last without a cluster version. */
     private static final int LAST_UNVERSIONED_CATALOG_FORMAT = 7;
 

@@ -110,7 +110,7 @@ public record SearchRequest(
                 valueColumn,
                 orders,
                 options,
-                version.isAtLeast(ClusterVersion.SECOND) ? EstimatorVersion.SECOND : EstimatorVersion.FIRST);
+                version.isAtLeast(ClusterVersion.THIRD) ? EstimatorVersion.THIRD : EstimatorVersion.SECOND);
     }
 
     SearchRequest withSelection(SeriesSelection selection) {

@@ -50,7 +50,7 @@ import org.junit.jupiter.api.Test;
 @Tag("process")
 class MixedReleasesTest {
     /** The last commit whose latest cluster version is the one before this code's. */
-    private static final String PREVIOUS_COMMIT = "56b8c78d";
+    private static final String PREVIOUS_COMMIT = "fd542058";
 
     private static final int ZONE_COUNT = 3;
     private static final int CHUNK_ROWS = 512;
