@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 public record VersionRange(int minVersion, int maxVersion) {
     /** The range of this release. Tests set the system properties to stand in for another release. */
     public static final VersionRange SUPPORTED = new VersionRange(
-            Integer.getInteger("arimadb.minClusterVersion", ClusterVersion.FIRST.number()),
+            Integer.getInteger("arimadb.minClusterVersion", ClusterVersion.SECOND.number()),
             Integer.getInteger("arimadb.maxClusterVersion", ClusterVersion.THIRD.number()));
 
     private static final Pattern TEXT_PATTERN = Pattern.compile("(\\d{1,9}) to (\\d{1,9})");

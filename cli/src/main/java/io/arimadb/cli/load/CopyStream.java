@@ -10,7 +10,6 @@ import io.arimadb.common.Blocking;
 import io.arimadb.expression.copy.ColumnarFrame;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.vector.VectorBatch;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
@@ -40,7 +39,7 @@ final class CopyStream {
     private final TableSchema schema;
     private final CopyIn copy;
 
-    /** False for a cluster whose version has only PostgreSQL's formats, and for a lookup table, whose hidden key a client cannot send. */
+    /** False for a lookup table, whose hidden key a client cannot send. */
     private final boolean isColumnar;
 
     private final Queue<Future<List<byte[]>>> pendingFrames = new ArrayDeque<>();
@@ -50,7 +49,7 @@ final class CopyStream {
 
     CopyStream(Client client, String table, TableSchema schema) throws SQLException {
         this.schema = schema;
-        isColumnar = schema.hasTimeColumn() && client.getClusterVersion().isAtLeast(ClusterVersion.SECOND);
+        isColumnar = schema.hasTimeColumn();
         copy = client.getCopyManager()
                 .copyIn("COPY %s FROM STDIN (FORMAT %s)"
                         .formatted(quoteIdentifier(table), isColumnar ? "columnar" : "binary"));

@@ -14,12 +14,10 @@ import io.arimadb.coordinator.catalog.TemporaryNames;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.BackupBase;
 import io.arimadb.rpc.proto.BackupRecord;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.StoredCatalog;
-import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.SeriesDictionary;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -149,10 +147,7 @@ public final class ClusterBackup {
         }
         long baseVersion = base.getVersionsByTableIdOrThrow(table.id());
         return new ReplacedRows(
-                ChangedKeys.findChangedKeys(table, baseVersion),
-                catalog.state().getClusterVersion().isAtLeast(ClusterVersion.SECOND)
-                        ? ChangedKeys.findChangedTimes(table, baseVersion)
-                        : KeyRangeSet.ALL);
+                ChangedKeys.findChangedKeys(table, baseVersion), ChangedKeys.findChangedTimes(table, baseVersion));
     }
 
     private EncodedScan createScan(TableSnapshot table) {

@@ -205,11 +205,11 @@ public abstract class AbstractCatalog implements Catalog {
 
     private synchronized CatalogRecord createRecord(long epoch, CatalogCommand command) {
         pendingSequences.add(++lastSequence);
-        // An unversioned cluster is upgraded by a full stop and cannot go back, so its first session sets the latest
-        // version.
+        // A cluster before version 2 is upgraded by a full stop, so its first session sets the latest version.
         CatalogState current = state;
-        ClusterVersion version =
-                current.isUnversioned() ? VersionRange.SUPPORTED.getLatestVersion() : current.getClusterVersion();
+        ClusterVersion version = current.predatesRollingUpgrades()
+                ? VersionRange.SUPPORTED.getLatestVersion()
+                : current.getClusterVersion();
         return CatalogRecord.newBuilder()
                 .setFormatVersion(version.getCatalogFormat())
                 .setCoordinatorId(coordinatorId)

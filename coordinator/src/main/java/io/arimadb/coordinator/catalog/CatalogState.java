@@ -91,9 +91,9 @@ public final class CatalogState {
         return coordinators;
     }
 
-    /** Returns whether only releases without a cluster version have run this cluster. */
-    boolean isUnversioned() {
-        return !getClusterId().isEmpty() && versions.coordinatorRanges().isEmpty();
+    /** Returns whether the cluster has version 1 or none, from which it is upgraded by a full stop. */
+    boolean predatesRollingUpgrades() {
+        return !getClusterId().isEmpty() && !getClusterVersion().isAtLeast(ClusterVersion.SECOND);
     }
 
     /** Returns the coordinators that have joined and are not removed, and then the workers that are not removed. */

@@ -97,7 +97,7 @@ final class CommandExecutor {
         next.transactions = next.transactions.closeTransactionsOf(record.getCoordinatorId());
         new TableEditor(previous, next).dropTemporaryTables(record.getCoordinatorId());
         if (command.hasSupportedVersions()) {
-            if (previous.isUnversioned()) {
+            if (previous.predatesRollingUpgrades()) {
                 next.versions =
                         next.versions.withClusterVersion(ClusterVersion.fromCatalogFormat(record.getFormatVersion()));
             }

@@ -24,8 +24,6 @@ public record BatchRegressors(
             SeriesBatches batches, SeriesContext context, SeriesBatchRequest.Builder template) {
         if (series.regression() instanceof RegressionSpec regression) {
             TableSnapshot source = context.getSnapshot();
-            SearchDefinitions.checkClusterVersion(
-                    regression, source, batches.getCluster().catalog().getLocalState());
             template.addAllRegressorColumnIndexes(RegressorTables.findColumnIndexes(
                     source.name(), source.schema(), regression.listSourceColumnNames()));
         }

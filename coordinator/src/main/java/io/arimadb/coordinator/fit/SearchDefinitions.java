@@ -22,7 +22,6 @@ import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.model.summary.FirstLevelSums;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.storage.ColumnType;
 import java.time.Duration;
@@ -30,7 +29,6 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Converts between a search as the client submits it and as the catalog stores it. */
 final class SearchDefinitions {
@@ -59,17 +57,8 @@ final class SearchDefinitions {
                 .build();
     }
 
-    /** Throws if {@code regression} reads columns of a table of many series, which a worker of version 1 cannot do. */
-    static void checkClusterVersion(@Nullable RegressionSpec regression, TableSnapshot table, CatalogState state) {
-        if (regression != null
-                && !regression.listSourceColumnNames().isEmpty()
-                && table.schema().hasSeriesColumn()) {
-            state.getClusterVersion().checkAtLeast(ClusterVersion.SECOND, "a regressor in a table of many series");
-        }
-    }
-
     static void checkRegressorTable(SearchRequest request, CatalogState state) {
-        checkClusterVersion(request.regression(), state.getTable(request.tableName()), state);
+
         if (request.regression() instanceof RegressionSpec spec && spec.tableName() instanceof String name) {
             RegressorTables.checkSchema(
                     name,

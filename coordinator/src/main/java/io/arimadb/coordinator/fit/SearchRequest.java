@@ -75,13 +75,6 @@ public record SearchRequest(
         return hasAutomaticOrders() ? List.of(OrderSelector.PLAIN_ORDER) : OrderList.parse(orders);
     }
 
-    /** Refuses a request that a node of a cluster of {@code version} may not know. */
-    private void checkSupported(ClusterVersion version) {
-        if (hasAutomaticOrders()) {
-            version.checkAtLeast(ClusterVersion.SECOND, "orders => 'auto'");
-        }
-    }
-
     OrderFitter createFitter() {
         return new OrderFitter(OrderList.parse(orders), fitOptions());
     }
@@ -103,7 +96,7 @@ public record SearchRequest(
 
     /** Pins the latest estimator version that all nodes of a cluster of {@code version} have. */
     public SearchRequest withClusterVersion(ClusterVersion version) {
-        checkSupported(version);
+
         return new SearchRequest(
                 owner,
                 tableName,

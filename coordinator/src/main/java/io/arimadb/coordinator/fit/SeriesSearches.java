@@ -189,8 +189,8 @@ public final class SeriesSearches {
         }
 
         /**
-         * Has the workers write the fits as blocks of {@code tableName}, which {@code transaction} has just created with {@code schema}. Needs cluster
-         * version 2. The stream has the rows of the series that are too long for a worker, which the caller appends.
+         * Has the workers write the fits as blocks of {@code tableName}, which {@code transaction} has just created with {@code schema}. The
+         * stream has the rows of the series that are too long for a worker, which the caller appends.
          */
         public Stream<Batch<RowBatch>> writeSeries(
                 Transaction transaction, String tableName, TableSchema schema, FitTableRows rows) {

@@ -6,7 +6,6 @@ import io.arimadb.common.MemoryBudget;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.copy.ColumnarDecoder;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.fragment.KeyBoundsMessages;
 import io.arimadb.rpc.proto.BlockOutput;
@@ -56,8 +55,7 @@ final class TableAppender {
         this.reservationFactory = reservationFactory;
         BlockOutput.Builder message = BlockOutput.newBuilder()
                 .setKeyColumnIndex(schema.timeColumnIndex())
-                .setChecksKeys(schema.hasPrimaryKey()
-                        && transaction.getClusterVersion().isAtLeast(ClusterVersion.SECOND));
+                .setChecksKeys(schema.hasPrimaryKey());
         for (int index = 0; index < schema.columns().size(); index++) {
             if (schema.columns().get(index).notNull()
                     || schema.getKeyColumnIndexes().contains(index)) {

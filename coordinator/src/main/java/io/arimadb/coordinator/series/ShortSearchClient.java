@@ -11,7 +11,6 @@ import io.arimadb.coordinator.chunk.SeriesPhase;
 import io.arimadb.coordinator.layout.SeriesSchemas;
 import io.arimadb.model.regression.RegressionSpec;
 import io.arimadb.model.search.SearchSpec;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.ShortSearchRequest;
 import io.arimadb.rpc.search.SeriesMessages;
@@ -89,7 +88,6 @@ public final class ShortSearchClient implements ShortSearchRunner, AutoCloseable
     private boolean allowsLocalSearch(SeriesContext context) {
         return localThreadCount > 0
                 && context.getPriority() == Priority.INTERACTIVE
-                && cluster.catalog().getLocalState().getClusterVersion().isAtLeast(ClusterVersion.SECOND)
                 && cluster.getWorkers().getLiveWorkers().stream()
                         .allMatch(worker -> worker.coreCount() <= localThreadCount);
     }

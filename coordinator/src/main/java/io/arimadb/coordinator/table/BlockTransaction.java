@@ -15,7 +15,6 @@ import io.arimadb.coordinator.catalog.Grant;
 import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
-import io.arimadb.coordinator.catalog.TemporaryNames;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.ClusterVersion;
@@ -99,9 +98,6 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void createTable(String tableName, TableSchema schema) {
-        if (!schema.hasTimeColumn() || TemporaryNames.isTemporary(tableName)) {
-            checkClusterVersion(schema.hasTimeColumn() ? "a temporary table" : "a table without a time column");
-        }
         // Rows for a concurrently dropped table of this name must conflict, and its schema must not outlive it.
         buffers.findRows(tableName).ifPresent(PendingRows::flush);
         addCheckedStatement(TableStatements.createTable(tableName, schema));
@@ -123,7 +119,6 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void renameTable(String tableName, String newName) {
-        checkClusterVersion("ALTER TABLE");
         buffers.findRows(newName).ifPresent(PendingRows::flush);
         addCheckedStatement(TableStatements.renameTable(getOwnedRows(tableName).flush(), newName));
         buffers.removeTable(tableName);
@@ -141,7 +136,6 @@ final class BlockTransaction implements Transaction {
 
     @Override
     public synchronized void createView(StoredView view, boolean mayReplace) {
-        checkClusterVersion("CREATE VIEW");
         addCheckedStatement(TableStatements.createView(view, mayReplace));
     }
 
@@ -471,12 +465,9 @@ final class BlockTransaction implements Transaction {
         return !isOpen;
     }
 
-    /** Before cluster version 2, a full change log merges the ranges of the newest batch, with which the next one would conflict. */
     private Optional<TableSnapshot> findCheckedTable(PendingRows pending) {
         pending.checkKeys();
-        return uniqueKeys
-                .findCheckedTable(pending.getTable().id())
-                .filter(_ -> catalog.getLocalState().getClusterVersion().isAtLeast(ClusterVersion.SECOND));
+        return uniqueKeys.findCheckedTable(pending.getTable().id());
     }
 
     private synchronized void appendStoredRows(String tableName, RowBatch rows) {
@@ -611,10 +602,6 @@ final class BlockTransaction implements Transaction {
         CatalogState state = previewTable(readSnapshot(), tableName);
         state.checkOwner(user, state.getTable(tableName));
         return buffers.openRows(state.getTable(tableName));
-    }
-
-    private void checkClusterVersion(String feature) {
-        readSnapshot().getClusterVersion().checkAtLeast(ClusterVersion.SECOND, feature);
     }
 
     private void checkUsable() {

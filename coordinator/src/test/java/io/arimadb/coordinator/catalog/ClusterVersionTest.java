@@ -87,8 +87,9 @@ class ClusterVersionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"8, 1", "9, 2"})
-    void firstSessionOfAnUnversionedClusterSetsTheVersionOfItsRecord(int formatVersion, int expectedVersion) {
+    @CsvSource({"8, 1, 3", "9, 2, 2", "10, 3, 3"})
+    void sessionOfAClusterBeforeVersion2SetsTheVersionOfItsRecord(
+            int formatVersion, int expectedVersion, int expectedLaterVersion) {
         CatalogState unversioned = CatalogCodec.decodeState(CatalogCodec.encodeState(catalog.read()).toBuilder()
                 .clearVersions()
                 .build());
@@ -99,7 +100,7 @@ class ClusterVersionTest {
         assertThat(startSession(upgraded, 2, CURRENT.getCatalogFormat())
                         .getClusterVersion()
                         .number())
-                .isEqualTo(expectedVersion);
+                .isEqualTo(expectedLaterVersion);
     }
 
     @Test

@@ -119,13 +119,15 @@ class FitServiceTest {
         SearchRequest request = SearchDefinitions.toRequest(stored);
 
         assertThat(request.fitOptions().version()).isEqualTo(EstimatorVersion.LATEST);
-        assertThat(request.withClusterVersion(ClusterVersion.FIRST).fitOptions().version())
-                .isEqualTo(EstimatorVersion.FIRST);
+        assertThat(request.withClusterVersion(ClusterVersion.SECOND)
+                        .fitOptions()
+                        .version())
+                .isEqualTo(EstimatorVersion.SECOND);
         assertThat(SearchDefinitions.toRequest(
                                 stored.toBuilder().clearEstimatorVersion().build())
                         .fitOptions()
                         .version())
-                .isEqualTo(EstimatorVersion.FIRST);
+                .isEqualTo(EstimatorVersion.SECOND);
     }
 
     @Test

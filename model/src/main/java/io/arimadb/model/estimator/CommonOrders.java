@@ -44,7 +44,7 @@ public final class CommonOrders {
         List<FirstEvaluation> evaluations = new ArrayList<>();
         for (Order order : ORDERS) {
             Blocking.checkInterrupted();
-            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order), options.version());
+            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
             SeriesChecks.checkVariationForFit(levels.getSummary(), options.getSpec(order));
             if (!isOwnReference) {
                 continue;

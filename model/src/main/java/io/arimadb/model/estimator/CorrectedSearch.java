@@ -2,7 +2,6 @@ package io.arimadb.model.estimator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitPhase;
@@ -53,8 +52,7 @@ final class CorrectedSearch {
         RegressionSeries reference = problem.reference();
         Order order = problem.spec().order();
         long rowCount = reference.rows().getRowCount();
-        if (!options.version().isAtLeast(EstimatorVersion.SECOND)
-                || rowCount < MIN_ROW_COUNT
+        if (rowCount < MIN_ROW_COUNT
                 || reference.rows().getFilledRowCount() > rowCount / MIN_ROWS_PER_FILLED_ROW
                 || !CorrectedProfile.supportsOrder(reference, order, options)) {
             return Optional.empty();

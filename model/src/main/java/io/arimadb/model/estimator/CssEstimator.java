@@ -137,7 +137,7 @@ final class CssEstimator {
 
     private SummaryLevels summarizeSeries(ChunkedSeries series, Order order) {
         SeriesChecks.checkRowCount(series.getRowCount(), options.getSpec(order));
-        SummaryLevels levels = new SummaryLevels(series, options.getSpec(order), options.version());
+        SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
         SeriesChecks.checkVariationForFit(levels.getSummary(), options.getSpec(order));
         return levels;
     }
@@ -175,10 +175,7 @@ final class CssEstimator {
     private Minimization findMinimization(ChunkedSeries series, Order order) {
         return getMemo(minimizations, order)
                 .get(() -> dropDerivatives(minimizeOnChunks(
-                        series,
-                        order,
-                        new SummaryLevels(series, options.getSpec(order), options.version()),
-                        FitListener.NONE)));
+                        series, order, new SummaryLevels(series, options.getSpec(order)), FitListener.NONE)));
     }
 
     /** A search keeps hundreds of minimizations as starts, and a Hessian takes up to 600 KB. */

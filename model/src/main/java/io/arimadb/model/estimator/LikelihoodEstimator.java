@@ -88,7 +88,7 @@ final class LikelihoodEstimator {
                 "order " + order,
                 series.getRowCount() - series.getFilledRowCount(),
                 order.getConditioningRowCount() + 1L);
-        SummaryLevels levels = new SummaryLevels(series, spec, options.version());
+        SummaryLevels levels = new SummaryLevels(series, spec);
         SeriesChecks.checkVariationForFit(levels.getSummary(), spec);
         return levels;
     }

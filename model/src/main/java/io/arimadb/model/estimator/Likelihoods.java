@@ -1,6 +1,5 @@
 package io.arimadb.model.estimator;
 
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
@@ -34,9 +33,7 @@ final class Likelihoods {
         Likelihood general = order.isSeasonal()
                 ? GapSolver.createChunked(series, spec, options, passes)
                 : new ChunkedFilter(series, spec, options, passes);
-        return options.version().isAtLeast(EstimatorVersion.SECOND)
-                ? SegmentLikelihood.wrapIfSupported(series, spec, general, passes)
-                : general;
+        return SegmentLikelihood.wrapIfSupported(series, spec, general, passes);
     }
 
     static Likelihood createSequential(ChunkedSeries series, Order order, FitOptions options) {
@@ -53,21 +50,14 @@ final class Likelihoods {
             FitListener listener) {
         Precision maxPrecision = getMaxPrecision(series, order, options);
         long stateSize = ExpandedModel.getStateSize(order);
-        boolean affordsFilter = options.version().isAtLeast(EstimatorVersion.SECOND)
-                && series.getRowCount() <= MAX_FILTER_WORK / (stateSize * stateSize);
+        boolean affordsFilter = series.getRowCount() <= MAX_FILTER_WORK / (stateSize * stateSize);
         return new LikelihoodIteration(
-                factory,
-                transform,
-                maxPrecision,
-                affordsFilter ? Precision.COMPENSATED : maxPrecision,
-                options.version(),
-                listener);
+                factory, transform, maxPrecision, affordsFilter ? Precision.COMPENSATED : maxPrecision, listener);
     }
 
     /** The gap solver has no compensated form, and the filter that replaces it takes milliseconds a row for a weekly order. */
     private static Precision getMaxPrecision(ChunkedSeries series, Order order, FitOptions options) {
-        boolean hasCompensatedKernel = options.isSumOfSquares(series.getFilledRowCount())
-                && options.version().isAtLeast(EstimatorVersion.SECOND);
+        boolean hasCompensatedKernel = options.isSumOfSquares(series.getFilledRowCount());
         return order.isSeasonal() && !hasCompensatedKernel ? Precision.DOUBLE : Precision.COMPENSATED;
     }
 }

@@ -103,7 +103,7 @@ final class MaximumSearch {
             FitListener listener,
             BiFunction<Order, PassListener, Likelihood> factory) {
         ModelSpec spec = options.getSpec(order);
-        SummaryLevels levels = new SummaryLevels(series, spec, options.version());
+        SummaryLevels levels = new SummaryLevels(series, spec);
         Start zero = Start.ofZero(spec.getCoefficientCount());
         Plan plan = series.getRowCount() < SeriesChecks.getRequiredRowCount(spec)
                 ? new Plan(new Starts(List.of(zero), null), Map.of(), Map.of())

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.Memo;
 import io.arimadb.model.Arguments;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitPhase;
@@ -69,7 +68,7 @@ final class RegressionEstimator {
             MaximumSearch search,
             Estimator estimator) {
         static Pilot create(JointStart start, FitOptions options) {
-            SummaryProfile summary = new SummaryProfile(start.pilot(), options.version());
+            SummaryProfile summary = new SummaryProfile(start.pilot());
             return new Pilot(
                     start,
                     summary,
@@ -106,10 +105,7 @@ final class RegressionEstimator {
         Pilot pilot = pilots.computeIfAbsent(differencing, _ -> new Memo<>()).get(() -> {
             LeastSquares leastSquares = LeastSquares.estimate(reference, differencing);
             return Pilot.create(
-                    isJoint && options.version().isAtLeast(EstimatorVersion.SECOND)
-                            ? JointStart.find(reference, leastSquares)
-                            : new JointStart(0, leastSquares),
-                    options);
+                    isJoint ? JointStart.find(reference, leastSquares) : new JointStart(0, leastSquares), options);
         });
         if (isJoint) {
             double level = pilot.start.level();
@@ -216,8 +212,7 @@ final class RegressionEstimator {
                 reference,
                 Likelihoods.getSpec(order, options),
                 pilot.start.pilot(),
-                hasSummary ? pilot.summary : null,
-                options.version());
+                hasSummary ? pilot.summary : null);
     }
 
     private ProfileLikelihood createProfile(

@@ -113,7 +113,7 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
         int testedCount = originCount * stepCount;
         int filteredCount =
                 (int) GapFill.createMarking(Forecaster.getPeriod(model)).getLength(skippedCount);
-        filter.planResiduals(filteredCount + testedCount, model.version());
+        filter.reduceWork(GapResiduals.OPERATION_COUNT, filteredCount + testedCount);
         for (int row = 0; row < filteredCount; row++) {
             residuals.addResidual(Double.NaN, filter.consumeValue(Double.NaN));
         }

@@ -85,7 +85,7 @@ public record GapResiduals(
                 createEquation(),
                 startsSeries ? spec.hasStationaryStart() : historyLength == ModelEquation.MAX_WARM_UP_LENGTH,
                 conditioningResidual);
-        filter.planResiduals(seriesRowCount, version);
+        filter.reduceWork(OPERATION_COUNT, seriesRowCount);
         return filter;
     }
 

@@ -1,7 +1,6 @@
 package io.arimadb.model.forecast;
 
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.ModelSpec;
@@ -16,6 +15,7 @@ import org.apache.commons.numbers.core.DD;
  * A model on the undifferenced series: {@code valuePolynomial(B) y = intercept + residualPolynomial(B) e}.
  *
  * @param valuePolynomial the product of the AR and the differencing polynomials
+ * @param allowsRoundedGains false where the filter must compensate on all rows
  */
 record ModelEquation(
         Order order,
@@ -23,7 +23,7 @@ record ModelEquation(
         SparsePolynomial valuePolynomial,
         SparsePolynomial residualPolynomial,
         double intercept,
-        EstimatorVersion version) {
+        boolean allowsRoundedGains) {
     /** The most rows that a filter reads to forget its start. */
     static final int MAX_WARM_UP_LENGTH = 1 << 18;
 
@@ -41,14 +41,14 @@ record ModelEquation(
     private static final double MAX_ROUNDED_VARIANCE = 1e4;
 
     static ModelEquation of(FittedModel model) {
-        return of(model.order(), model.coefficients(), model.version());
+        return of(model.order(), model.coefficients(), /* allowsRoundedGains= */ true);
     }
 
     static ModelEquation of(Order order, double[] coefficients) {
-        return of(order, coefficients, EstimatorVersion.FIRST);
+        return of(order, coefficients, /* allowsRoundedGains= */ false);
     }
 
-    private static ModelEquation of(Order order, double[] coefficients, EstimatorVersion version) {
+    private static ModelEquation of(Order order, double[] coefficients, boolean allowsRoundedGains) {
         double[] phi = LagPolynomials.expandAr(order, coefficients);
         return new ModelEquation(
                 order,
@@ -56,7 +56,7 @@ record ModelEquation(
                 new SparsePolynomial(LagPolynomials.multiply(LagPolynomials.expandDifferencing(order), phi)),
                 new SparsePolynomial(LagPolynomials.expandMa(order, coefficients)),
                 getMean(order, coefficients) * Arrays.stream(phi).sum(),
-                version);
+                allowsRoundedGains);
     }
 
     double getMean() {
@@ -92,7 +92,7 @@ record ModelEquation(
 
     /** Returns whether the roots are so far from the unit circle that rounding a filter's gains to doubles changes no forecast. */
     boolean toleratesRoundedGains(double stationaryVariance) {
-        return version.isAtLeast(EstimatorVersion.SECOND)
+        return allowsRoundedGains
                 && stationaryVariance <= MAX_ROUNDED_VARIANCE
                 && order.getMaPolynomials().stream()
                                 .flatMap(ma -> LagPolynomials.findInverseRoots(ma.copyFrom(coefficients)).stream())

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import io.arimadb.model.Arguments;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.series.GapRule;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -62,15 +61,6 @@ final class SegmentFilter {
     /** As {@link KalmanFilter#reduceWork}, for later segments too. */
     void reduceWork(long operationCount, long rowCount) {
         setWork(segment -> segment.reduceWork(operationCount, rowCount));
-    }
-
-    /** Sets the work for the residuals of {@code rowCount} rows. The first version's limit on the rank inflates those after a gap. */
-    void planResiduals(long rowCount, EstimatorVersion version) {
-        if (version.isAtLeast(EstimatorVersion.SECOND)) {
-            reduceWork(GapResiduals.OPERATION_COUNT, rowCount);
-        } else {
-            limitWork(GapResiduals.OPERATION_COUNT, rowCount);
-        }
     }
 
     private void setWork(Consumer<KalmanFilter> setter) {

@@ -3,7 +3,6 @@ package io.arimadb.model.iteration;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.Lagging;
 import io.arimadb.model.Order;
@@ -135,13 +134,12 @@ public final class ChunkedObjective implements Objective {
     }
 
     private GroupedChunks groupChunks(RecurrenceTask task) {
-        return new GroupedChunks(series, GroupedChunks.chooseGroupLength(series, task, options.version()));
+        return new GroupedChunks(series, GroupedChunks.chooseGroupLength(series, task));
     }
 
     /** On one short chunk, correcting the seasonal states of the lanes takes longer than the scalar recurrence. */
     private boolean prefersOneLane(Precision precision) {
-        return options.version().isAtLeast(EstimatorVersion.SECOND)
-                && precision == Precision.DOUBLE
+        return precision == Precision.DOUBLE
                 && series.getChunkCount() == 1
                 && series.getRowCount() <= MAX_ONE_LANE_ROW_COUNT
                 && order.getMaPolynomials().stream().anyMatch(ma -> ma.period() > 1);

@@ -2,7 +2,6 @@ package io.arimadb.model.iteration;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.series.ChunkChain;
@@ -51,9 +50,9 @@ final class GroupedChunks {
     }
 
     /** Returns a group length that depends on the chunks and on the shape of the task, not on its coefficients. */
-    static int chooseGroupLength(ChunkedSeries series, RecurrenceTask task, EstimatorVersion version) {
+    static int chooseGroupLength(ChunkedSeries series, RecurrenceTask task) {
         long stateBytes = (long) task.getChunkOutputLength(Long.MAX_VALUE) * Double.BYTES;
-        if (version.isAtLeast(EstimatorVersion.SECOND) && stateBytes <= MAX_UNGROUPED_STATE_BYTES) {
+        if (stateBytes <= MAX_UNGROUPED_STATE_BYTES) {
             return 1;
         }
         long maxGroupCount = Math.max(TARGET_GROUP_COUNT, MAX_STATE_BYTES / Math.max(1, stateBytes));

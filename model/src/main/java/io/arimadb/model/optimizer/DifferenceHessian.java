@@ -5,7 +5,6 @@ import static io.arimadb.model.DoubleDoubles.computeDot;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.kernel.Precision;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -114,10 +113,10 @@ final class DifferenceHessian {
         return candidates.subList(1, candidates.size());
     }
 
-    Result computeHessian(DD[] centerGradient, List<DD[]> candidateGradients, EstimatorVersion version) {
+    Result computeHessian(DD[] centerGradient, List<DD[]> candidateGradients) {
         List<DD[]> gradients = new ArrayList<>(candidateGradients);
         gradients.addFirst(centerGradient);
-        if (!transform.hasMean() || !version.isAtLeast(EstimatorVersion.SECOND)) {
+        if (!transform.hasMean()) {
             return solveHessian(computeDifferences(candidates), computeDifferences(gradients));
         }
         InterceptCoordinates coordinates = new InterceptCoordinates(transform, candidates.getFirst());

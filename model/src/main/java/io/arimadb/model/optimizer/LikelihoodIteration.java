@@ -2,7 +2,6 @@ package io.arimadb.model.optimizer;
 
 import com.google.common.collect.Comparators;
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
@@ -64,7 +63,7 @@ public final class LikelihoodIteration {
     private final ParameterTransform transform;
     private final Precision maxPrecision;
     private final Precision recoveryPrecision;
-    private final EstimatorVersion version;
+
     private int reportedPassCount;
     private int evaluationCount;
 
@@ -77,11 +76,10 @@ public final class LikelihoodIteration {
             ParameterTransform transform,
             Precision maxPrecision,
             Precision recoveryPrecision,
-            EstimatorVersion version,
             FitListener listener) {
         this.maxPrecision = maxPrecision;
         this.recoveryPrecision = recoveryPrecision;
-        this.version = version;
+
         this.transform = transform;
         rows = likelihoodFactory.apply((sumOfSquares, boundaryMismatch) -> {
             reportedPassCount++;
@@ -161,7 +159,7 @@ public final class LikelihoodIteration {
     /** Returns the expansion at {@code coefficients} with a Hessian from finite differences, or null if an evaluation is rejected. */
     public @Nullable Quadratic findExpansion(double[] coefficients) {
         LikelihoodObjective objective = new LikelihoodObjective(
-                new CountingLikelihood(), transform, Precision.DOUBLE, version, null, HessianSource.NONE, null);
+                new CountingLikelihood(), transform, Precision.DOUBLE, null, HessianSource.NONE, null);
         Quadratic expansion = runOptimizer(
                         objective,
                         transform.toPoint(DoubleDoubles.fromDoubles(coefficients)),
@@ -174,9 +172,7 @@ public final class LikelihoodIteration {
 
     /** Returns whether doubles have moved from {@code end} to {@code next} by no more than two evaluators' rounding errors can differ. */
     private boolean hasFollowedNoise(Result end, Result next) {
-        if (!version.isAtLeast(EstimatorVersion.SECOND)
-                || next.precision != Precision.DOUBLE
-                || next.stepCount == end.stepCount) {
+        if (next.precision != Precision.DOUBLE || next.stepCount == end.stepCount) {
             return false;
         }
         double[] step = MathArrays.ebeSubtract(next.coefficients, end.coefficients);
@@ -191,7 +187,7 @@ public final class LikelihoodIteration {
         // The other evaluator may have found that doubles do not suffice at this point.
         Precision precision = Comparators.max(minPrecision, end.sums.precision());
         LikelihoodObjective objective = new LikelihoodObjective(
-                new CountingLikelihood(), transform, precision, version, end.expansion, HessianSource.NONE, end.point);
+                new CountingLikelihood(), transform, precision, end.expansion, HessianSource.NONE, end.point);
         return runOptimizer(objective, end.point, precision, maxStepCount, end);
     }
 
@@ -202,7 +198,7 @@ public final class LikelihoodIteration {
             Precision precision,
             @Nullable Result earlier) {
         LikelihoodObjective objective = new LikelihoodObjective(
-                new CountingLikelihood(), transform, precision, version, approximation, filledSeries, null);
+                new CountingLikelihood(), transform, precision, approximation, filledSeries, null);
         return runOptimizer(objective, start, precision, MAX_STEP_COUNT, earlier);
     }
 

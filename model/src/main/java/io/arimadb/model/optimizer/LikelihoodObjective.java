@@ -4,7 +4,6 @@ import static io.arimadb.model.DoubleDoubles.subtractVectors;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSums;
@@ -49,7 +48,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     private final Likelihood likelihood;
     private final ParameterTransform transform;
     private final Precision precision;
-    private final EstimatorVersion version;
+
     private final @Nullable Quadratic startExpansion;
     private final HessianSource filledSeries;
     private @Nullable Sample latest;
@@ -80,14 +79,13 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
             Likelihood likelihood,
             ParameterTransform transform,
             Precision precision,
-            EstimatorVersion version,
             @Nullable Quadratic startExpansion,
             HessianSource filledSeries,
             double @Nullable [] hessianPoint) {
         this.likelihood = likelihood;
         this.transform = transform;
         this.precision = precision;
-        this.version = version;
+
         this.startExpansion = startExpansion;
         this.filledSeries = filledSeries;
         this.hessianPoint = hessianPoint;
@@ -177,19 +175,17 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
 
     /** Returns whether the rounding errors of a gradient in doubles can exceed the tolerance of the step at which the run has converged. */
     boolean hasNoisyLastStep() {
-        return version.isAtLeast(EstimatorVersion.SECOND)
-                && !createRoundingCheck().isCancellationNegligible(requireNonNull(lastStep));
+        return !createRoundingCheck().isCancellationNegligible(requireNonNull(lastStep));
     }
 
     /** Returns false where the values dwarf the residuals so far that a Hessian from differences in doubles is noise. */
     boolean canUseDoubles(Step step) {
         LocalModel model = step.model();
-        return !version.isAtLeast(EstimatorVersion.SECOND)
-                || !RoundingCheck.predictsFailure(
-                        transform,
-                        getSums().residualCount(),
-                        model.getPoint(),
-                        model.getSumOfSquares().value());
+        return !RoundingCheck.predictsFailure(
+                transform,
+                getSums().residualCount(),
+                model.getPoint(),
+                model.getSumOfSquares().value());
     }
 
     double getStartValue() {
@@ -211,15 +207,14 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         double distance = getSums().boundaryMismatch()
                 + relativeStepError
                         * Math.sqrt(2 * predictedDecrease * (double) getSums().residualCount());
-        return !version.isAtLeast(EstimatorVersion.SECOND)
-                || createRoundingCheck().isDistanceNegligible(step, distance / MAX_ERROR_PER_TOLERANCE);
+        return createRoundingCheck().isDistanceNegligible(step, distance / MAX_ERROR_PER_TOLERANCE);
     }
 
     private double estimateRelativeError(LocalModel model) {
         if (precision == Precision.DOUBLE) {
             return NewtonOptimizer.SUMMATION_ERROR + createRoundingCheck().estimateSumError(model);
         }
-        return likelihood.roundsValues() && version.isAtLeast(EstimatorVersion.SECOND)
+        return likelihood.roundsValues()
                 ? NewtonOptimizer.SUMMATION_ERROR + createRoundingCheck().estimateValueError(model)
                 : COMPENSATED_ERROR;
     }
@@ -245,9 +240,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
     /** No evaluator bounds the noise of its gradient well enough to choose a step, so the differences measure it. */
     private DD[][] computeHessian(LocalModel model, DD[] gradient) {
         DifferenceHessian.Result result = computeDifferences(model, gradient, usesCentralDifferences);
-        if (result.asymmetry() > MAX_ASYMMETRY
-                && precision == Precision.DOUBLE
-                && version.isAtLeast(EstimatorVersion.SECOND)) {
+        if (result.asymmetry() > MAX_ASYMMETRY && precision == Precision.DOUBLE) {
             DifferenceHessian.Result other = computeDifferences(model, gradient, !usesCentralDifferences);
             if (other.asymmetry() < result.asymmetry()) {
                 usesCentralDifferences = !usesCentralDifferences;
@@ -263,7 +256,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
         List<DD[]> gradients = likelihood.evaluateAll(differences.getCandidates(), precision).stream()
                 .map(LikelihoodObjective::computeGradient)
                 .toList();
-        return differences.computeHessian(gradient, gradients, version);
+        return differences.computeHessian(gradient, gradients);
     }
 
     private HessianEstimate estimateHessian(DD[] coefficients, DD value, DD[] gradient) {

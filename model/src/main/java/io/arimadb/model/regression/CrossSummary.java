@@ -3,7 +3,6 @@ package io.arimadb.model.regression;
 import com.google.common.collect.ImmutableList;
 import com.google.common.hash.HashCode;
 import com.google.common.primitives.Doubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.Order;
 import io.arimadb.model.likelihood.VectorLoops;
 import io.arimadb.model.series.StatisticKey;
@@ -55,11 +54,10 @@ record CrossSummary(CrossProductsTask task, double[][] excerpt, double[] product
     }
 
     /** Takes one or two passes, unless the series has the summary already. */
-    static CrossSummary of(RegressionSeries series, LeastSquares pilot, int lagCount, EstimatorVersion version) {
+    static CrossSummary of(RegressionSeries series, LeastSquares pilot, int lagCount) {
         // The summary outlasts the search, so it must not keep the table.
         CrossProductsTask task = createTask(series.design().withTableCells(new double[0]), pilot, lagCount);
-        boolean isFixedPoint = version.isAtLeast(EstimatorVersion.SECOND)
-                && (long) task.countSums() * series.rows().getChunkCount() > MAX_FLOATING_POINT_SUM_COUNT;
+        boolean isFixedPoint = (long) task.countSums() * series.rows().getChunkCount() > MAX_FLOATING_POINT_SUM_COUNT;
         CacheKey key = new CacheKey(
                 series.computeDigest(pilot.coefficients()),
                 task.order(),

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EvictingQueue;
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitSums;
 import io.arimadb.model.Order;
 import io.arimadb.model.RegressionEstimate;
@@ -63,8 +62,7 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
             RegressionSeries reference,
             LikelihoodSpec spec,
             LeastSquares pilot,
-            @Nullable SummaryProfile summary,
-            EstimatorVersion version) {}
+            @Nullable SummaryProfile summary) {}
 
     /** The best coefficients of the regressors at some ARIMA coefficients. */
     private record Solution(double[] armaCoefficients, GramMatrix matrix, double[] coefficients) {}
@@ -224,9 +222,7 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     private double[] roundCoefficients(DD[] candidate, Precision precision) {
         double[] rounded = DoubleDoubles.getHighParts(candidate);
         int meanIndex = order.getCoefficientCount();
-        if (candidate.length > meanIndex
-                && precision == Precision.COMPENSATED
-                && problem.version.isAtLeast(EstimatorVersion.SECOND)) {
+        if (candidate.length > meanIndex && precision == Precision.COMPENSATED) {
             double center = problem.pilot.mean()[0];
             DD intercept =
                     candidate[meanIndex].subtract(center).multiply(new ExpandedModel(order, candidate).computeArGain());

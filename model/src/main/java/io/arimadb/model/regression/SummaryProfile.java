@@ -2,7 +2,6 @@ package io.arimadb.model.regression;
 
 import io.arimadb.common.Memo;
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSpec;
@@ -30,7 +29,7 @@ public final class SummaryProfile {
     private static final double MAX_TRUNCATED_WEIGHT = 1e-3;
 
     private final LeastSquares pilot;
-    private final EstimatorVersion version;
+
     private final Map<Integer, Memo<CrossSummary>> summariesByLagCount = new ConcurrentHashMap<>();
 
     /** The best coefficients of the regressors, as changes from those of the pilot, and the gradient by the ARIMA coefficients there. */
@@ -50,9 +49,8 @@ public final class SummaryProfile {
         }
     }
 
-    public SummaryProfile(LeastSquares pilot, EstimatorVersion version) {
+    public SummaryProfile(LeastSquares pilot) {
         this.pilot = pilot;
-        this.version = version;
     }
 
     /** Returns nothing where no summary of {@code reference} is accurate. */
@@ -141,7 +139,7 @@ public final class SummaryProfile {
             double maxCancellation) {
         CrossSummary summary = summariesByLagCount
                 .computeIfAbsent(lagCount, _ -> new Memo<>())
-                .get(() -> CrossSummary.of(reference, pilot, lagCount, version));
+                .get(() -> CrossSummary.of(reference, pilot, lagCount));
         CrossSummary.Form form = summary.new Form(order, armaCoefficients, responseLength);
         return form.findMatrix(maxCancellation)
                 .map(matrix -> new Point(order, armaCoefficients, form, matrix, responseLength, lagCount));

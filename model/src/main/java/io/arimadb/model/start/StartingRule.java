@@ -1,7 +1,6 @@
 package io.arimadb.model.start;
 
 import io.arimadb.common.Memo;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.InitialValues;
 import io.arimadb.model.Order;
@@ -71,7 +70,7 @@ public final class StartingRule {
         List<Future<?>> explorations = new ArrayList<>();
         if (options.initialValues() != InitialValues.ZERO
                 && series.allowsHelperThreads()
-                && !usesSpectrum(series, order)) {
+                && !BinnedSpectrum.supportsOrder(series, order)) {
             for (Order nested : NestedOrders.listAllCheap(order)) {
                 if (runs.putIfAbsent(nested, new Memo<>()) == null) {
                     explorations.add(explorers.submit(() -> findBestRun(series, nested)));
@@ -101,7 +100,7 @@ public final class StartingRule {
      * @param nestedMinima by the orders of {@link #listNestedOrders}, in that sequence and in their own coordinates
      */
     public Starts chooseStarts(ChunkedSeries series, Order order, Map<Order, Start> nestedMinima) {
-        SummaryLevels levels = new SummaryLevels(series, options.getSpec(order), options.version());
+        SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
         Start zero = Start.ofZero(levels.getTransform().getDimension());
         if (options.initialValues() == InitialValues.ZERO) {
             return new Starts(List.of(zero), null);
@@ -158,7 +157,7 @@ public final class StartingRule {
 
     /** Returns whether {@code nested} is so far above {@code order} that it need not be fitted, which is slow with long lags. */
     private boolean isClearlyWorse(ChunkedSeries series, Order order, Order nested) {
-        if (order.isSeasonal() && usesSpectrum(series, order)) {
+        if (order.isSeasonal() && BinnedSpectrum.supportsOrder(series, order)) {
             return spectralRuns.isClearlyWorse(
                     series, order, findBestRun(series, order).end(), nested);
         }
@@ -204,7 +203,7 @@ public final class StartingRule {
      */
     private End approximateMinimum(ChunkedSeries series, Order order) {
         return approximateMinima.computeIfAbsent(order, _ -> new Memo<>()).get(() -> {
-            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order), options.version());
+            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
             End best =
                     levels.approximateMinimum(findBestRun(series, order).end().point());
             for (Order nested : NestedOrders.listWithSmallerQ(order)) {
@@ -229,9 +228,9 @@ public final class StartingRule {
      */
     private Exploration findExploration(ChunkedSeries series, Order order) {
         return runs.computeIfAbsent(order, _ -> new Memo<>()).get(() -> {
-            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order), options.version());
+            SummaryLevels levels = new SummaryLevels(series, options.getSpec(order));
             Candidates spectral = new Candidates(levels);
-            if (usesSpectrum(series, order)) {
+            if (BinnedSpectrum.supportsOrder(series, order)) {
                 spectralRuns.listPoints(series, order).forEach(point -> spectral.explore(point, 0));
                 if (spectralRuns.isConfirmedBy(series, order, spectral.getBest().end())) {
                     return new Exploration(spectral.getBest(), spectral.getFirst());
@@ -248,14 +247,10 @@ public final class StartingRule {
                                 findBestRun(series, nested).end().point(), nested, order),
                         0);
             }
-            if (usesSpectrum(series, order)) {
+            if (BinnedSpectrum.supportsOrder(series, order)) {
                 candidates.add(spectral.getBest());
             }
             return new Exploration(candidates.getBest(), candidates.getFirst());
         });
-    }
-
-    private boolean usesSpectrum(ChunkedSeries series, Order order) {
-        return options.version().isAtLeast(EstimatorVersion.SECOND) && BinnedSpectrum.supportsOrder(series, order);
     }
 }

@@ -7,7 +7,6 @@ import static io.arimadb.model.TestSeries.removeRuns;
 import static io.arimadb.model.TestSeries.simulateArma;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -79,8 +78,7 @@ class LongLikelihoodTest {
         });
         FittedModel model = Estimator.fit(observed, ORDER, FitOptions.DEFAULT, FitListener.NONE);
 
-        ParameterTransform transform =
-                new SummaryLevels(series, FitOptions.DEFAULT.getSpec(ORDER), EstimatorVersion.LATEST).getTransform();
+        ParameterTransform transform = new SummaryLevels(series, FitOptions.DEFAULT.getSpec(ORDER)).getTransform();
         LikelihoodIteration.Result expected = Likelihoods.createIteration(
                         passes -> Likelihoods.createChunked(series, ORDER, FitOptions.DEFAULT, passes),
                         series,

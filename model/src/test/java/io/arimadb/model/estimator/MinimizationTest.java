@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
@@ -25,10 +24,8 @@ import org.junit.jupiter.api.Test;
 class MinimizationTest {
     private static final int ROW_COUNT = 1000;
 
-    private final SummaryLevels levels = new SummaryLevels(
-            LocalSeries.of(TestSeries.simulateAr1(ROW_COUNT, 1), 1),
-            ModelSpec.of(Order.of(0, 0, 1)),
-            EstimatorVersion.LATEST);
+    private final SummaryLevels levels =
+            new SummaryLevels(LocalSeries.of(TestSeries.simulateAr1(ROW_COUNT, 1), 1), ModelSpec.of(Order.of(0, 0, 1)));
     private final Start nested = new Start(new double[] {0}, 100, 0, false);
 
     /** Its coefficient is -0.76. The summary claims that it is below the nested minimum. */

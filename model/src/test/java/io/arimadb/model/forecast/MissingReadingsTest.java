@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions.Method;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
@@ -18,7 +17,6 @@ import io.arimadb.model.series.TaskInput;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import org.hipparchus.util.MathArrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -145,22 +143,25 @@ class MissingReadingsTest {
         assertThat(Math.sqrt(meanSquaredDifference)).isStrictlyBetween(0.0, 0.01);
     }
 
-    /** The first version compensates on all rows. */
     @ParameterizedTest
     @CsvSource({"0.9, -0.3, 0.5, -0.995", "0.997, -0.88, 0.999997, -0.97", "0.995, -0.995, 0.9999995, 0.995"})
     void aStationaryStartInDoublesForecastsAsACompensatedOne(
             double ar, double ma, double seasonalAr, double seasonalMa) {
         FittedModel model = createModel("(1,1,1)(1,1,1)[12]", ar, ma, seasonalAr, seasonalMa);
-        TimedSeries series = toTimedSeries(
-                FilterCase.simulate(
-                                model.order().toString(), ar + " " + ma + " " + seasonalAr + " " + seasonalMa, 20_000)
-                        .readings(),
-                1);
+        double[] readings = FilterCase.simulate(
+                        model.order().toString(), ar + " " + ma + " " + seasonalAr + " " + seasonalMa, 20_000)
+                .readings();
+        ModelEquation equation = ModelEquation.of(model.order(), model.coefficients());
+        SegmentFilter compensated = new SegmentFilter(equation, true, Double.NaN);
+        SegmentFilter rounded = new SegmentFilter(ModelEquation.of(model), true, Double.NaN);
+        for (double reading : readings) {
+            compensated.consumeValue(reading);
+            rounded.consumeValue(reading);
+        }
 
-        assertThat(Forecaster.forecastFromEnd(model, series, 100, 0.9).steps())
+        assertThat(Forecaster.forecast(model, rounded.getState(100), 100, 0.9))
                 .zipSatisfy(
-                        Forecaster.forecastFromEnd(model.withVersion(EstimatorVersion.FIRST), series, 100, 0.9)
-                                .steps(),
+                        Forecaster.forecast(model, compensated.getState(100), 100, 0.9),
                         (step, expected) -> assertThat(step.forecast())
                                 .isCloseTo(expected.forecast(), within(1e-8 * expected.standardError())));
     }
@@ -173,9 +174,6 @@ class MissingReadingsTest {
         double[] expected = computeResiduals(model, values, values.length);
 
         assertThat(computeResiduals(model, values, 3_000_000_000L)).containsExactly(expected, within(1e-3));
-        assertThat(MathArrays.distanceInf(
-                        computeResiduals(model.withVersion(EstimatorVersion.FIRST), values, 3_000_000_000L), expected))
-                .isGreaterThan(0.1);
     }
 
     @Test

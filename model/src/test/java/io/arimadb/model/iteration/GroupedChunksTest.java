@@ -2,7 +2,6 @@ package io.arimadb.model.iteration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.Order;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.kernel.Recurrence;
@@ -14,14 +13,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class GroupedChunksTest {
     @ParameterizedTest
-    @CsvSource({"'(5,2,3)', FIRST, 2", "'(5,2,3)', SECOND, 1", "'(0,0,0)(0,0,1)[12]', SECOND, 8"})
-    void onlyLargeStatesOfFiftyThousandChunksAreGrouped(String text, EstimatorVersion version, int groupLength) {
+    @CsvSource({"'(5,2,3)', 1", "'(0,0,0)(0,0,1)[12]', 8"})
+    void onlyLargeStatesOfFiftyThousandChunksAreGrouped(String text, int groupLength) {
         Order order = Order.parse(text);
         LocalSeries series = LocalSeries.of(new double[50_000], 50_000);
         Recurrence recurrence =
                 new Recurrence(order, new double[order.getCoefficientCount()], DerivativeOrder.GRADIENT);
         RecurrenceTask task = RecurrenceTask.of(recurrence, series.getRowCount(), Seeding.LANES);
 
-        assertThat(GroupedChunks.chooseGroupLength(series, task, version)).isEqualTo(groupLength);
+        assertThat(GroupedChunks.chooseGroupLength(series, task)).isEqualTo(groupLength);
     }
 }

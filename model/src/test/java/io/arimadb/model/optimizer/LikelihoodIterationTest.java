@@ -4,7 +4,6 @@ import static io.arimadb.model.FitAssertions.assertRelativelyClose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
@@ -53,12 +52,7 @@ class LikelihoodIterationTest {
                 .toList();
 
         Result result = new LikelihoodIteration(
-                        _ -> likelihood,
-                        TRANSFORM,
-                        Precision.DOUBLE,
-                        Precision.COMPENSATED,
-                        EstimatorVersion.LATEST,
-                        FitListener.NONE)
+                        _ -> likelihood, TRANSFORM, Precision.DOUBLE, Precision.COMPENSATED, FitListener.NONE)
                 .maximize(new double[2], null, false);
 
         assertThat(result.outcome()).isEqualTo(Outcome.MAXIMUM);
@@ -71,12 +65,7 @@ class LikelihoodIterationTest {
                 .map(coefficients -> evaluate(coefficients, precision, precision == Precision.DOUBLE ? mismatch : 0))
                 .toList();
         return new LikelihoodIteration(
-                        _ -> likelihood,
-                        TRANSFORM,
-                        Precision.COMPENSATED,
-                        Precision.COMPENSATED,
-                        EstimatorVersion.LATEST,
-                        FitListener.NONE)
+                        _ -> likelihood, TRANSFORM, Precision.COMPENSATED, Precision.COMPENSATED, FitListener.NONE)
                 .maximize(new double[2], null, false);
     }
 

@@ -4,7 +4,6 @@ import static io.arimadb.model.kernel.Precision.COMPENSATED;
 import static io.arimadb.model.kernel.Precision.DOUBLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.ModelSpec;
@@ -33,7 +32,7 @@ class RowIterationTest {
 
     private final double[] values = TestSeries.simulateArma(20_000, 1, List.of(1.49, -0.495), List.of());
     private final ChunkedSeries series = LocalSeries.of(values, 1);
-    private final SummaryLevels levels = new SummaryLevels(series, ModelSpec.of(ORDER), EstimatorVersion.LATEST);
+    private final SummaryLevels levels = new SummaryLevels(series, ModelSpec.of(ORDER));
     private final Start start = new StartingRule(FitOptions.DEFAULT.withIncludeMean(false))
             .chooseStarts(series, ORDER, Map.of())
             .candidates()

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -117,8 +116,7 @@ class SlowRootsTest {
     }
 
     private static double[] minimizeWithCompensation(LocalSeries series, FittedModel model) {
-        ParameterTransform transform =
-                new SummaryLevels(series, ModelSpec.of(model.order()), EstimatorVersion.LATEST).getTransform();
+        ParameterTransform transform = new SummaryLevels(series, ModelSpec.of(model.order())).getTransform();
         NewtonOptimizer.Result minimum = NewtonOptimizer.minimize(
                 coefficients -> evaluateWithCompensation(series, model.order(), coefficients),
                 transform,

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.primitives.Doubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -52,8 +51,7 @@ class LongRegressionTest {
 
         assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSizeLessThanOrEqualTo(3);
         assertThat(tasks).filteredOn(GapGradientTask.class::isInstance).hasSizeBetween(2, 10);
-        // The first version filters every regressor at every point.
-        assertSameFit(model, data.fitSequentially(order, options.withVersion(EstimatorVersion.FIRST)));
+
         assertSameFit(model, data.fitSequentially(order, options));
     }
 

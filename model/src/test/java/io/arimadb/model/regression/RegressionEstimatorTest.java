@@ -14,7 +14,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitAssertions;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
@@ -173,13 +172,13 @@ class RegressionEstimatorTest {
         RegressionCase data = RegressionCase.simulate(RegressionCase.simulateErrors(order, 40_000), "24:1");
         RegressionSeries series = data.createSeries(order, 2);
         LeastSquares pilot = LeastSquares.estimate(series, ModelSpec.of(Order.of(0, 1, 0)));
-        SummaryProfile exact = new SummaryProfile(pilot, EstimatorVersion.LATEST);
+        SummaryProfile exact = new SummaryProfile(pilot);
         SummaryProfile.Minimum expected =
                 exact.findPoint(series, order, coefficients).orElseThrow().findMinimum();
         Arrays.setAll(
                 data.readings(),
                 row -> data.readings()[row] + 1e-4 * data.regressors().get(0)[row]);
-        SummaryProfile.Point point = new SummaryProfile(pilot, EstimatorVersion.LATEST)
+        SummaryProfile.Point point = new SummaryProfile(pilot)
                 .findPoint(data.createSeries(order, 1), order, coefficients)
                 .orElseThrow();
 

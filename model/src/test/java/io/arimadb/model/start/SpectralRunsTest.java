@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
-import io.arimadb.model.FittedModel;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.NarrowVectors;
 import io.arimadb.model.Order;
-import io.arimadb.model.OrderList;
 import io.arimadb.model.TestSeries;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.iteration.SequentialObjective;
@@ -69,21 +66,44 @@ class SpectralRunsTest {
         }
     }
 
+    /** The expected log-likelihoods come from runs that explore the exact sum of squares. */
     @ParameterizedTest
-    @ValueSource(strings = {"(0..3,1,0..2)", "(0..2,0,0..1)(0..1,1,1)[48]", "(1,0,0..1)(1,0,1)[48](0,1,1)[336]"})
-    void fitsOfRealLoadAreAsGoodAsWithoutTheSpectrum(String orders) {
-        double[] values = TestSeries.readDemand("vic_elec");
-        LocalSeries series = LocalSeries.of(values, 1);
-        Estimator exact = new Estimator(FitOptions.DEFAULT.withVersion(EstimatorVersion.FIRST));
-        Estimator spectral = new Estimator(FitOptions.DEFAULT);
+    @CsvSource(delimiter = '|', textBlock = """
+(0,1,0) | -338602.1456531646
+(0,1,1) | -321165.00341000786
+(0,1,2) | -316330.744110797
+(1,1,0) | -315884.7188152299
+(1,1,1) | -314381.2211684638
+(1,1,2) | -314352.24191394076
+(2,1,0) | -314692.8231648818
+(2,1,1) | -314329.697284025
+(2,1,2) | -313356.9667793281
+(3,1,0) | -314357.3232862753
+(3,1,1) | -313596.7384380437
+(3,1,2) | -313178.14816254604
+(0,0,0)(0,1,1)[48] | -408028.5069018583
+(0,0,0)(1,1,1)[48] | -402437.62632417225
+(0,0,1)(0,1,1)[48] | -372526.95810590975
+(0,0,1)(1,1,1)[48] | -367383.12946926313
+(1,0,0)(0,1,1)[48] | -290389.59567747125
+(1,0,0)(1,1,1)[48] | -287606.89473610796
+(1,0,1)(0,1,1)[48] | -271869.3919671698
+(1,0,1)(1,1,1)[48] | -270020.54873325967
+(2,0,0)(0,1,1)[48] | -262113.72423769085
+(2,0,0)(1,1,1)[48] | -260697.24310144573
+(2,0,1)(0,1,1)[48] | -261267.31850157032
+(2,0,1)(1,1,1)[48] | -260084.60250362306
+(1,0,0)(1,0,1)[48](0,1,1)[336] | -273782.91791800625
+(1,0,1)(1,0,1)[48](0,1,1)[336] | -259403.26239972026
+""")
+    void fitsOfRealLoadAreAsGoodAsWithoutTheSpectrum(String orderText, double expectedLogLikelihood) {
+        LocalSeries series = LocalSeries.of(TestSeries.readDemand("vic_elec"), 1);
+        Order order = Order.parse(orderText);
 
-        for (Order order : OrderList.parse(orders)) {
-            assertThat(BinnedSpectrum.supportsOrder(series, order)).isTrue();
-            assertThat(spectral.fitOrder(series, order, FitListener.NONE).getLogLikelihood())
-                    .as("%s", order)
-                    .isGreaterThan(
-                            exact.fitOrder(series, order, FitListener.NONE).getLogLikelihood() - 1e-6);
-        }
+        assertThat(BinnedSpectrum.supportsOrder(series, order)).isTrue();
+        assertThat(Estimator.fit(series, order, FitOptions.DEFAULT, FitListener.NONE)
+                        .getLogLikelihood())
+                .isGreaterThan(expectedLogLikelihood - 1e-6);
     }
 
     /** The first rows dominate such a sum of squares, and the spectrum alone leads to a minimum that is thousands of units worse. */
@@ -93,12 +113,12 @@ class SpectralRunsTest {
         LocalSeries series = LocalSeries.of(values, 1);
         Order order = Order.of(0, 0, 3);
 
-        FittedModel exact =
-                Estimator.fit(series, order, FitOptions.DEFAULT.withVersion(EstimatorVersion.FIRST), FitListener.NONE);
+        // From runs that explore the exact sum of squares.
+        double expectedLogLikelihood = -267009.8817601652;
 
         assertThat(Estimator.fit(series, order, FitOptions.DEFAULT, FitListener.NONE)
                         .getLogLikelihood())
-                .isGreaterThan(exact.getLogLikelihood() - 1e-3);
+                .isGreaterThan(expectedLogLikelihood - 1e-3);
     }
 
     @Tag("process")

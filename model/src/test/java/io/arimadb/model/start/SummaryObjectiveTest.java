@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.iteration.Evaluation;
@@ -55,8 +54,7 @@ class SummaryObjectiveTest {
                 .doubles(order.getCoefficientCount() + (long) meanCount, -0.25, 0.25)
                 .toArray();
 
-        Estimate estimate = new SummaryObjective(
-                        LocalSeries.of(values, chunkCount), order, lagCount, EstimatorVersion.LATEST)
+        Estimate estimate = new SummaryObjective(LocalSeries.of(values, chunkCount), order, lagCount)
                 .evaluate(coefficients, Accuracy.EXACT);
 
         Quadratic actual = estimate.sumOfSquares();
@@ -93,8 +91,8 @@ class SummaryObjectiveTest {
                 Arrays.copyOfRange(theta, 1, 4),
                 Arrays.copyOf(new double[] {d == 0 ? 3.1 : 1e-6}, meanCount));
 
-        Estimate estimate = new SummaryObjective(LocalSeries.of(values, 3), order, lagCount, EstimatorVersion.LATEST)
-                .evaluate(coefficients, Accuracy.EXACT);
+        Estimate estimate =
+                new SummaryObjective(LocalSeries.of(values, 3), order, lagCount).evaluate(coefficients, Accuracy.EXACT);
 
         Evaluation expected = evaluateRows(values, order, coefficients);
         assertExact(estimate, expected, coefficients.length);
@@ -109,8 +107,8 @@ class SummaryObjectiveTest {
         Arrays.setAll(values, i -> values[i] + 10 * Math.sin(2 * Math.PI * i / 48));
         double[] coefficients = {0.4, -0.1, -0.6, 0.95, seasonalCoefficient, 3.1};
 
-        Estimate estimate = new SummaryObjective(LocalSeries.of(values, 3), order, 16_384, EstimatorVersion.LATEST)
-                .evaluate(coefficients, Accuracy.EXACT);
+        Estimate estimate =
+                new SummaryObjective(LocalSeries.of(values, 3), order, 16_384).evaluate(coefficients, Accuracy.EXACT);
 
         assertExact(estimate, evaluateRows(values, order, coefficients), coefficients.length);
     }
@@ -148,8 +146,8 @@ class SummaryObjectiveTest {
 
     @Test
     void rootBeyondTheLagsAndAwayFromOneIsNotEvaluated() {
-        SummaryObjective objective = new SummaryObjective(
-                LocalSeries.of(simulateArma22(100_000, 1), 2), Order.of(0, 0, 1), 1024, EstimatorVersion.LATEST);
+        SummaryObjective objective =
+                new SummaryObjective(LocalSeries.of(simulateArma22(100_000, 1), 2), Order.of(0, 0, 1), 1024);
         double[] coefficients = {0.996};
 
         assertThat(objective.evaluate(coefficients, Accuracy.EXACT)).isNull();
@@ -164,8 +162,8 @@ class SummaryObjectiveTest {
         Order order = Order.of(1, 0, 1);
         double[] coefficients = {1 - 1e-6, 0.98, 6e4};
 
-        Estimate estimate = new SummaryObjective(LocalSeries.of(values, 3), order, 1024, EstimatorVersion.LATEST)
-                .evaluate(coefficients, Accuracy.EXACT);
+        Estimate estimate =
+                new SummaryObjective(LocalSeries.of(values, 3), order, 1024).evaluate(coefficients, Accuracy.EXACT);
 
         assertThat(estimate.accuracy()).isEqualTo(Accuracy.COARSE);
     }
@@ -178,8 +176,8 @@ class SummaryObjectiveTest {
         double[] theta = LagPolynomials.multiply(new double[] {1, 1e-6 - 1}, new double[] {1, d == 1 ? 0.5 : -0.99});
         double[] coefficients = Arrays.copyOfRange(theta, 1, 3);
 
-        Estimate estimate = new SummaryObjective(LocalSeries.of(values, 3), order, 1024, EstimatorVersion.LATEST)
-                .evaluate(coefficients, Accuracy.EXACT);
+        Estimate estimate =
+                new SummaryObjective(LocalSeries.of(values, 3), order, 1024).evaluate(coefficients, Accuracy.EXACT);
 
         double expected = evaluateCompensated(values, order, coefficients, DerivativeOrder.VALUE)
                 .sse();
@@ -195,12 +193,11 @@ class SummaryObjectiveTest {
             return rows.runTask(task, inputs);
         });
         double[] coefficients = {0.99};
-        new SummaryObjective(series, Order.of(0, 1, 1), 1024, EstimatorVersion.LATEST)
-                .evaluate(coefficients, Accuracy.EXACT);
+        new SummaryObjective(series, Order.of(0, 1, 1), 1024).evaluate(coefficients, Accuracy.EXACT);
         tasks.clear();
 
-        Estimate estimate = new SummaryObjective(series, Order.of(0, 1, 1), 16_384, EstimatorVersion.LATEST)
-                .evaluate(coefficients, Accuracy.EXACT);
+        Estimate estimate =
+                new SummaryObjective(series, Order.of(0, 1, 1), 16_384).evaluate(coefficients, Accuracy.EXACT);
 
         assertThat(estimate.accuracy()).isEqualTo(Accuracy.EXACT);
         assertThat(tasks).hasSize(1);
@@ -218,8 +215,8 @@ class SummaryObjectiveTest {
             -phi[1], -phi[2], -phi[3], -firstRoot - secondRoot, firstRoot * secondRoot, 100 + drift * 1e7
         };
 
-        Estimate estimate = new SummaryObjective(LocalSeries.of(values, 3), order, 1024, EstimatorVersion.LATEST)
-                .evaluate(coefficients, Accuracy.EXACT);
+        Estimate estimate =
+                new SummaryObjective(LocalSeries.of(values, 3), order, 1024).evaluate(coefficients, Accuracy.EXACT);
 
         Evaluation expected = evaluateCompensated(values, order, coefficients, DerivativeOrder.HESSIAN);
         assertThat(estimate.accuracy()).isEqualTo(Accuracy.EXACT);
@@ -243,7 +240,7 @@ class SummaryObjectiveTest {
         Arrays.setAll(values, i -> values[i] + 10 * Math.sin(2 * Math.PI * i / 336));
         double[] coefficients = {0.5, -0.996};
 
-        Quadratic actual = new SummaryObjective(LocalSeries.of(values, 2), order, 262_144, EstimatorVersion.LATEST)
+        Quadratic actual = new SummaryObjective(LocalSeries.of(values, 2), order, 262_144)
                 .evaluate(coefficients, Accuracy.EXACT)
                 .sumOfSquares();
 

@@ -12,7 +12,6 @@ import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.token.TokenCursor;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
@@ -58,7 +57,6 @@ public record AlterCommands(QueryEngine engine, QueryContext context) {
         try (ReadView view = transaction.openView()) {
             CatalogState state = view.getCatalogState();
             table = state.getTable(add.tableName());
-            state.getClusterVersion().checkAtLeast(ClusterVersion.SECOND, COMMAND_TAG);
             state.checkOwner(context.getUserIdentity(), table);
             series = view.getSeries(table.name());
         }

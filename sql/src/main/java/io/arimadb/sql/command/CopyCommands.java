@@ -14,7 +14,6 @@ import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.copy.CopyOptions;
 import io.arimadb.expression.type.ColumnTypes;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.sql.copy.ColumnarLoader;
 import io.arimadb.sql.copy.CopyLoader;
 import io.arimadb.sql.copy.CopyWriter;
@@ -59,7 +58,6 @@ public record CopyCommands(
 
     private long copyFramesIn(String tableName, ColumnSelection selection) {
         Transaction transaction = context.getTransaction();
-        transaction.getClusterVersion().checkAtLeast(ClusterVersion.SECOND, "COPY format columnar");
         TableSchema schema = selection.schema();
         if (!selection.columnIndexes().equals(schema.listColumnIndexes())) {
             throw new ArimadbException(

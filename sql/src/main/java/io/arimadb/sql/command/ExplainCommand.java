@@ -17,8 +17,7 @@ public record ExplainCommand(QueryEngine engine, QueryContext context) {
         PreparedQuery query = engine.prepare(explain.query().sql(), declaredTypes, context);
         return new Plan(query.getParameterTypes(), List.of(new ResultColumn("QUERY PLAN", PgType.TEXT)), _ -> {
             query.refreshPlan(context);
-            List<String> lines =
-                    query.explainPlan(explain.tableName(), findSelection(explain.statement(), query), context);
+            List<String> lines = query.explainPlan(explain.tableName(), findSelection(explain.statement(), query));
             return new Result(
                     "EXPLAIN",
                     Scan.ofRows(lines.stream().map(List::<@Nullable Object>of)).toCursor());

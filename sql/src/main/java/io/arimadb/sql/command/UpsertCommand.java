@@ -7,7 +7,6 @@ import io.arimadb.coordinator.table.ConflictAction;
 import io.arimadb.coordinator.table.RowEditor;
 import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.type.PgType;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.statement.Statement;
@@ -59,9 +58,7 @@ public final class UpsertCommand implements InsertCommands.Destination {
         if (!schema.hasPrimaryKey()) {
             return source.writeBlocks(/* upsert= */ null);
         }
-        if (!context.getTransaction().getClusterVersion().isAtLeast(ClusterVersion.SECOND)) {
-            return OptionalLong.empty();
-        }
+
         ConflictAction action = createAction(schema, parameters);
         try {
             return upsertBlocks(source, action, /* removesRepeatedKeys= */ false);

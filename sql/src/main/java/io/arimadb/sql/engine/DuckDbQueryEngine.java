@@ -171,9 +171,8 @@ public final class DuckDbQueryEngine implements QueryEngine {
         }
 
         @Override
-        public List<String> explainPlan(
-                @Nullable String tableName, @Nullable ColumnSelection selection, QueryContext context) {
-            return plan.explainPlan(tableName, selection, context);
+        public List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection) {
+            return plan.explainPlan(tableName, selection);
         }
 
         private BoundPlan takeSnapshot(List<@Nullable Object> parameters, QueryContext context) {

@@ -17,7 +17,6 @@ import io.arimadb.expression.type.PgType;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.VarianceMode;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
@@ -79,17 +78,7 @@ final class BacktestFunctions {
     }
 
     static Backtest.Grouping getGrouping(FunctionCall call) {
-        Backtest.Grouping grouping =
-                call.findEnum(GROUP_BY.name(), Backtest.Grouping.class).orElse(Backtest.Grouping.NONE);
-        if (grouping != Backtest.Grouping.NONE) {
-            call.scope()
-                    .getCoordinator()
-                    .getCatalog()
-                    .read()
-                    .getClusterVersion()
-                    .checkAtLeast(ClusterVersion.SECOND, GROUP_BY.name());
-        }
-        return grouping;
+        return call.findEnum(GROUP_BY.name(), Backtest.Grouping.class).orElse(Backtest.Grouping.NONE);
     }
 
     static Stream<ScoreRow> listRows(BacktestResult result, TimeConverter converter) {

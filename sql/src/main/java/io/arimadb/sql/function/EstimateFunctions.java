@@ -17,7 +17,6 @@ import io.arimadb.model.diagnostics.ReadingEstimates;
 import io.arimadb.model.forecast.EstimateTask;
 import io.arimadb.model.forecast.EstimateTask.Kind;
 import io.arimadb.model.readings.SeriesColumns;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
@@ -65,7 +64,7 @@ final class EstimateFunctions {
                 EstimateRows.createRowType(kind, PgType.TEXT),
                 new SqlFunction.TimeColumns<>(
                         ForecastFunctions::getTimeType, timeType -> EstimateRows.createRowType(kind, timeType)),
-                call -> estimateReadings(name, kind, call));
+                call -> estimateReadings(kind, call));
     }
 
     private static SqlFunction<SeriesRow> createEachFunction(String name, Kind kind) {
@@ -80,7 +79,7 @@ final class EstimateFunctions {
                 createSeriesType(kind, PgType.TEXT, PgType.TEXT),
                 ForecastEachFunctions.describeTimeColumns(
                         (idType, timeType) -> createSeriesType(kind, idType, timeType)),
-                call -> estimateEachSeries(name, kind, call));
+                call -> estimateEachSeries(kind, call));
     }
 
     private static RowType<SeriesRow> createSeriesType(Kind kind, PgType idType, PgType timeType) {
@@ -89,10 +88,10 @@ final class EstimateFunctions {
                 .withColumn("error", PgType.TEXT, SeriesRow::error);
     }
 
-    private static SqlFunction.Rows<EstimateRows.Row> estimateReadings(String name, Kind kind, FunctionCall call) {
+    private static SqlFunction.Rows<EstimateRows.Row> estimateReadings(Kind kind, FunctionCall call) {
         StatementScope scope = call.scope();
         FitRow fit = scope.getFits().getCompleteFit(ForecastFunctions.getFitId(call));
-        EstimateQuery query = createQuery(name, kind, call, fit.timeColumnType(), ReadingEstimates.PAGE_LENGTH);
+        EstimateQuery query = createQuery(kind, call, fit.timeColumnType(), ReadingEstimates.PAGE_LENGTH);
         EstimateRows rows =
                 new EstimateRows(scope, scope.getTablesForFit(fit), query, fit.request(), fit.timeColumnType());
         Estimates estimates = scope.getPinnedFits(fit).estimateReadings(call.getActor(), fit.fitId(), query);
@@ -106,7 +105,7 @@ final class EstimateFunctions {
                         () -> requireNonNull(fit.result()).model())));
     }
 
-    private static SqlFunction.Rows<SeriesRow> estimateEachSeries(String name, Kind kind, FunctionCall call) {
+    private static SqlFunction.Rows<SeriesRow> estimateEachSeries(Kind kind, FunctionCall call) {
         StatementScope scope = call.scope();
         SeriesModels models = ForecastEachFunctions.openModels(call);
         SeriesAnalyses.Source source = models.pinSource(scope).orElse(null);
@@ -114,7 +113,7 @@ final class EstimateFunctions {
             return SqlFunction.Rows.of(List.of());
         }
         ColumnType timeType = source.table().schema().getTimeColumn().type();
-        EstimateQuery query = createQuery(name, kind, call, timeType, MAX_BATCHED_COUNT);
+        EstimateQuery query = createQuery(kind, call, timeType, MAX_BATCHED_COUNT);
         SearchRequest request =
                 new SeriesAnalyses.Model("", models.findFirstModel().orElseThrow()).readRequest();
         EstimateRows rows = new EstimateRows(scope, models.view(), query, request, timeType);
@@ -144,9 +143,7 @@ final class EstimateFunctions {
                         .iterator());
     }
 
-    private static EstimateQuery createQuery(
-            String name, Kind kind, FunctionCall call, ColumnType timeType, int maxCount) {
-        call.scope().getCoordinator().getCatalog().read().getClusterVersion().checkAtLeast(ClusterVersion.SECOND, name);
+    private static EstimateQuery createQuery(Kind kind, FunctionCall call, ColumnType timeType, int maxCount) {
         OptionValues bounds = SearchArguments.parseOptions(call, () -> timeType);
         return new EstimateQuery(
                 kind,

@@ -15,7 +15,6 @@ import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.FitTallyMessage;
 import io.arimadb.rpc.search.FitTableRows;
 import io.arimadb.rpc.search.SeriesFits;
@@ -155,17 +154,11 @@ final class FitEachFunction {
         if (!resumes) {
             Transaction transaction = scope.getTransaction();
             transaction.createTable(tableName, schema);
-            writeBatches(
-                    scope,
-                    run,
-                    transaction.getClusterVersion().isAtLeast(ClusterVersion.SECOND)
-                            ? run.writeSeries(transaction, tableName, schema, rows)
-                            : run.searchSeries(new BitSet(), rows::createRows),
-                    batch -> {
-                        if (batch.getRowCount() > 0) {
-                            transaction.append(tableName, batch);
-                        }
-                    });
+            writeBatches(scope, run, run.writeSeries(transaction, tableName, schema, rows), batch -> {
+                if (batch.getRowCount() > 0) {
+                    transaction.append(tableName, batch);
+                }
+            });
             transaction.markKeysChecked(tableName);
             return List.of(new Summary(tableName, run.getTally().toMessage()));
         }

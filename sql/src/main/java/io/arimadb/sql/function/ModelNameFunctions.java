@@ -2,7 +2,6 @@ package io.arimadb.sql.function;
 
 import io.arimadb.coordinator.catalog.ModelNames;
 import io.arimadb.expression.type.PgType;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
@@ -79,12 +78,7 @@ final class ModelNameFunctions {
     }
 
     private static List<Change> changeName(FunctionCall call, long fitId, CatalogCommand command) {
-        call.scope()
-                .getCoordinator()
-                .getCatalog()
-                .read()
-                .getClusterVersion()
-                .checkAtLeast(ClusterVersion.SECOND, "a model's name");
+
         return List.of(new Change(
                 getName(call),
                 fitId,

@@ -36,7 +36,7 @@ public interface PreparedQuery {
      * Has the workers compute the result and append it to a table, and returns the number of rows. If they cannot, it returns
      * empty and has had no effect.
      *
-     * @param upsert receives the blocks instead of the table, unless it is null. It requires cluster version 2
+     * @param upsert receives the blocks instead of the table, unless it is null
      */
     OptionalLong insertOnWorkers(
             String tableName,
@@ -46,5 +46,5 @@ public interface PreparedQuery {
             QueryContext context);
 
     /** Returns the lines of EXPLAIN. {@code tableName} and {@code selection} are null unless the result is appended to a table. */
-    List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection, QueryContext context);
+    List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection);
 }

@@ -51,14 +51,14 @@ class UpgradeTest {
     @Test
     void opensDataOfFirstRelease() throws Exception {
         try (ProcessCluster cluster = startCluster("release-0.1.0.tar.gz")) {
-            assertUpgrade(cluster, VersionRange.SUPPORTED.maxVersion());
+            assertUpgrade(cluster);
         }
     }
 
     @Test
     void opensDataOfSecondRelease() throws Exception {
         try (ProcessCluster cluster = startCluster("release-0.2.0.tar.gz")) {
-            assertUpgrade(cluster, VersionRange.SUPPORTED.maxVersion());
+            assertUpgrade(cluster);
             try (Client client = new Client(cluster.connect("analyst_log", "current password"))) {
                 assertPartialSearchKeepsItsGapPolicy(client);
                 client.executeUpdate("INSERT INTO gaps_log VALUES ('2031-01-01 00:00+00', 2.5)");
@@ -72,7 +72,7 @@ class UpgradeTest {
     @ValueSource(strings = {"release-0.3.0.tar.gz", "release-0.4.0.tar.gz", "release-0.5.2.tar.gz"})
     void opensDataOfReleaseWithClustering(String archiveName) throws Exception {
         try (ProcessCluster cluster = startCluster(archiveName)) {
-            assertUpgrade(cluster, VersionRange.SUPPORTED.maxVersion());
+            assertUpgrade(cluster);
             try (Client client = new Client(cluster.connect())) {
                 assertThat(client.getChunkRows()).isEqualTo(256);
                 for (String table : List.of("clustered_snapshot", "clustered_log")) {
@@ -88,9 +88,7 @@ class UpgradeTest {
                 CLUSTER_OPTIONS, new TestLaunchSettings(), directory -> extractArchive(SERIES_ARCHIVE, directory))) {
             assertRestorePoints(cluster.getCoordinators().getFirst());
             cluster.startStoppedNodes();
-            assertUpgrade(cluster, 1);
-            assertSeriesObjects(cluster);
-            runSql(cluster, 0, "SELECT arimadb_raise_cluster_version(2)");
+            assertUpgrade(cluster);
             assertSeriesObjects(cluster);
             assertKeyedTableAcceptsUpserts(cluster);
         }
@@ -187,12 +185,12 @@ class UpgradeTest {
                 .isEqualTo(copyRows(client, query.formatted("copy_of_" + table)));
     }
 
-    private static void assertUpgrade(ProcessCluster cluster, int expectedVersion) throws IOException, SQLException {
+    private static void assertUpgrade(ProcessCluster cluster) throws IOException, SQLException {
         assertStoredData(cluster);
         assertUsers(cluster);
         try (Client client = new Client(cluster.connect())) {
             assertThat(copyRows(client, "SELECT count(max_version), max(cluster_version) FROM arimadb_versions"))
-                    .containsExactly("6\t" + expectedVersion);
+                    .containsExactly("6\t" + VersionRange.SUPPORTED.maxVersion());
         }
         assertThat(cluster.getWorkers().getFirst().getDataDirectory().resolve("segment-0"))
                 .isDirectoryNotContaining("glob:**/chunks");

@@ -2,7 +2,6 @@ package io.arimadb.worker.series;
 
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
@@ -76,7 +75,7 @@ final class SeriesOperation {
      * rows of a long series needs those chunks to give the bits of {@code arima_fit}.
      */
     boolean countsAllRows() {
-        return spec != null && spec.fitOptions().version().isAtLeast(EstimatorVersion.SECOND);
+        return spec != null;
     }
 
     long estimateBytes(long rowCount) {

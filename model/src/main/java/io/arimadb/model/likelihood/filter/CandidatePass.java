@@ -63,7 +63,7 @@ final class CandidatePass {
         }
         if (task.mode() == Mode.SEEDED_SUMS) {
             SeededSums seeded = new SeededSums(task, model, rows, input.firstRowIndex());
-            return result.map(seeded::packResult).orElseGet(() -> seeded.filterChunk(chunk, input));
+            return result.map(seeded::packResult).orElseGet(seeded::filterChunk);
         }
         return task.getEncoding()
                 .encodeNumbers(

@@ -63,7 +63,7 @@ public final class ChunkedFilter implements Likelihood {
                 .map(coefficients -> new Conditioning(spec.order(), coefficients, series.getRowCount()))
                 .toList();
         Batch batch = new Batch(candidates);
-        IntPredicate allowsDoubles = index -> (SparseBatch.isAvailable(shape, version)
+        IntPredicate allowsDoubles = index -> (SparseBatch.supportsShape(shape)
                                 ? conditions.get(index).raiseSparsePrecision(minPrecision)
                                 : conditions.get(index).raisePrecision(minPrecision))
                         == Precision.DOUBLE
@@ -80,7 +80,7 @@ public final class ChunkedFilter implements Likelihood {
 
     /** Returns whether the chunks with few missing rows are solved as least-squares problems. */
     public static boolean hasSparseSolver(Order order, FitOptions options) {
-        return !order.isSeasonal() && SparseBatch.isAvailable(FilterShape.of(order), options.version());
+        return !order.isSeasonal() && SparseBatch.supportsShape(FilterShape.of(order));
     }
 
     /** Returns the sums if seeds give them in doubles. {@code passRunner} returns the total sums of a task. */

@@ -103,9 +103,6 @@ public record FilterTask(
                 (numberCount + 2 * LaneFilter.estimateNumberCount(shape, historyLength)) * precision.getWidth()
                         + scanLength
                         + (usesSparseSolver() ? SparseBatch.estimateDoubleCount(shape, rowCount, historyLength) : 0)
-                        + (mode == Mode.SEEDED_SUMS && !version.isAtLeast(EstimatorVersion.SECOND)
-                                ? SparseGapSums.estimateDoubleCount(shape, rowCount, getOverlapLength())
-                                : 0)
                         + (precision == Precision.COMPENSATED
                                 ? CompensatedVectorFilterKernel.estimateDoubleCount(shape)
                                 : 0));
@@ -150,7 +147,7 @@ public record FilterTask(
 
     /** Returns whether a {@link SparseBatch} takes the chunks that have few missing rows. */
     boolean usesSparseSolver() {
-        return precision == Precision.DOUBLE && SparseBatch.isAvailable(FilterShape.of(spec.order()), version);
+        return precision == Precision.DOUBLE && SparseBatch.supportsShape(FilterShape.of(spec.order()));
     }
 
     /** Returns that of inputs and outputs. In the row filter's coordinates, doubles would lose what the sparse solver knows about all but the slowest root. */

@@ -2,14 +2,10 @@ package io.arimadb.model.likelihood.filter;
 
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.DoubleDoubles;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.likelihood.filter.FilterRows.Lanes;
-import io.arimadb.model.series.ChunkValues;
-import io.arimadb.model.series.TaskInput;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.apache.commons.numbers.core.DD;
@@ -58,18 +54,15 @@ final class SeededSums {
     }
 
     /** Returns the chunk's sums without the sparse solver. */
-    double[] filterChunk(ChunkValues chunk, TaskInput input) {
+    double[] filterChunk() {
         long overlapLength = Math.min(firstRow, task.getOverlapLength());
         LaneFilter overlap = new LaneFilter(model, rows, new Lanes(firstRow - overlapLength, 1, overlapLength));
         Transfer seed = overlap.computeTransfers(List.of(Boundary.createZero(model.shape.getSize())))
                 .getFirst();
-        Optional<LikelihoodSums> sums = task.version().isAtLeast(EstimatorVersion.SECOND)
-                ? Optional.empty()
-                : SparseGapSums.computeSums(model, rows, chunk, input, task.getOverlapLength());
+
         return packSums(
                 task.passesState(rows, firstRow) ? seed : seed.withoutEnd(),
-                sums.map(own -> new OwnRows(own, BoundaryMismatch.NONE, this::filterTail))
-                        .orElseGet(() -> filterLanes(new ChunkLanes(model, rows, firstRow), overlap, seed)));
+                filterLanes(new ChunkLanes(model, rows, firstRow), overlap, seed));
     }
 
     private double[] packSums(Transfer seed, OwnRows own) {
@@ -109,15 +102,6 @@ final class SeededSums {
                 .sums()
                 .subtract(overlap.computeSums(zero));
         return new OwnRows(sweep.sums().add(throughSeed), sweep.laneMismatch(), sweep::endState);
-    }
-
-    /** Returns the end state from as many rows as an overlap has. The next chunk checks that it depends on no others. */
-    private Boundary filterTail() {
-        int rowCount = task.getOverlapLength();
-        return new LaneFilter(model, rows, new Lanes(rows.getEndRow() - rowCount, 1, rowCount))
-                .computeTransfers(List.of(Boundary.createZero(model.shape.getSize())))
-                .getFirst()
-                .end();
     }
 
     private static void addProjection(Boundary state, long row, int sign, double[] checks) {

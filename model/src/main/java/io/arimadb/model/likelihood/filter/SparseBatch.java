@@ -3,7 +3,6 @@ package io.arimadb.model.likelihood.filter;
 import static io.arimadb.model.series.ChunkValues.LANE_COUNT;
 
 import io.arimadb.common.Blocking;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.kernel.DifferencedChunk;
 import io.arimadb.model.likelihood.filter.BlockSweep.Tile;
 import io.arimadb.model.likelihood.filter.SparseEvaluation.Request;
@@ -67,10 +66,6 @@ final class SparseBatch {
         input = first.input();
         differencePeriods = first.model().spec.order().listDifferencePeriods();
         missing = MissingRows.findForSparseSolver(chunk, input.historyRows());
-    }
-
-    static boolean isAvailable(FilterShape shape, EstimatorVersion version) {
-        return version.isAtLeast(EstimatorVersion.SECOND) && supportsShape(shape);
     }
 
     static boolean supportsShape(FilterShape shape) {

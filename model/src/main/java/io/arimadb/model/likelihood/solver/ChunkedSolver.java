@@ -1,7 +1,6 @@
 package io.arimadb.model.likelihood.solver;
 
 import com.google.common.primitives.ImmutableDoubleArray;
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.Order.Polynomial;
@@ -22,12 +21,8 @@ import java.util.stream.IntStream;
  * and the seeded states equal the predecessors' end states. Otherwise a {@link ChunkScan} gives the true states. A series of
  * many short segments, such as pooled ones, needs no states: one chunk evaluates a whole segment.
  */
-record ChunkedSolver(
-        ChunkedSeries series,
-        LikelihoodSpec spec,
-        boolean seedsStates,
-        EstimatorVersion version,
-        PassListener listener) {
+record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsStates, PassListener listener) {
+
     private static final double DECAYED_WEIGHT = 1e-10;
     private static final double MAX_MISMATCH = 1e-8;
     private static final int MAX_SEED_ROWS = 1 << 21;
@@ -40,7 +35,7 @@ record ChunkedSolver(
     private static final int SEED_GROWTH = 3;
 
     SolverResult evaluate(double[] coefficients) {
-        Optional<SegmentLengths> lengths = findShortSegments();
+        Optional<SegmentLengths> lengths = SegmentLengthTask.findShortSegments(series);
         if (lengths.isPresent()) {
             GapSolverTask task =
                     createTask(coefficients, Phase.SEGMENTS, lengths.get().getHistoryLength());
@@ -69,12 +64,6 @@ record ChunkedSolver(
         return reportPass(result);
     }
 
-    private Optional<SegmentLengths> findShortSegments() {
-        return version.isAtLeast(EstimatorVersion.SECOND)
-                ? SegmentLengthTask.findShortSegments(series)
-                : Optional.empty();
-    }
-
     private SolverResult reportPass(SolverResult result) {
         listener.onPass(result.sums().sse().hi(), result.sums().boundaryMismatch());
         return result;
@@ -90,7 +79,9 @@ record ChunkedSolver(
                 bytes,
                 phase == Phase.SEGMENTS ? series.getRowCount() : 0);
         long bound = phase == Phase.SEGMENTS
-                ? SolverCost.estimateBytes(spec.order(), findShortSegments().orElseThrow())
+                ? SolverCost.estimateBytes(
+                        spec.order(),
+                        SegmentLengthTask.findShortSegments(series).orElseThrow())
                 : SolverCost.estimateBytes(
                         spec.order(), (long) getMaxChunkRowCount() + historyLength, series.getFilledRowCount());
         if (bound <= MAX_UNMEASURED_BYTES || phase == Phase.TRANSFER || phase == Phase.SCANNED) {

@@ -52,10 +52,7 @@ public final class GapSolver implements Likelihood {
     /** Returns a likelihood that runs {@link GapSolverTask}s on the chunks. */
     public static GapSolver createChunked(
             ChunkedSeries series, LikelihoodSpec spec, FitOptions options, PassListener listener) {
-        return new GapSolver(
-                series,
-                spec,
-                new ChunkedSolver(series, spec, options.seedStates(), options.version(), listener)::evaluate);
+        return new GapSolver(series, spec, new ChunkedSolver(series, spec, options.seedStates(), listener)::evaluate);
     }
 
     @Override

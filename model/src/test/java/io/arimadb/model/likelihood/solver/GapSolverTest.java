@@ -3,7 +3,6 @@ package io.arimadb.model.likelihood.solver;
 import static io.arimadb.model.likelihood.filter.FilterCase.assertSumsMatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.iteration.PassListener;
@@ -161,7 +160,7 @@ class GapSolverTest {
         for (int boundary = gapStart - 1; boundary <= gapStart + 40; boundary++) {
             LocalSeries series = LocalSeries.ofChunks(rows, new int[] {boundary - 1, 1, rows.getRowCount() - boundary});
             assertSumsMatch(
-                    new ChunkedSolver(series, testCase.spec(), false, EstimatorVersion.LATEST, PassListener.NONE)
+                    new ChunkedSolver(series, testCase.spec(), false, PassListener.NONE)
                             .evaluate(testCase.coefficients())
                             .sums(),
                     expected,
@@ -175,8 +174,7 @@ class GapSolverTest {
         SeriesRows rows = testCase.getRows();
         int firstRow = rows.getRowCount() / 2;
         ChunkValues chunk = ChunkValues.copyOf(rows.slice(firstRow, rows.getRowCount()));
-        ChunkedSolver solver = new ChunkedSolver(
-                LocalSeries.of(rows, 2), testCase.spec(), true, EstimatorVersion.LATEST, PassListener.NONE);
+        ChunkedSolver solver = new ChunkedSolver(LocalSeries.of(rows, 2), testCase.spec(), true, PassListener.NONE);
         List<TaskInput> inputs = IntStream.of(256, 256, 512)
                 .mapToObj(length -> new TaskInput(
                         solver.createTask(new double[] {-0.4, -length / 1000.0}, GapSolverTask.Phase.SEGMENTS, length),
@@ -208,8 +206,7 @@ class GapSolverTest {
         FilterCase testCase =
                 FilterCase.simulate("(1,0,0)(0,1,0)[2016]", "0.5", 7000).withGap(5000, 50);
         LocalSeries series = LocalSeries.of(testCase.getRows(), 1);
-        GapSolverTask task = new ChunkedSolver(
-                        series, testCase.spec(), true, EstimatorVersion.LATEST, PassListener.NONE)
+        GapSolverTask task = new ChunkedSolver(series, testCase.spec(), true, PassListener.NONE)
                 .createTask(testCase.coefficients(), GapSolverTask.Phase.WHOLE, 0);
         // One covariance of the state would take 31 MiB.
         assertThat(task.estimateSize(1, 7000).workingBytes()).isLessThan(8 << 20);
@@ -315,12 +312,7 @@ class GapSolverTest {
 
     private static LikelihoodSums solveChunks(
             FilterCase testCase, int chunkCount, boolean seedsStates, PassListener listener) {
-        return new ChunkedSolver(
-                        LocalSeries.of(testCase.getRows(), chunkCount),
-                        testCase.spec(),
-                        seedsStates,
-                        EstimatorVersion.LATEST,
-                        listener)
+        return new ChunkedSolver(LocalSeries.of(testCase.getRows(), chunkCount), testCase.spec(), seedsStates, listener)
                 .evaluate(testCase.coefficients())
                 .sums();
     }

@@ -2,7 +2,6 @@ package io.arimadb.model.likelihood.solver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.NarrowVectors;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.likelihood.filter.FilterBits;
@@ -38,8 +37,7 @@ class SolverVectorWidthTest {
                 .withMixedGaps();
         LocalSeries series = LocalSeries.of(testCase.getRows(), 3);
         return Stream.of(false, true)
-                .map(seedsStates -> new ChunkedSolver(
-                                series, testCase.spec(), seedsStates, EstimatorVersion.LATEST, PassListener.NONE)
+                .map(seedsStates -> new ChunkedSolver(series, testCase.spec(), seedsStates, PassListener.NONE)
                         .evaluate(testCase.coefficients()))
                 .map(result -> Arrays.hashCode(result.encode()))
                 .toList();

@@ -2,14 +2,12 @@ package io.arimadb.sql.query.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.fragment.PipelineRun;
 import io.arimadb.coordinator.fragment.ResultReader;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.copy.ColumnSelection;
-import io.arimadb.expression.copy.RowAssembler;
 import io.arimadb.expression.evaluator.RowEvaluator;
 import io.arimadb.expression.evaluator.StrictFunctions;
 import io.arimadb.expression.evaluator.Values;
@@ -18,7 +16,6 @@ import io.arimadb.expression.plan.Operator.Window;
 import io.arimadb.expression.plan.Pipeline;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.SqlType;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.BroadcastMessage;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.Scan;
@@ -26,9 +23,7 @@ import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.translate.ColumnBindings;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
-import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -172,31 +167,7 @@ record FragmentSource(
         }
         Transaction transaction = execution.getScope().getTransaction();
         return OptionalLong.of(
-                writesOnWorkers(selection.schema(), transaction)
-                        ? run.get()
-                                .writeRows(pipeline.orElseThrow(), transaction, tableName, selection.schema(), upsert)
-                        : appendRows(run.get().readRows(pipeline.orElseThrow()), transaction, tableName, selection));
-    }
-
-    /** Workers of the first cluster version cannot pack keys. */
-    static boolean writesOnWorkers(TableSchema schema, Transaction transaction) {
-        return !schema.hasSeriesColumn() || transaction.getClusterVersion().isAtLeast(ClusterVersion.SECOND);
-    }
-
-    private static long appendRows(
-            ResultReader reader, Transaction transaction, String tableName, ColumnSelection selection) {
-        RowAssembler constraints = new RowAssembler(selection, ZoneOffset.UTC);
-        long rowCount = 0;
-        try (reader) {
-            for (RowBatch rows = reader.readBatch(); rows != null; rows = reader.readBatch()) {
-                Blocking.checkInterrupted();
-                constraints.checkNullable(rows);
-                transaction.append(tableName, rows);
-                rowCount += rows.getRowCount();
-            }
-        }
-        transaction.checkKeys(tableName);
-        return rowCount;
+                run.get().writeRows(pipeline.orElseThrow(), transaction, tableName, selection.schema(), upsert));
     }
 
     private Pipeline createPipeline(List<Integer> columnIndexes) {

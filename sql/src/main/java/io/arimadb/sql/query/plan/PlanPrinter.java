@@ -38,7 +38,6 @@ import io.arimadb.storage.Column;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -58,14 +57,10 @@ final class PlanPrinter {
 
     /**
      * @param tableName that to which the statement appends the rows, or null if it returns them
-     * @param writesOnWorkers whether the workers write its blocks; empty unless they compute those rows
+     * @param writesOnWorkers whether the workers compute those rows and write their blocks
      */
-    List<String> describeStatement(
-            CompiledSelect select, @Nullable String tableName, Optional<Boolean> writesOnWorkers) {
-        if (writesOnWorkers.equals(Optional.of(false))) {
-            describeFragments(select.wholeQuery().orElseThrow(), "");
-            lines.add("Coordinator: write blocks of " + tableName + ", commit");
-        } else if (writesOnWorkers.isPresent()) {
+    List<String> describeStatement(CompiledSelect select, @Nullable String tableName, boolean writesOnWorkers) {
+        if (writesOnWorkers) {
             describeFragments(select.wholeQuery().orElseThrow(), "");
             lines.add(INDENT + "Write blocks of " + tableName);
             lines.add("Coordinator: commit");

@@ -5,7 +5,6 @@ import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.bound.Value;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.type.PgType;
-import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.SignalUse;
@@ -16,7 +15,6 @@ import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -161,16 +159,9 @@ public final class QueryPlan {
         }
     }
 
-    public List<String> explainPlan(
-            @Nullable String tableName, @Nullable ColumnSelection selection, QueryContext context) {
+    public List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection) {
         return new PlanPrinter(sources)
-                .describeStatement(
-                        select,
-                        tableName,
-                        Optional.ofNullable(selection)
-                                .filter(this::canInsertOnWorkers)
-                                .map(target ->
-                                        FragmentSource.writesOnWorkers(target.schema(), context.getTransaction())));
+                .describeStatement(select, tableName, selection != null && canInsertOnWorkers(selection));
     }
 
     private List<TableSource> listLargeTables(StatementScope scope) {
