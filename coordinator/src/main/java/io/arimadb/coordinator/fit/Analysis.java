@@ -172,7 +172,7 @@ final class Analysis {
         return AnalysisResults.toResponse(
                 new Forecast(
                         table.schema().getTimeColumn().type(),
-                        series.getPlan().statistics().last().key(),
+                        series.getPlan().getOriginKey(),
                         series.getPlan().grid(),
                         ScheduleCache.inferSchedule(series),
                         forecast.steps()),

@@ -386,14 +386,13 @@ public final class CatalogFitService implements FitService {
     /** Selects the rows from the start of the fit's range to {@code lastTime}. */
     private AnalysisRequest.Builder buildAnalysis(UserIdentity user, FitRow fit, long lastTime) {
         TableSnapshot table = getSourceTable(fit);
-        SearchDefinition.Builder series =
-                SearchDefinitions.createDefinition(
-                                getModelRequest(fit).withArgument(SearchOptions.TIME_TO, lastTime), table)
-                        .toBuilder()
-                        .setOwner(user.name())
-                        .setOwnerId(user.id())
-                        .clearOrders()
-                        .addOrders(fit.order().toString());
+        SearchDefinition.Builder series = SearchDefinitions.createDefinition(
+                        pinEstimatorVersion(getModelRequest(fit)).withArgument(SearchOptions.TIME_TO, lastTime), table)
+                .toBuilder()
+                .setOwner(user.name())
+                .setOwnerId(user.id())
+                .clearOrders()
+                .addOrders(fit.order().toString());
 
         AnalysisRequest.Builder request = AnalysisRequest.newBuilder()
                 .setTable(new TableCodec().encodeTable(table))

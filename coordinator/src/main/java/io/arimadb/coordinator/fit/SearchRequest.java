@@ -121,6 +121,7 @@ public record SearchRequest(
                 options.hasArgument(SearchOptions.TIME_ZONE),
                 options.findValue(SearchOptions.TIME_INTERVAL).orElse(null),
                 options.findValue(SearchOptions.TIME_ORIGIN).orElse(null),
-                /* requiresGrid= */ zone != null);
+                /* requiresGrid= */ zone != null,
+                estimatorVersion);
     }
 }

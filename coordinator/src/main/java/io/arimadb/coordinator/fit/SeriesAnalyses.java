@@ -234,7 +234,8 @@ public final class SeriesAnalyses {
     public Stream<Result<SeriesDefects>> listDefects(SearchRequest request, TableSnapshot table, int maxCount) {
         // This checks the value column.
         var _ = SearchDefinitions.createDefinition(request.withSelection(SeriesSelection.NONE), table);
-        SeriesDescriptor series = request.series();
+        SearchRequest pinned = fits.pinEstimatorVersion(request);
+        SeriesDescriptor series = pinned.series();
         Source source = new Source(request.owner(), table, request.valueColumn());
         SeriesBatchRequest.Builder template = createTemplate(source).setMaxDefectCount(maxCount);
         template.getModelBuilder()
@@ -244,7 +245,7 @@ public final class SeriesAnalyses {
         Iterator<Target> targets = Arrays.stream(series.selection().listOrdinalsById(table))
                 .<Target>mapToObj(ordinal -> new Series(
                         SeriesSelection.getId(table, ordinal),
-                        fits.pinEstimatorVersion(request),
+                        pinned,
                         SeriesItem.newBuilder().setOrdinal(ordinal).build()))
                 .iterator();
         return analyzeSeries(
@@ -377,7 +378,7 @@ public final class SeriesAnalyses {
         }
     }
 
-    private static Target createTarget(Source source, Model model, boolean readsNewestRows) {
+    private Target createTarget(Source source, Model model, boolean readsNewestRows) {
         StoredSeriesModel stored = model.stored;
         SearchDefinition definition = stored.getDefinition();
         if (!definition.getTableName().equals(source.table.name())
@@ -407,13 +408,8 @@ public final class SeriesAnalyses {
         long timeTo = series.timeRange().lastTime();
         long rangeEnd = timeTo == Long.MAX_VALUE && !isMerged ? fit.getLastKey() : timeTo;
         // A fit's gap policy is for its estimation.
-        SearchRequest request = new SearchRequest(
-                        source.user,
-                        fitted.tableName(),
-                        fitted.valueColumn(),
-                        fitted.orders(),
-                        fitted.options(),
-                        fitted.estimatorVersion())
+        SearchRequest request = fits.pinEstimatorVersion(new SearchRequest(
+                        source.user, fitted.tableName(), fitted.valueColumn(), fitted.orders(), fitted.options()))
                 .withArgument(SearchOptions.TIME_TO, readsNewestRows ? Long.MAX_VALUE : rangeEnd)
                 .withArgument(
                         SearchOptions.ON_GAP, series.onGap() == OnGap.CONSECUTIVE ? OnGap.CONSECUTIVE : OnGap.DEFAULT);

@@ -379,7 +379,8 @@ final class SeriesAssembler {
                 index == 0 ? null : chunks.get(index - 1).statistics.last().key(),
                 index == chunks.size() - 1
                         ? null
-                        : chunks.get(index + 1).statistics.firstKey());
+                        : chunks.get(index + 1).statistics.firstKey(),
+                options.grid().version());
     }
 
     /** The results are cached with the chunks, so a repeated scan sends no message. */

@@ -3,6 +3,7 @@ package io.arimadb.model.gaps;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.readings.KeyRuns;
 import io.arimadb.model.readings.Occurrences;
 import io.arimadb.model.readings.Reading;
@@ -17,11 +18,25 @@ import org.jspecify.annotations.Nullable;
  * after it, so a chunk needs just one key from each neighbor. All readings passed in must have distinct times.
  *
  * @param previousKey the time of the row before the readings, kept or not; likewise {@code nextKey}
+ * @param omitsDistantRows whether a row that is {@link TimeGrid#isDistant distant} from its grid time is left out
  */
 public record GridSelection(
-        TimeGrid grid, @Nullable Long previousKey, @Nullable Long nextKey) {
+        TimeGrid grid, @Nullable Long previousKey, @Nullable Long nextKey, boolean omitsDistantRows) {
     /** A row within this fraction of a step from a grid time is early or late, and not one of another interval. */
     private static final int TOLERANCE_DIVISOR = 8;
+
+    /** Has the rules of the latest version. */
+    public GridSelection(TimeGrid grid, @Nullable Long previousKey, @Nullable Long nextKey) {
+        this(grid, previousKey, nextKey, EstimatorVersion.LATEST);
+    }
+
+    public GridSelection(TimeGrid grid, @Nullable Long previousKey, @Nullable Long nextKey, EstimatorVersion version) {
+        this(
+                grid,
+                previousKey,
+                nextKey,
+                grid.kind() == TimeGrid.Kind.WEEKDAYS && version.isAtLeast(EstimatorVersion.THIRD));
+    }
 
     /** Returns whether rows with these statistics are known, without reading them, to be at consecutive grid times. */
     public boolean isComplete(ReadingStatistics rows) {
@@ -137,6 +152,9 @@ public record GridSelection(
         long deviation = grid.getDeviation(key, index);
         if (deviation == 0) {
             return true;
+        }
+        if (omitsDistantRows && grid.isDistant(key, index)) {
+            return false;
         }
         if (row > 0 || previousKey != null) {
             long other = getKey(rows, row - 1);

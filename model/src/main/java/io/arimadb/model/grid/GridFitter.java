@@ -1,5 +1,6 @@
 package io.arimadb.model.grid;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.readings.TimeGrid.Kind;
 import java.time.DayOfWeek;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin a declared grid time; null to take the phase from {@code keys}
  */
 record GridFitter(
-        long[] keys, long keysPerDay, ZoneId zone, @Nullable Long origin) {
+        long[] keys, long keysPerDay, ZoneId zone, @Nullable Long origin, EstimatorVersion version) {
     /** One weekend without rows is an outage. */
     private static final int MIN_WEEK_COUNT = 3;
 
@@ -44,7 +45,7 @@ record GridFitter(
     }
 
     GridFitter withZone(ZoneId value) {
-        return new GridFitter(keys, keysPerDay, value, origin);
+        return new GridFitter(keys, keysPerDay, value, origin, version);
     }
 
     /** Returns {@code grid} without Saturdays and Sundays if no row belongs to one, and otherwise {@code grid}. */
@@ -100,10 +101,10 @@ record GridFitter(
                 .map(clock::toLocalKey)
                 .toArray();
         if (!kind.countsMonths()) {
-            long phase = GridPhase.measure(localKeys, step).findRoundPhase(keysPerDay);
+            long phase = findPhase(localKeys, step);
             return Stream.of(new TimeGrid(kind, step, phase, keysPerDay, 0, clock.zoneId()));
         }
-        long timeOfDay = GridPhase.measure(localKeys, keysPerDay).findRoundPhase(keysPerDay);
+        long timeOfDay = findPhase(localKeys, keysPerDay);
         long[] times = Arrays.stream(localKeys)
                 .map(key -> key - GridPhase.getOffset(key, timeOfDay, keysPerDay))
                 .toArray();
@@ -116,6 +117,10 @@ record GridFitter(
                 .filter(grid -> origin != null && grid.getKey(grid.getIndex(origin)) == origin)
                 .toList();
         return (gridsWithOrigin.isEmpty() ? grids : gridsWithOrigin).stream();
+    }
+
+    private long findPhase(long[] localKeys, long period) {
+        return GridPhase.measure(localKeys, period).findRoundPhase(keysPerDay, version);
     }
 
     /** Returns the last day of the month, and the first or the typical ones. */

@@ -62,7 +62,8 @@ public final class GridInference {
         }
         KeySample sample = readSample();
 
-        GridFitter fitter = new GridFitter(sample.getKeys(), keysPerDay, columns.zone(), options.origin());
+        GridFitter fitter =
+                new GridFitter(sample.getKeys(), keysPerDay, columns.zone(), options.origin(), options.version());
         Optional<TimeGrid> grid = options.interval() == null
                 ? findLongestGrid(fitter, sample.getSpacings())
                 : Optional.of(fitInterval(fitter, options.interval()))
@@ -105,7 +106,8 @@ public final class GridInference {
         if (GridScore.compute(grid, keys).fitsMostTimes()) {
             return grid;
         }
-        GridScore score = new GridFitter(keys, keysPerDay, grid.getZone(), null).fitGrid(TimeInterval.of(grid));
+        GridScore score = new GridFitter(keys, keysPerDay, grid.getZone(), null, options.version())
+                .fitGrid(TimeInterval.of(grid));
         return score.fitsMostTimes() ? score.grid() : grid;
     }
 

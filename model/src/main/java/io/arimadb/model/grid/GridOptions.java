@@ -1,5 +1,6 @@
 package io.arimadb.model.grid;
 
+import io.arimadb.model.EstimatorVersion;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
@@ -11,21 +12,33 @@ import org.jspecify.annotations.Nullable;
  * @param isZoneDeclared false if {@code zone} is only the session's
  * @param origin the key of any grid time
  * @param requiresGrid whether rows without a regular interval are refused, unless they count as consecutive
+ * @param version selects the rules that place the rows and their regressors on the grid. All nodes that read a series must apply the same ones
  */
 public record GridOptions(
         @Nullable ZoneId zone,
         boolean isZoneDeclared,
         @Nullable TimeInterval interval,
         @Nullable Long origin,
-        boolean requiresGrid) {
+        boolean requiresGrid,
+        EstimatorVersion version) {
     /** Declares and refuses nothing, as the searches of releases up to 0.5.2 did. */
     public static final GridOptions NONE = new GridOptions(null, false, null, null, false);
+
+    /** Has the latest version. */
+    public GridOptions(
+            @Nullable ZoneId zone,
+            boolean isZoneDeclared,
+            @Nullable TimeInterval interval,
+            @Nullable Long origin,
+            boolean requiresGrid) {
+        this(zone, isZoneDeclared, interval, origin, requiresGrid, EstimatorVersion.LATEST);
+    }
 
     public ZoneId getZoneOrUtc() {
         return zone == null ? ZoneOffset.UTC : zone;
     }
 
     public GridOptions withoutRequiredGrid() {
-        return new GridOptions(zone, isZoneDeclared, interval, origin, false);
+        return new GridOptions(zone, isZoneDeclared, interval, origin, false, version);
     }
 }

@@ -1,8 +1,11 @@
 package io.arimadb.model.grid;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.readings.TimeGrid;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LongSummaryStatistics;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -11,8 +14,9 @@ import java.util.stream.LongStream;
  *
  * @param median of the rows' remainders modulo {@code period}
  * @param radius the range of their jitter around {@code median}; 0 if most of them have that remainder
+ * @param reach how far the rows within {@code radius} extend after {@code median}, without a tail of delays
  */
-record GridPhase(long period, long median, long radius) {
+record GridPhase(long period, long median, long radius, long reach) {
     /** Three median absolute deviations reach past both ends of uniform jitter, and past the start of exponential delays. */
     private static final int RADIUS_IN_DEVIATIONS = 3;
 
@@ -32,7 +36,7 @@ record GridPhase(long period, long median, long radius) {
                 .toArray();
         int count = sorted.length;
         if (sorted[0] == sorted[count - 1]) {
-            return new GridPhase(period, sorted[0], 0);
+            return new GridPhase(period, sorted[0], 0, 0);
         }
         int half = (count - 1) / 2;
         // Remainders are circular, so their median is taken within half a period of the densest half of them.
@@ -47,10 +51,17 @@ record GridPhase(long period, long median, long radius) {
                 .toArray();
         if (GridScore.isMost(
                 Arrays.stream(distances).filter(distance -> distance == 0).count(), count)) {
-            return new GridPhase(period, median, 0);
+            return new GridPhase(period, median, 0, 0);
         }
         long deviation = Math.min(findMedian(Arrays.stream(distances)), period / RADIUS_IN_DEVIATIONS);
-        return new GridPhase(period, median, Math.max(1, RADIUS_IN_DEVIATIONS * deviation));
+        long radius = Math.max(1, RADIUS_IN_DEVIATIONS * deviation);
+        LongSummaryStatistics offsets = Arrays.stream(sorted)
+                .map(key -> getOffset(key, median, period))
+                .filter(offset -> Math.abs(offset) <= radius)
+                .summaryStatistics();
+        // The median of a sample of uniform jitter is not exactly at its center.
+        long mirroredStart = -offsets.getMin() - offsets.getMin() / 4;
+        return new GridPhase(period, median, radius, Math.min(mirroredStart, offsets.getMax()));
     }
 
     /** Returns the signed distance of {@code key} from the nearest multiple of {@code period} plus {@code phase}. */
@@ -59,26 +70,41 @@ record GridPhase(long period, long median, long radius) {
         return offset > period / 2 ? offset - period : offset;
     }
 
-    /**
-     * Returns the roundest remainder within the jitter, or the start of the minute for rows that are seconds late. Readings are more often
-     * late than early, so the range after the median is half as long.
-     */
-    long findRoundPhase(long keysPerDay) {
+    /** Returns the roundest remainder within the jitter, or the whole minute for which the rows are seconds early or late. */
+    long findRoundPhase(long keysPerDay, EstimatorVersion version) {
         if (radius == 0 || keysPerDay == 1) {
             return Math.floorMod(median, period);
         }
         long delay = keysPerDay == 0 ? 0 : Math.floorMod(median, MINUTE);
         long maxLead = Math.max(radius, delay <= period / GridScore.TOLERANCE_DIVISOR ? delay : 0);
+        LongUnaryOperator maxLag =
+                unit -> version.isAtLeast(EstimatorVersion.THIRD) ? findMaxLag(unit, delay) : radius / 2;
         // A multiple of a week, for example, is round only in the epoch's arithmetic.
         LongStream wholePeriod = LongStream.of(period).filter(unit -> keysPerDay % unit == 0);
         long phase = LongStream.concat(wholePeriod, Arrays.stream(keysPerDay == 0 ? INTEGER_UNITS : MICROSECOND_UNITS))
                 .filter(unit -> period % unit == 0)
-                .flatMap(unit -> LongStream.of(getOffset(median, 0, unit), Math.floorMod(median, unit)))
-                .filter(lead -> lead >= -radius / 2 && lead <= maxLead)
+                .flatMap(unit -> LongStream.of(getOffset(median, 0, unit), Math.floorMod(median, unit))
+                        .filter(lead -> lead >= -maxLag.applyAsLong(unit) && lead <= maxLead))
                 .map(lead -> median - lead)
                 .findFirst()
                 .orElse(median);
         return Math.floorMod(phase, period);
+    }
+
+    /**
+     * Returns how far after the median a multiple of {@code unit} can be the grid time. Rows that equal late ones count as late. The whole radius
+     * would give midnight to rows that are up to 50 minutes late for 23:00.
+     *
+     * @param delay of the median, after the start of its minute
+     */
+    private long findMaxLag(long unit, long delay) {
+        long margin = Math.clamp(radius / GridScore.TOLERANCE_DIVISOR, 1, MINUTE);
+        long jitterEnd = Math.clamp(reach + margin, radius / 2, radius);
+        long advance = MINUTE - delay;
+        // The next minute must be clearly the nearer one, and more so if it is not the rounder one.
+        boolean isSecondsEarly = advance <= period / GridScore.TOLERANCE_DIVISOR
+                && (unit > MINUTE ? delay - advance > reach : delay - advance > MINUTE / 2);
+        return isSecondsEarly ? Math.max(jitterEnd, advance) : jitterEnd;
     }
 
     private static long findMedian(LongStream values) {

@@ -3,6 +3,7 @@ package io.arimadb.model.grid;
 import static io.arimadb.model.readings.TimeGrid.MICROS_PER_DAY;
 
 import com.google.common.base.Suppliers;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.readings.TimeGrid.Kind;
 import java.time.ZoneId;
@@ -69,7 +70,7 @@ final class OtherZones {
             if (Math.abs(offset) > radius) {
                 return false;
             }
-            TimeGrid other = new GridFitter(keys, MICROS_PER_DAY, zone, lastTime - offset)
+            TimeGrid other = new GridFitter(keys, MICROS_PER_DAY, zone, lastTime - offset, EstimatorVersion.LATEST)
                     .fitGrid(TimeInterval.of(grid))
                     .grid();
             long otherIndex = other.getIndex(lastTime);

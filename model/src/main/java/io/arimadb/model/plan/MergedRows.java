@@ -53,6 +53,7 @@ public record MergedRows(@Nullable String interval, long gapCount, String warnin
                 plan.onGap(),
                 plan.fill(),
                 plan.columns().withIntervalName(interval),
-                warning);
+                warning,
+                plan.version());
     }
 }

@@ -43,14 +43,15 @@ public record PlannedReadings(Readings readings, SeriesPlan plan) {
         KeySample.Reader keyReader = KeySample.Reader.ofKeys(rows.keys());
         SeriesPlan plan =
                 SeriesPlan.create(selection.statistics(), keyReader, options, columns, modelGrid, (grid, fill) -> {
-                    GridSelection onGrid = new GridSelection(grid, null, null);
+                    GridSelection onGrid =
+                            new GridSelection(grid, null, null, options.grid().version());
                     return onGrid.isComplete(selection.statistics())
                             ? GridStatistics.createComplete(selection.statistics())
                             : onGrid.describeRows(KeyRuns.of(rows), row -> rows.values()[row], fill);
                 });
         Readings kept = plan.statistics().getOmittedCount() == 0
                 ? rows
-                : new GridSelection(plan.grid(), null, null).selectReadings(rows);
+                : new GridSelection(plan.grid(), null, null, plan.version()).selectReadings(rows);
         return new PlannedReadings(kept, plan);
     }
 }

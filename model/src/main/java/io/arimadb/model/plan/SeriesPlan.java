@@ -5,6 +5,7 @@ import static io.arimadb.model.readings.SeriesColumns.formatCount;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.draw.DrawnGaps;
 import io.arimadb.model.gaps.GapFill;
@@ -28,9 +29,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param statistics with the filled count of {@code fill}
  * @param warning names the gaps and the rows off the grid; empty if there are none
+ * @param version that of the {@code GridOptions}
  */
 public record SeriesPlan(
-        TimeGrid grid, GridStatistics statistics, OnGap onGap, GapFill fill, SeriesColumns columns, String warning) {
+        TimeGrid grid,
+        GridStatistics statistics,
+        OnGap onGap,
+        GapFill fill,
+        SeriesColumns columns,
+        String warning,
+        EstimatorVersion version) {
     /** Fewer equal spacings in succession are common among random gaps. */
     private static final int MIN_SPACINGS_OF_INTERVAL_CHANGE = 5;
 
@@ -48,6 +56,7 @@ public record SeriesPlan(
             @Nullable TimeGrid modelGrid,
             BiFunction<TimeGrid, GapFill, GridStatistics> scanner) {
         OnGap onGap = options.onGap();
+        EstimatorVersion version = options.grid().version();
         SeriesColumns columns = tableColumns.withZone(options.grid().getZoneOrUtc());
         TimeGrid grid = new GridInference(rows, keyReader, columns, options.grid(), onGap).inferGrid(modelGrid);
         if (onGap == OnGap.CONSECUTIVE || grid.kind() == TimeGrid.Kind.NONE || rows.keyCount() == 0) {
@@ -59,7 +68,8 @@ public record SeriesPlan(
                         + "; average the rows into intervals, or set on_gap => 'consecutive' to fit them as they are");
             }
             String warning = irregular ? defect + ", so the rows count as consecutive" : "";
-            return new SeriesPlan(grid, GridStatistics.createComplete(rows), onGap, GapFill.NONE, columns, warning);
+            return new SeriesPlan(
+                    grid, GridStatistics.createComplete(rows), onGap, GapFill.NONE, columns, warning, version);
         }
         GapFill fill = options.fill().withReadingCount(rows.keyCount());
         GridStatistics statistics = scanner.apply(grid, fill);
@@ -68,12 +78,18 @@ public record SeriesPlan(
             throw createException(warning + "; set on_gap => 'likelihood'");
         }
         if (statistics.filledCount() <= statistics.readingCount()) {
-            return new SeriesPlan(grid, statistics, onGap, fill, columns, warning);
+            return new SeriesPlan(grid, statistics, onGap, fill, columns, warning, version);
         }
         String advice = "narrow time_from and time_to, or set on_gap => 'consecutive' if nothing is missing";
         if (onGap == OnGap.LIKELIHOOD) {
             return new SeriesPlan(
-                    grid, statistics, onGap, fill, columns, warning + "; most readings are missing; " + advice);
+                    grid,
+                    statistics,
+                    onGap,
+                    fill,
+                    columns,
+                    warning + "; most readings are missing; " + advice,
+                    version);
         }
         if (onGap == OnGap.INTERPOLATE || !fill.seasons().periods().isEmpty()) {
             throw createException(warning + "; at most half of a series can be filled, so " + advice);
@@ -84,7 +100,17 @@ public record SeriesPlan(
                 onGap,
                 GapFill.NONE,
                 columns,
-                warning + "; most readings are missing, so the estimation joins the rows across the gaps; " + advice);
+                warning + "; most readings are missing, so the estimation joins the rows across the gaps; " + advice,
+                version);
+    }
+
+    /** Returns the time after which a forecast starts. Rows that count as consecutive can end on a weekend, which precedes Monday's times. */
+    public long getOriginKey() {
+        long key = statistics.last().key();
+        if (onGap != OnGap.CONSECUTIVE || !grid.isDistant(key, grid.getIndex(key))) {
+            return key;
+        }
+        return grid.getKey(grid.findIndexAfter(key) - 1);
     }
 
     /** Returns the number of rows that a mask tells from the readings. */

@@ -147,6 +147,11 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
         return Math.abs(key - getKey(index));
     }
 
+    /** Returns whether {@code key} is over half a step from its grid time at {@code index}, because the grid skips a weekend between them. */
+    public boolean isDistant(long key, long index) {
+        return kind == Kind.WEEKDAYS && getDeviation(key, index) > step / 2;
+    }
+
     /** Returns the typical distance between two grid times, in keys. */
     public long getNominalStep() {
         double monthCount = kind == Kind.HALF_MONTHS ? 0.5 : step;

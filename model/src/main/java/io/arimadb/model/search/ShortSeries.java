@@ -83,7 +83,7 @@ public final class ShortSeries implements RegressionSource {
         TimeGrid grid = getPlan().grid();
         long filledCount = fill.equals(getPlan().fill())
                 ? getPlan().statistics().filledCount()
-                : new GridSelection(grid, null, null)
+                : new GridSelection(grid, null, null, getPlan().version())
                         .describeRows(KeyRuns.of(readings), row -> readings.values()[row], fill)
                         .filledCount();
         GapFill.checkFilledCount(

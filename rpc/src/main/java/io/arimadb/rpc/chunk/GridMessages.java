@@ -61,6 +61,7 @@ public final class GridMessages {
     public static GridPlacement toMessage(GridSelection selection, GapFill fill) {
         GridPlacement.Builder placement = GridPlacement.newBuilder()
                 .setGrid(toMessage(selection.grid()))
+                .setOmitsDistantRows(selection.omitsDistantRows())
                 .setFill(GapFillMessage.newBuilder()
                         .setKind(fill.kind().name())
                         .addAllPeriods(fill.seasons().periods())
@@ -134,7 +135,8 @@ public final class GridMessages {
         return new GridSelection(
                 toGrid(placement.getGrid()),
                 placement.hasPreviousKey() ? placement.getPreviousKey() : null,
-                placement.hasNextKey() ? placement.getNextKey() : null);
+                placement.hasNextKey() ? placement.getNextKey() : null,
+                placement.getOmitsDistantRows());
     }
 
     public static GapFill toFill(GridPlacement placement) {

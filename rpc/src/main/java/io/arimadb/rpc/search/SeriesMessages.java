@@ -101,6 +101,9 @@ public final class SeriesMessages {
         Optional.ofNullable(grid.interval())
                 .ifPresent(interval ->
                         message.setIntervalKind(interval.kind().name()).setIntervalStep(interval.step()));
+        if (grid.version().isAtLeast(EstimatorVersion.THIRD)) {
+            message.setEstimatorVersion(grid.version().toMessage());
+        }
         Optional.ofNullable(grid.origin()).ifPresent(message::setOrigin);
         return message.build();
     }
@@ -121,6 +124,7 @@ public final class SeriesMessages {
                                         TimeGrid.Kind.valueOf(message.getIntervalKind()), message.getIntervalStep())
                                 : null,
                         message.hasOrigin() ? message.getOrigin() : null,
-                        message.getRequiresGrid()));
+                        message.getRequiresGrid(),
+                        EstimatorVersion.fromMessage(message.getEstimatorVersion())));
     }
 }

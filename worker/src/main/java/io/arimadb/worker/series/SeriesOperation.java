@@ -185,7 +185,7 @@ final class SeriesOperation {
                                 horizon.getStepCount(),
                                 horizon.getLevel())),
                 ColumnType.fromCode(request.getColumns().getTimeTypeCode()),
-                series.getPlan().statistics().last().key(),
+                series.getPlan().getOriginKey(),
                 series.getPlan().grid(),
                 ScheduleCache.inferSchedule(series));
     }
