@@ -20,10 +20,10 @@ final class BackupWriter {
     static final int MAGIC = 0x4144424B;
 
     /** Also covers the encodings of {@code RowBatchCodec} and {@code StoredFit}, which the records contain. A later format needs a new cluster version. */
-    static final int FORMAT_VERSION = 8;
+    static final int FORMAT_VERSION = 9;
 
-    /** The last format without views and lookup tables. */
-    private static final int FIRST_CLUSTER_FORMAT_VERSION = 7;
+    /** The last format without identities. */
+    private static final int SECOND_CLUSTER_FORMAT_VERSION = 8;
 
     /** The rows of a record come from one block, so they are well below this limit. */
     static final int MAX_RECORD_BYTES = 256 << 20;
@@ -41,7 +41,12 @@ final class BackupWriter {
 
     /** Returns the latest format that all nodes of a cluster can read. */
     static int getFormatVersion(ClusterVersion version) {
-        return version.isAtLeast(ClusterVersion.SECOND) ? FORMAT_VERSION : FIRST_CLUSTER_FORMAT_VERSION;
+        return version.isAtLeast(ClusterVersion.THIRD) ? FORMAT_VERSION : SECOND_CLUSTER_FORMAT_VERSION;
+    }
+
+    /** Returns the version that a cluster needs to restore {@code formatVersion}. */
+    static ClusterVersion getClusterVersion(int formatVersion) {
+        return formatVersion > SECOND_CLUSTER_FORMAT_VERSION ? ClusterVersion.THIRD : ClusterVersion.SECOND;
     }
 
     void writeRecord(BackupRecord.Builder builder) throws IOException {

@@ -10,7 +10,6 @@ import io.arimadb.coordinator.catalog.CatalogRestore;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
-import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.BackupRecord;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StoredCatalog;
@@ -81,12 +80,12 @@ public final class ClusterRestore {
     }
 
     private void checkHeader(boolean hasOnlyTables) {
-        if (reader.getFormatVersion() > BackupWriter.getFormatVersion(ClusterVersion.FIRST)) {
-            try (ReadView view = transaction.openView()) {
-                view.getCatalogState()
-                        .getClusterVersion()
-                        .checkAtLeast(ClusterVersion.SECOND, "a backup of format version " + reader.getFormatVersion());
-            }
+        try (ReadView view = transaction.openView()) {
+            view.getCatalogState()
+                    .getClusterVersion()
+                    .checkAtLeast(
+                            BackupWriter.getClusterVersion(reader.getFormatVersion()),
+                            "a backup of format version " + reader.getFormatVersion());
         }
         if (!reader.getHeader().getBaseBackupId().isEmpty()) {
             throw createUnmergedError("is an increment");

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.CatalogCommand;
+import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StagedRestore;
 import io.arimadb.rpc.proto.StoredCatalog;
@@ -72,10 +74,12 @@ public final class CatalogRestore {
     /** Returns {@code definition} as the restoring transaction sees the table after creating it. */
     public static TableSnapshot createEmptyTable(StoredTable definition) {
         return TableSnapshot.createEmpty(
-                TableSnapshot.UNCOMMITTED_ID,
-                definition.getName(),
-                definition.getOwner(),
-                CatalogMessages.toSchema(definition.getSchema()));
+                        TableSnapshot.UNCOMMITTED_ID,
+                        definition.getName(),
+                        definition.getOwner(),
+                        CatalogMessages.toSchema(definition.getSchema()))
+                .withIdentity(TableIdentity.NONE.withSearchIdentity(
+                        definition.getIdentity().getSearchIdentity()));
     }
 
     /**
@@ -91,17 +95,18 @@ public final class CatalogRestore {
                 .build());
     }
 
-    static void commitRestore(CatalogState previous, StateBuilder next, long transactionId, int formatVersion) {
+    static void commitRestore(CatalogState previous, StateBuilder next, long transactionId, CatalogRecord record) {
         OpenTransaction transaction = previous.transactions.getOpenTransaction(transactionId);
         StagedRestore restore = StagedCommits.parseCommit(transaction);
         checkRestorable(
                 previous,
                 new UserIdentity(
                         restore.getCommit().getActor(), restore.getCommit().getActorId()));
-        new TableEditor(previous, next).commitTransaction(restore.getCommit());
+        IdentityAssigner identities = new IdentityAssigner(next, record);
+        new TableEditor(previous, next).commitTransaction(restore.getCommit(), identities);
 
         StoredCatalog backup = restore.getCatalog();
-        if (formatVersion > 5) {
+        if (record.getFormatVersion() > 5) {
             checkUserNames(previous, backup);
         }
         backup.getUsersList().stream()
@@ -115,7 +120,14 @@ public final class CatalogRestore {
         // The cluster may have had tables, whose ids still name cached chunks.
         long tableIdOffset = previous.lastTableId;
         next.lastTableId = tableIdOffset + backup.getLastTableId();
-        backup.getTablesList().forEach(definition -> restoreDefinition(next, definition, tableIdOffset));
+        for (StoredTable definition : backup.getTablesList()) {
+            TableSnapshot table =
+                    restoreDefinition(requireNonNull(next.tables.get(definition.getName())), definition, tableIdOffset);
+            next.putTable(identities.identifyTable(table, definition.getId()));
+            if (previous.getClusterVersion().isAtLeast(ClusterVersion.THIRD)) {
+                next.undo = next.undo.withSince(table.id(), record.getTimeMicros());
+            }
+        }
 
         backup.getViewsList().forEach(next::putView);
         ToLongFunction<UserIdentity> ownerIdMapper = owner -> backupUsers.contains(owner)
@@ -140,15 +152,15 @@ public final class CatalogRestore {
                     .setOwnerId(ownerIdMapper.applyAsLong(UserIdentity.ofOwner(message.getDefinition())));
             next.searches = next.searches.addSearch(CatalogCodec.decodeSearch(search.build()));
         }
+        identities.identifyStoredSearches();
     }
 
     /** A table keeps its version and its change log, so that the snapshot_version of its fits stays comparable with it. */
-    private static void restoreDefinition(StateBuilder next, StoredTable definition, long tableIdOffset) {
-        TableSnapshot filled = requireNonNull(next.tables.get(definition.getName()));
+    private static TableSnapshot restoreDefinition(TableSnapshot filled, StoredTable definition, long tableIdOffset) {
         // Backups up to version 4 have no change log.
         long baseVersion =
                 definition.getAddedChangesCount() == 0 ? definition.getVersion() : definition.getChangeLogBaseVersion();
-        next.putTable(new TableSnapshot(
+        return new TableSnapshot(
                 tableIdOffset + definition.getId(),
                 filled.name(),
                 definition.getOwner(),
@@ -158,6 +170,7 @@ public final class CatalogRestore {
                 Tombstones.EMPTY,
                 new ChangeLog(baseVersion, TreePVector.from(TableCodec.decodeChanges(definition))),
                 CatalogMessages.toGrants(definition.getGrantsList()),
-                filled.series()));
+                filled.series(),
+                TableIdentity.fromMessage(definition.getIdentity()));
     }
 }

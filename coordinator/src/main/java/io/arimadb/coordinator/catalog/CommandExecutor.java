@@ -20,18 +20,25 @@ final class CommandExecutor {
     private final CatalogState previous;
     private final StateBuilder next;
     private final CatalogRecord record;
+    private final IdentityAssigner identities;
     private long result;
 
     private CommandExecutor(CatalogState previous, StateBuilder next, CatalogRecord record) {
         this.previous = previous;
         this.next = next;
         this.record = record;
+        identities = new IdentityAssigner(next, record);
     }
 
     /** Returns the command's result. */
     static long executeCommand(CatalogState previous, StateBuilder next, CatalogRecord record) {
         CommandExecutor executor = new CommandExecutor(previous, next, record);
         executor.dispatchCommand(record.getCommand());
+        if (!previous.getClusterVersion().isAtLeast(ClusterVersion.THIRD)
+                && next.versions.clusterVersion().isAtLeast(ClusterVersion.THIRD)) {
+            executor.identities.identifyCatalog();
+            next.undo = next.undo.startHistory(record.getTimeMicros() - 1);
+        }
         next.blocks = next.blocks.releaseAbortedBlocks(next.transactions);
         return executor.result;
     }
@@ -55,8 +62,7 @@ final class CommandExecutor {
             case ADD_UNCOMMITTED_BLOCKS ->
                 command.getAddUncommittedBlocks().getBlocksList().forEach(this::addUncommittedBlock);
             case BEGIN_TRANSACTION -> beginTransaction(command.getBeginTransaction());
-            case UNDO ->
-                result = new UndoExecutor(previous, next, command.getUndo(), record.getTimeMicros()).executeCommand();
+            case UNDO -> result = new UndoExecutor(previous, next, command.getUndo(), record).executeCommand();
             case ADD_SERIES -> new TableEditor(previous, next).addSharedSeries(command.getAddSeries());
             case COMMIT_TRANSACTION -> commitTransaction(command.getCommitTransaction());
             case COMMIT_STAGED ->
@@ -66,8 +72,7 @@ final class CommandExecutor {
             case ABORT_TRANSACTION ->
                 next.transactions = next.transactions.closeTransaction(command.getAbortTransaction());
             case STAGE_RESTORE -> next.transactions = next.transactions.stageRestore(command.getStageRestore());
-            case COMMIT_RESTORE ->
-                CatalogRestore.commitRestore(previous, next, command.getCommitRestore(), record.getFormatVersion());
+            case COMMIT_RESTORE -> CatalogRestore.commitRestore(previous, next, command.getCommitRestore(), record);
             case CHANGE_REPLICAS -> changeReplicas(command.getChangeReplicas());
             case REPLACE_BLOCKS -> new TableEditor(previous, next).replaceBlocks(command.getReplaceBlocks());
             case RELEASE_BLOCKS -> releaseBlocks(command.getReleaseBlocks());
@@ -189,7 +194,7 @@ final class CommandExecutor {
     }
 
     private void commitTransaction(CatalogCommand.CommitTransaction command) {
-        new TableEditor(previous, next).commitTransaction(command);
+        new TableEditor(previous, next).commitTransaction(command, identities);
         new RemovalRecorder(previous, next, record).recordCommit(command.getStatementsList());
         if (command.getBeginsNextTransaction()) {
             beginTransaction(CatalogCommand.BeginTransaction.getDefaultInstance());
@@ -216,7 +221,11 @@ final class CommandExecutor {
         Optional<Search> earlier = previous.findSearchOfRequest(owner, definition.getRequestId());
         if (earlier.isEmpty()) {
             TableSnapshot table = next.getTable(definition.getTableName(), definition.getTableId());
-            next.searches = next.searches.submitSearch(definition, table, previous::getTable, record.getTimeMicros());
+            next.searches = next.searches.submitSearch(
+                    identities.identifySearch(definition, next.searches.lastSearchId() + 1),
+                    table,
+                    previous::getTable,
+                    record.getTimeMicros());
         }
         result = earlier.map(Search::id).orElse(next.searches.lastSearchId());
     }

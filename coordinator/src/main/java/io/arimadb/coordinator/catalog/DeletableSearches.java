@@ -25,16 +25,25 @@ public record DeletableSearches(CatalogState state) {
                 : streamFinishedBefore(nowMicros - state.searchRetentionMicros);
     }
 
+    /** Returns the fit ids that {@code table} holds if it is a MADlib model or summary table. */
+    static Stream<Long> streamFitIds(TableSnapshot table) {
+        return table.schema().getTimeColumn().name().equals(FIT_ID_COLUMN)
+                        && !table.schema().hasSeriesColumn()
+                ? table.getBlocks().stream()
+                        .map(BlockEntry::keyRange)
+                        .filter(keys -> keys.firstKey() == keys.lastKey())
+                        .map(KeyRange::firstKey)
+                : Stream.empty();
+    }
+
     /** Includes the restore points, so that a restored model table forecasts. */
     private Set<Long> collectReferencedFitIds() {
         return Stream.concat(
                         state.getTables().stream(), state.undo.streamPoints().map(RestorePoint::table))
-                .filter(table -> table.schema().getTimeColumn().name().equals(FIT_ID_COLUMN)
-                        && !table.schema().hasSeriesColumn())
-                .flatMap(table -> table.getBlocks().stream())
-                .map(BlockEntry::keyRange)
-                .filter(keys -> keys.firstKey() == keys.lastKey())
-                .map(KeyRange::firstKey)
+                .flatMap(table -> streamFitIds(table)
+                        .filter(fitId -> state.findSearchOfFit(fitId)
+                                .filter(table.identity()::canReferTo)
+                                .isPresent()))
                 .collect(Collectors.toSet());
     }
 }

@@ -6,13 +6,15 @@ package io.arimadb.coordinator.catalog;
  * @param table has no change log and no grants
  * @param sinceMicros the time of the table's previous removal, or of its creation. From then on {@code table} only gained rows,
  *     so it has every row that the table had at any time after {@code sinceMicros} and up to {@code removedMicros}.
- * @param removedRowCount an estimate that assumes evenly spaced keys, and at least 1
+ * @param renamedMicros when the table got its name, if that was after {@code sinceMicros}; otherwise 0
+ * @param removedRowCount at least 1; see {@link RemovalRecorder}
  */
 public record RestorePoint(
         TableSnapshot table,
         UserIdentity owner,
         Operation operation,
         long sinceMicros,
+        long renamedMicros,
         long removedMicros,
         long removedRowCount) {
 
@@ -21,6 +23,15 @@ public record RestorePoint(
         DELETE,
         TRUNCATE,
         DROP
+    }
+
+    /** Returns the time after which the point covers the table under the name that it has in {@link #table}. */
+    public long getNamedSinceMicros() {
+        return Math.max(sinceMicros, renamedMicros);
+    }
+
+    RestorePoint withTable(TableSnapshot newTable) {
+        return new RestorePoint(newTable, owner, operation, sinceMicros, renamedMicros, removedMicros, removedRowCount);
     }
 
     boolean coversTime(long timeMicros) {

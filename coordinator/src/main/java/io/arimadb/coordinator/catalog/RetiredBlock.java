@@ -7,7 +7,7 @@ import io.arimadb.storage.BlockId;
  *
  * @param tableId {@link #SHARED_TABLE_ID} if several tables have had the block
  * @param lastTransactionId the newest transaction at the time of retirement; later ones cannot see the block
- * @param isNeededForRecovery whether a compaction retired it, rather than a deletion of all its rows, and a lagging
+ * @param isNeededForRecovery whether some of its rows were moved to other blocks rather than deleted, and a lagging
  *     coordinator may list it
  */
 public record RetiredBlock(BlockId id, long tableId, long lastTransactionId, boolean isNeededForRecovery) {

@@ -74,18 +74,9 @@ public record Search(
                 && outcomesByFitId.values().stream().allMatch(outcome -> outcome.getFinishedMicros() < timeMicros);
     }
 
-    Search withTable(TableSnapshot table) {
+    Search withDefinition(SearchDefinition newDefinition) {
         return new Search(
-                id,
-                firstFitId,
-                definition.toBuilder()
-                        .setTableName(table.name())
-                        .setTableId(table.id())
-                        .build(),
-                snapshotVersion,
-                submittedMicros,
-                outcomesByFitId,
-                regressorTable);
+                id, firstFitId, newDefinition, snapshotVersion, submittedMicros, outcomesByFitId, regressorTable);
     }
 
     /** Returns false while the orders of an automatic search are not chosen. Its fits then reserve the ids of the most that it can have. */
@@ -95,14 +86,7 @@ public record Search(
 
     /** Returns this automatic search with one fit for each order of {@code choice}. It must have no outcome. */
     public Search withChoice(ChosenOrders choice) {
-        return new Search(
-                id,
-                firstFitId,
-                AutomaticSearch.applyChoice(definition, choice),
-                snapshotVersion,
-                submittedMicros,
-                outcomesByFitId,
-                regressorTable);
+        return withDefinition(AutomaticSearch.applyChoice(definition, choice));
     }
 
     /** The first outcome of an automatic search fixes its orders. One without a choice is a failure, and becomes the search's only fit. */

@@ -2,6 +2,7 @@ package io.arimadb.coordinator.catalog;
 
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
 import java.util.Optional;
@@ -107,11 +108,18 @@ record SearchRegistry(
     }
 
     /** Makes the searches of table {@code tableId} refer to {@code table}, which is that table with another name or more columns. */
-    SearchRegistry moveSearches(long tableId, TableSnapshot table) {
+    SearchRegistry moveSearches(long tableId, TableSnapshot table, ClusterVersion clusterVersion) {
         SearchRegistry registry = this;
         for (Search search : searchesById.values()) {
             if (search.definition().getTableId() == tableId) {
-                registry = registry.addSearch(search.withTable(table));
+                SearchDefinition.Builder definition = search.definition().toBuilder();
+                if (definition.getSubmittedTableName().isEmpty() && clusterVersion.isAtLeast(ClusterVersion.THIRD)) {
+                    definition.setSubmittedTableName(definition.getTableName());
+                }
+                registry = registry.addSearch(search.withDefinition(definition
+                        .setTableName(table.name())
+                        .setTableId(table.id())
+                        .build()));
             }
         }
         return registry;

@@ -55,8 +55,11 @@ public final class TableCodec {
 
     /** Encodes everything but the manifest and the changes up to {@code knownVersion}. */
     static StoredTable.Builder encodeDefinition(TableSnapshot table, long knownVersion) {
-        return StoredTable.newBuilder()
-                .setChangeLogBaseVersion(table.changeLog().baseVersion())
+        StoredTable.Builder message = StoredTable.newBuilder();
+        if (!table.identity().equals(TableIdentity.NONE)) {
+            message.setIdentity(table.identity().toMessage());
+        }
+        return message.setChangeLogBaseVersion(table.changeLog().baseVersion())
                 .addAllAddedChanges(table.changeLog().entries().stream()
                         .filter(change -> change.version() > knownVersion)
                         .map(TableCodec::encodeChange)
@@ -100,8 +103,8 @@ public final class TableCodec {
                 changeLog,
                 CatalogMessages.toGrants(message.getGrantsList()),
                 CatalogMessages.addSeries(
-                        message.getReplacesSeries() ? SeriesDictionary.EMPTY : base.series(),
-                        message.getAddedSeries()));
+                        message.getReplacesSeries() ? SeriesDictionary.EMPTY : base.series(), message.getAddedSeries()),
+                TableIdentity.fromMessage(message.getIdentity()));
         predecessorsByTableId.put(table.id(), table);
         return table;
     }

@@ -24,6 +24,7 @@ import io.arimadb.storage.Tombstone;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.pcollections.PSortedMap;
 
 /** Applies one transaction or compaction to the tables and the block locations. */
@@ -42,6 +43,9 @@ final class TableEditor {
     /** By the present name of a table that has been renamed or replaced, the id under which its searches are stored. */
     private final Map<String, Long> searchedIdsByName = new HashMap<>();
 
+    /** By table name, the keys of the pending tombstones at which this transaction stores rows again that it does not delete. */
+    private final ListMultimap<String, KeyRange> rewrittenRanges = ArrayListMultimap.create();
+
     private record Changes(long snapshotVersion, TimeRange times, KeyRangeSet keys) {}
 
     /** A preview accepts blocks that were written to a worker that has since been removed: the commit replaces it. */
@@ -52,18 +56,18 @@ final class TableEditor {
         this.next = next;
     }
 
-    void commitTransaction(CatalogCommand.CommitTransaction commit) {
+    void commitTransaction(CatalogCommand.CommitTransaction commit, IdentityAssigner identities) {
         next.transactions = next.transactions.commitTransaction(commit.getTransactionId());
         applyStatements(new UserIdentity(commit.getActor(), commit.getActorId()), commit.getStatementsList());
         for (TableStatement statement : commit.getStatementsList()) {
             TableSnapshot table =
                     next.tables.get(statement.hasRenameTo() ? statement.getRenameTo() : statement.getTableName());
             if (table != null && table.id() == TableSnapshot.UNCOMMITTED_ID) {
-                next.putTable(table.withId(++next.lastTableId));
+                next.putTable(identities.identifyTable(table.withId(++next.lastTableId)));
             }
         }
-        searchedIdsByName.forEach((name, tableId) ->
-                next.searches = next.searches.moveSearches(tableId, requireNonNull(next.tables.get(name))));
+        searchedIdsByName.forEach((name, tableId) -> next.searches = next.searches.moveSearches(
+                tableId, requireNonNull(next.tables.get(name)), previous.getClusterVersion()));
     }
 
     void previewStatements(UserIdentity actor, List<TableStatement> statements) {
@@ -102,7 +106,7 @@ final class TableEditor {
         }
         // The new blocks already reflect every tombstone up to the base version, and none after it.
         CommitOrder order = new CommitOrder(command.getBaseVersion(), FIRST_COMPACTION_SEQUENCE + previous.logIndex);
-        table = addBlocks(retireBlocks(table, removedIds, true), command.getAddedBlocksList(), order);
+        table = addBlocks(retireBlocks(table, removedIds, _ -> true), command.getAddedBlocksList(), order);
         if (command.getReplacedRangesCount() > 0) {
             checkArgument(isExclusive, "transaction %s does not compact table %s", command.getTransactionId(), table);
             table = hideReplacedRows(table, command.getReplacedRangesList(), order);
@@ -123,7 +127,7 @@ final class TableEditor {
                         .filter(hidden::isFullyDeleted)
                         .map(BlockEntry::id)
                         .toList(),
-                true);
+                _ -> true);
     }
 
     /** The statement is in no transaction, so it can have a name that its writer has not committed yet. */
@@ -149,7 +153,11 @@ final class TableEditor {
         String name = statement.getTableName();
         next.checkNameIsFree(name);
         next.putTable(TableSnapshot.createEmpty(
-                TableSnapshot.UNCOMMITTED_ID, name, owner.name(), CatalogMessages.toSchema(statement.getCreate())));
+                        TableSnapshot.UNCOMMITTED_ID,
+                        name,
+                        owner.name(),
+                        CatalogMessages.toSchema(statement.getCreate()))
+                .withIdentity(TableIdentity.NONE.withSearchIdentity(statement.getSearchIdentity())));
     }
 
     private void changeTable(UserIdentity actor, TableStatement statement, int statementIndex) {
@@ -210,7 +218,13 @@ final class TableEditor {
         long searchedId = searchedIdsByName.getOrDefault(table.name(), table.id());
         TableSnapshot predecessor = removeName(table.name());
         next.putTable(predecessor);
-        dropTable(predecessor, order);
+        if (retainsRewrittenBlocks()) {
+            deleteRange(predecessor, new Tombstone(KeyRange.ALL, order));
+            rewrittenRanges.put(predecessor.name(), KeyRange.ALL);
+            var _ = removeName(predecessor.name());
+        } else {
+            dropTable(predecessor, order);
+        }
         checkArgument(
                 next.getTable(successorName, TableSnapshot.UNCOMMITTED_ID)
                         .schema()
@@ -219,7 +233,7 @@ final class TableEditor {
                 "table %s has other keys than %s",
                 successorName,
                 table);
-        next.putTable(removeName(successorName).withIdentityOf(predecessor));
+        next.putTable(removeName(successorName).succeedTable(predecessor));
         searchedIdsByName.put(table.name(), searchedId);
     }
 
@@ -262,7 +276,15 @@ final class TableEditor {
                 .toList();
     }
 
+    /** Returns whether a block is retired as by a compaction if some of its rows were only written again. */
+    private boolean retainsRewrittenBlocks() {
+        return previous.getClusterVersion().isAtLeast(ClusterVersion.THIRD);
+    }
+
     private void appendBlocks(TableSnapshot table, TableStatement append, CommitOrder order) {
+        if (append.getAppend().getIsRewrite() && retainsRewrittenBlocks()) {
+            rewrittenRanges.putAll(table.name(), TableStatements.listChangedRanges(append));
+        }
         next.putTable(addBlocks(table, append.getAppend().getBlocksList(), order)
                 .withChange(
                         order.version(),
@@ -279,6 +301,7 @@ final class TableEditor {
     /** The blocks that compactions have retired then have only deleted rows too, so no recovery needs them. */
     private void deleteAllRows(TableSnapshot table, CommitOrder order) {
         deleteRange(table, new Tombstone(KeyRange.ALL, order));
+        rewrittenRanges.removeAll(table.name());
         if (!isPreview) {
             for (RetiredBlock block : previous.getRetiredBlocks()) {
                 if (block.tableId() == table.id() && block.isNeededForRecovery()) {
@@ -294,7 +317,11 @@ final class TableEditor {
         TableSnapshot table = requireNonNull(next.tables.get(tableName));
         List<KeyRange> ranges = Lists.transform(added, Tombstone::range);
         KeyRangeSet rowKeys = TombstoneSweeps.findVisibleKeys(table, new KeyRangeSet(ranges));
-        table = retireBlocks(table, TombstoneSweeps.findEnclosedBlocks(table.getBlocks(), added), false)
+        KeyRangeSet rewrittenKeys = new KeyRangeSet(rewrittenRanges.removeAll(tableName));
+        table = retireBlocks(
+                        table,
+                        TombstoneSweeps.findEnclosedBlocks(table.getBlocks(), added),
+                        block -> rewrittenKeys.overlaps(block.keyRange()))
                 .withChange(
                         added.getFirst().commitOrder().version(),
                         ranges,
@@ -323,10 +350,13 @@ final class TableEditor {
         return table.withManifest(manifest, table.tombstones());
     }
 
-    private TableSnapshot retireBlocks(TableSnapshot table, List<BlockId> blockIds, boolean isCompacted) {
+    private TableSnapshot retireBlocks(
+            TableSnapshot table, List<BlockId> blockIds, Predicate<BlockEntry> hasMovedRows) {
         for (BlockId blockId : blockIds) {
+            boolean isNeededForRecovery =
+                    hasMovedRows.test(requireNonNull(table.blocksById().get(blockId)));
             next.blocks = next.blocks.removeFromTable(
-                    new RetiredBlock(blockId, table.id(), next.transactions.lastId(), isCompacted));
+                    new RetiredBlock(blockId, table.id(), next.transactions.lastId(), isNeededForRecovery));
         }
         return table.withManifest(table.blocksById().minusAll(blockIds), table.tombstones());
     }

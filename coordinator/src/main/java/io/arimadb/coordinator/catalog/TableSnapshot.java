@@ -6,6 +6,7 @@ import com.google.common.collect.MapMaker;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
@@ -45,7 +46,8 @@ public record TableSnapshot(
         Tombstones tombstones,
         ChangeLog changeLog,
         PSortedSet<Grant> grants,
-        SeriesDictionary series) {
+        SeriesDictionary series,
+        TableIdentity identity) {
     public static final long UNCOMMITTED_ID = 0;
 
     private static final int MIN_CACHED_BLOCK_COUNT = 256;
@@ -65,7 +67,20 @@ public record TableSnapshot(
                 Tombstones.EMPTY,
                 ChangeLog.EMPTY,
                 TreePSet.empty(),
-                SeriesDictionary.EMPTY);
+                SeriesDictionary.EMPTY,
+                TableIdentity.NONE);
+    }
+
+    /** Returns the id by which tables of models from before cluster version 3 know this table, or 0 if it is newer. */
+    public long getLegacyId() {
+        return identity.value() == 0 ? id : identity.legacyId();
+    }
+
+    /** Returns whether {@code definition}, of a row of a table of models, was fitted on this table. */
+    public boolean isSourceOf(SearchDefinition definition) {
+        return definition.getTableIdentity() == 0
+                ? definition.getTableId() == getLegacyId()
+                : definition.getTableIdentity() == identity.value();
     }
 
     /** Returns the manifest, ordered by block id. */
@@ -173,7 +188,8 @@ public record TableSnapshot(
     }
 
     public TableSnapshot withManifest(PSortedMap<BlockId, BlockEntry> newBlocks, Tombstones newTombstones) {
-        return new TableSnapshot(id, name, owner, schema, version, newBlocks, newTombstones, changeLog, grants, series);
+        return new TableSnapshot(
+                id, name, owner, schema, version, newBlocks, newTombstones, changeLog, grants, series, identity);
     }
 
     TableSnapshot withChange(
@@ -192,7 +208,8 @@ public record TableSnapshot(
                 tombstones,
                 changeLog.addRanges(newVersion, ranges, rowKeys, times, clusterVersion),
                 grants,
-                series);
+                series,
+                identity);
     }
 
     /** Returns a table with the same blocks and version, and without grants or a record of earlier changes. */
@@ -207,21 +224,27 @@ public record TableSnapshot(
                 tombstones,
                 new ChangeLog(version, TreePVector.empty()),
                 TreePSet.empty(),
-                series);
+                series,
+                identity);
     }
 
     TableSnapshot withId(long newId) {
         return new TableSnapshot(
-                newId, name, owner, schema, version, blocksById, tombstones, changeLog, grants, series);
+                newId, name, owner, schema, version, blocksById, tombstones, changeLog, grants, series, identity);
+    }
+
+    TableSnapshot withIdentity(TableIdentity newIdentity) {
+        return new TableSnapshot(
+                id, name, owner, schema, version, blocksById, tombstones, changeLog, grants, series, newIdentity);
     }
 
     TableSnapshot withName(String newName) {
         return new TableSnapshot(
-                id, newName, owner, schema, version, blocksById, tombstones, changeLog, grants, series);
+                id, newName, owner, schema, version, blocksById, tombstones, changeLog, grants, series, identity);
     }
 
     /** Returns this table as the next version of {@code predecessor}, which has the same keys. */
-    TableSnapshot withIdentityOf(TableSnapshot predecessor) {
+    TableSnapshot succeedTable(TableSnapshot predecessor) {
         return new TableSnapshot(
                 id,
                 predecessor.name,
@@ -232,12 +255,13 @@ public record TableSnapshot(
                 tombstones,
                 predecessor.changeLog,
                 predecessor.grants,
-                series);
+                series,
+                predecessor.identity);
     }
 
     TableSnapshot withGrants(PSortedSet<Grant> newGrants) {
         return new TableSnapshot(
-                id, name, owner, schema, version, blocksById, tombstones, changeLog, newGrants, series);
+                id, name, owner, schema, version, blocksById, tombstones, changeLog, newGrants, series, identity);
     }
 
     /** Throws {@code LIMIT_EXCEEDED} if the keys have too few bits for {@code newSeries}. */
@@ -250,7 +274,7 @@ public record TableSnapshot(
                             .formatted(name, newSeries.size(), maxSeriesCount));
         }
         return new TableSnapshot(
-                id, name, owner, schema, version, blocksById, tombstones, changeLog, grants, newSeries);
+                id, name, owner, schema, version, blocksById, tombstones, changeLog, grants, newSeries, identity);
     }
 
     @Override

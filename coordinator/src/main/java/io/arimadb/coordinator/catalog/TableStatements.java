@@ -32,6 +32,13 @@ public final class TableStatements {
                 .build();
     }
 
+    /** See {@link TableIdentity#searchIdentity}. */
+    public static TableStatement createTable(String name, TableSchema schema, long searchIdentity) {
+        return createTable(name, schema).toBuilder()
+                .setSearchIdentity(searchIdentity)
+                .build();
+    }
+
     public static TableStatement dropTable(TableSnapshot table) {
         return startStatement(table).setDrop(true).build();
     }
@@ -142,6 +149,15 @@ public final class TableStatements {
                             ranges.get(index).lastKey() - ranges.get(index).firstKey());
         }
         return statement.build();
+    }
+
+    /** Records in a delete that it removes {@code rowCount} rows from the state in which its table has {@code countedVersion}. */
+    public static TableStatement withRemovedRows(TableStatement delete, long rowCount, long countedVersion) {
+        return delete.toBuilder()
+                .setRemovedRows(TableStatement.RemovedRows.newBuilder()
+                        .setRowCount(rowCount)
+                        .setCountedVersion(countedVersion))
+                .build();
     }
 
     /** Deletes the rows in {@code range} that earlier commits and earlier statements wrote. */

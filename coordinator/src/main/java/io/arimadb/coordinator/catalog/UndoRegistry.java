@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -25,9 +26,10 @@ public record UndoRegistry(
         long retentionMicros,
         PSortedMap<Long, PSortedMap<Long, RestorePoint>> pointsByTableId,
         PSortedMap<Long, Long> sinceMicrosByTableId,
-        long startMicros) {
+        long startMicros,
+        NameHistory names) {
     static final UndoRegistry EMPTY =
-            new UndoRegistry(TimeUnit.HOURS.toMicros(24), TreePMap.empty(), TreePMap.empty(), 0);
+            new UndoRegistry(TimeUnit.HOURS.toMicros(24), TreePMap.empty(), TreePMap.empty(), 0, NameHistory.EMPTY);
     static final int MAX_POINTS_PER_TABLE = 100;
     static final int MAX_POINT_COUNT = 2000;
 
@@ -56,20 +58,47 @@ public record UndoRegistry(
     }
 
     UndoRegistry withRetention(long newRetentionMicros) {
-        return new UndoRegistry(newRetentionMicros, pointsByTableId, sinceMicrosByTableId, startMicros);
+        return new UndoRegistry(newRetentionMicros, pointsByTableId, sinceMicrosByTableId, startMicros, names);
     }
 
     UndoRegistry withStart(long timeMicros) {
-        return new UndoRegistry(retentionMicros, pointsByTableId, sinceMicrosByTableId, timeMicros);
+        return new UndoRegistry(retentionMicros, pointsByTableId, sinceMicrosByTableId, timeMicros, names);
+    }
+
+    /** Begins the history of names, and that of removals unless it has begun. */
+    UndoRegistry startHistory(long timeMicros) {
+        return withStart(startMicros == 0 ? timeMicros : startMicros).withNames(names.withStart(timeMicros));
+    }
+
+    UndoRegistry withNames(NameHistory newNames) {
+        return new UndoRegistry(retentionMicros, pointsByTableId, sinceMicrosByTableId, startMicros, newNames);
+    }
+
+    /** {@code transformer} must keep each table's id and version. */
+    UndoRegistry transformTables(UnaryOperator<TableSnapshot> transformer) {
+        UndoRegistry result = this;
+        for (RestorePoint point : streamPoints().toList()) {
+            result = result.putPoint(point.withTable(transformer.apply(point.table())));
+        }
+        return result;
     }
 
     UndoRegistry withSince(long tableId, long timeMicros) {
         return new UndoRegistry(
-                retentionMicros, pointsByTableId, sinceMicrosByTableId.plus(tableId, timeMicros), startMicros);
+                retentionMicros,
+                pointsByTableId,
+                sinceMicrosByTableId.plus(tableId, timeMicros),
+                startMicros,
+                names.withoutRename(tableId));
     }
 
     UndoRegistry withoutSince(long tableId) {
-        return new UndoRegistry(retentionMicros, pointsByTableId, sinceMicrosByTableId.minus(tableId), startMicros);
+        return new UndoRegistry(
+                retentionMicros,
+                pointsByTableId,
+                sinceMicrosByTableId.minus(tableId),
+                startMicros,
+                names.withoutRename(tableId));
     }
 
     /** At a limit, first evicts the earlier point that removed the fewest rows. */
@@ -100,6 +129,9 @@ public record UndoRegistry(
                 .setRetentionMicros(retentionMicros)
                 .putAllSinceMicrosByTableId(sinceMicrosByTableId)
                 .setStartMicros(startMicros);
+        if (!names.equals(NameHistory.EMPTY)) {
+            message.setNames(names.toMessage());
+        }
         TableCodec tableCodec = new TableCodec();
         streamPoints()
                 .forEach(point -> message.addPointsBuilder()
@@ -107,6 +139,7 @@ public record UndoRegistry(
                         .setOwnerId(point.owner().id())
                         .setOperation(point.operation().name())
                         .setSinceMicros(point.sinceMicros())
+                        .setRenamedMicros(point.renamedMicros())
                         .setRemovedMicros(point.removedMicros())
                         .setRemovedRowCount(point.removedRowCount()));
         return message.build();
@@ -117,7 +150,8 @@ public record UndoRegistry(
                 message.getRetentionMicros(),
                 TreePMap.empty(),
                 TreePMap.from(message.getSinceMicrosByTableIdMap()),
-                message.getStartMicros());
+                message.getStartMicros(),
+                NameHistory.fromMessage(message.getNames()));
         TableCodec tableCodec = new TableCodec();
         for (StoredUndo.Point point : message.getPointsList()) {
             TableSnapshot table = tableCodec.decodeTable(point.getTable());
@@ -126,6 +160,7 @@ public record UndoRegistry(
                     new UserIdentity(table.owner(), point.getOwnerId()),
                     RestorePoint.Operation.valueOf(point.getOperation()),
                     point.getSinceMicros(),
+                    point.getRenamedMicros(),
                     point.getRemovedMicros(),
                     point.getRemovedRowCount()));
         }
@@ -146,6 +181,7 @@ public record UndoRegistry(
                 retentionMicros,
                 points.isEmpty() ? pointsByTableId.minus(tableId) : pointsByTableId.plus(tableId, points),
                 sinceMicrosByTableId,
-                startMicros);
+                startMicros,
+                names);
     }
 }

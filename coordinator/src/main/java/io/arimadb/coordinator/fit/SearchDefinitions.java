@@ -53,6 +53,7 @@ final class SearchDefinitions {
                                 .onGap()
                                 .name()))
                 .setTableId(table.id())
+                .setTableIdentity(table.identity().value())
                 .setTimeTypeCode(table.schema().getTimeColumn().type().getCode())
                 .build();
     }
@@ -70,7 +71,8 @@ final class SearchDefinitions {
 
     static boolean matchesRequest(SearchDefinition definition, SearchRequest request) {
         SearchRequest stored = toRequest(definition);
-        return stored.tableName().equals(request.tableName())
+        return (stored.tableName().equals(request.tableName())
+                        || definition.getSubmittedTableName().equals(request.tableName()))
                 && stored.valueColumn().equals(request.valueColumn())
                 && definition.getHasAutomaticOrders() == request.hasAutomaticOrders()
                 && (request.hasAutomaticOrders() || stored.listOrders().equals(request.listOrders()))

@@ -2,6 +2,9 @@ package io.arimadb.coordinator.catalog;
 
 import com.google.common.reflect.Reflection;
 import io.arimadb.model.series.ChunkBoundaries;
+import io.arimadb.rpc.ClusterVersion;
+import io.arimadb.rpc.VersionRange;
+import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogRecord;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
@@ -27,9 +30,16 @@ public final class InMemoryCatalog extends AbstractCatalog implements AutoClosea
     }
 
     public InMemoryCatalog(int replicationFactor, int chunkRows) {
+        this(replicationFactor, chunkRows, VersionRange.SUPPORTED.getLatestVersion());
+    }
+
+    public InMemoryCatalog(int replicationFactor, int chunkRows, ClusterVersion version) {
         super(0);
         startSession();
-        execute(CatalogCommands.createCluster("test-cluster", replicationFactor, chunkRows, "verifier"));
+        CatalogCommand.Builder creation =
+                CatalogCommands.createCluster("test-cluster", replicationFactor, chunkRows, "verifier").toBuilder();
+        creation.getCreateClusterBuilder().setClusterVersion(version.number());
+        execute(creation.build());
         execute(UndoCommands.setRetention(UserIdentity.FIRST_ADMINISTRATOR, Duration.ZERO));
     }
 

@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.SettableFuture;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.ChangeLog;
+import io.arimadb.coordinator.catalog.TableIdentity;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.config.CoordinatorConfig;
@@ -162,7 +163,8 @@ class SortedRangesTest {
                 Tombstones.EMPTY,
                 new ChangeLog(0, TreePVector.empty()),
                 TreePSet.empty(),
-                SeriesDictionary.EMPTY);
+                SeriesDictionary.EMPTY,
+                TableIdentity.NONE);
     }
 
     /** Advances by the delay of each timer when the timer starts. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arimadb.common.Priority;
 import io.arimadb.coordinator.catalog.BlockEntry;
 import io.arimadb.coordinator.catalog.ChangeLog;
+import io.arimadb.coordinator.catalog.TableIdentity;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.storage.BlockId;
@@ -159,7 +160,8 @@ class SearchQueueTest {
                 Tombstones.EMPTY,
                 changeLog,
                 TreePSet.empty(),
-                SeriesDictionary.EMPTY);
+                SeriesDictionary.EMPTY,
+                TableIdentity.NONE);
         return new ChunkDemand(snapshot, "value", TimeRange.ALL);
     }
 

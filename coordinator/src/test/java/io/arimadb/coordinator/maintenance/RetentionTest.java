@@ -7,13 +7,16 @@ import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.table.InProcessCluster;
+import io.arimadb.coordinator.table.RowEditor;
 import io.arimadb.storage.BlockId;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RowBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -132,6 +135,39 @@ class RetentionTest extends MaintenanceTestBase {
         runRounds(3);
 
         assertThat(getReplicas(blockId)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rewrittenBlockStaysUntilEveryCoordinatorKnows(boolean addsColumn) throws IOException {
+        startCluster(1, 1);
+        BlockId blockId = insertKeys(1, 10_000);
+        cluster.catalog.limitFullyReplicatedIndex(cluster.catalog.read().getLogIndex());
+
+        commit(transaction -> {
+            if (addsColumn) {
+                transaction.createTable("successor", getTable().schema());
+                transaction.append(
+                        "successor",
+                        RowBatch.ofLongs(LongStream.rangeClosed(1, 10_000).toArray()));
+                transaction.replaceTable(TABLE, "successor");
+                return;
+            }
+            try (RowEditor editor = transaction.startUpdate(TABLE, false)) {
+                editor.addRows(RowBatch.ofLongs(LongStream.rangeClosed(1, 10_000)
+                        .filter(key -> key % 3 == 1)
+                        .toArray()));
+                assertThat(editor.applyChanges()).isEqualTo(3334);
+            }
+        });
+        reportNearlyFullWorker();
+        runRounds(6);
+
+        assertThat(getTable().blocksById()).doesNotContainKey(blockId);
+        assertThat(getReplicas(blockId)).containsExactly(1);
+
+        cluster.catalog.limitFullyReplicatedIndex(Long.MAX_VALUE);
+        runRoundsUntil(() -> !cluster.listBlocks(1).contains(blockId));
     }
 
     @Test

@@ -219,7 +219,7 @@ final class ForecastEachFunctions {
 
     private static Optional<String> findChangeWarning(ReadView tables, StoredSeriesModel model) {
         return tables.findUnconfirmedTable(model.getDefinition().getTableName())
-                .filter(table -> table.id() != model.getDefinition().getTableId()
+                .filter(table -> !table.isSourceOf(model.getDefinition())
                         || !table.getRowRangesChangedSince(model.getSnapshotVersion())
                                 .isEmpty())
                 .map(table ->

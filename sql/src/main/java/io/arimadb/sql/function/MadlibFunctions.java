@@ -11,7 +11,6 @@ import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.FitService;
 import io.arimadb.coordinator.fit.Forecast;
 import io.arimadb.coordinator.fit.SearchRequest;
-import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.type.PgType;
@@ -23,7 +22,6 @@ import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.relation.TableColumns;
-import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
 import java.util.Optional;
@@ -145,18 +143,7 @@ final class MadlibFunctions {
     }
 
     private static long readFitId(FunctionCall call) {
-        ReadView tables = call.scope().getTables();
-        String modelTable = MadlibArguments.getIdentifier(call, "model_table");
-        TableSchema schema = tables.getTable(modelTable).schema();
-        if (schema.getTimeColumn().name().equals(TableColumns.HIDDEN_KEY)) {
-            Aggregates keys = tables.aggregateRows(modelTable, KeyRange.ALL, List.of(schema.timeColumnIndex()));
-            if (keys.rowCount() == 1) {
-                return requireNonNull(keys.columns().getFirst().min()).longValue();
-            }
-        }
-        throw new ArimadbException(
-                ErrorCode.INVALID_PARAMETER_VALUE,
-                "model_table \"%s\" is not an output of madlib.arima_train".formatted(modelTable));
+        return MadlibModelTable.readFitId(call.scope(), MadlibArguments.getIdentifier(call, "model_table"));
     }
 
     private static void writeFitTable(

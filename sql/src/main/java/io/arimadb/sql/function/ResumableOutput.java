@@ -41,11 +41,11 @@ final class ResumableOutput implements AutoCloseable {
         transaction = beginTransaction();
     }
 
-    /** Returns a number that is not 0, and is equal for the calls that give a series the same rows, given the same readings. */
+    /** Returns a number that is not 0, and is equal for the calls on one table that give a series the same rows, given the same readings. */
     static long computeCallDigest(SearchRequest request, TableSnapshot source) {
         OptionValues options = request.options().withoutArgument(SearchOptions.SERIES_IDS);
         List<?> parts = List.of(
-                source.id(),
+                source.getLegacyId(),
                 request.valueColumn(),
                 request.orders(),
                 new TreeMap<>(options.arguments()),
@@ -69,6 +69,10 @@ final class ResumableOutput implements AutoCloseable {
             try (Stream<SeriesAnalyses.Model> models =
                     ModelTable.open(view, tableName).scanModels()) {
                 models.forEach(model -> {
+                    checkResumable(
+                            source.isSourceOf(model.stored().getDefinition()),
+                            "series %s was fitted on another table than \"%s\""
+                                    .formatted(model.seriesId(), source.name()));
                     checkResumable(
                             model.stored().getCallDigest() == callDigest,
                             "series %s was fitted without resume, or with other arguments".formatted(model.seriesId()));

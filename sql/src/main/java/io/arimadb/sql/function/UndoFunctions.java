@@ -21,7 +21,7 @@ import java.util.List;
 final class UndoFunctions {
     static final SqlFunction<RestoredTable> RESTORE_TABLE = new SqlFunction<>(
             "arimadb_restore_table",
-            FunctionAccess.CHANGES_STATE.withSourceTable(UndoFunctions::getTableName),
+            FunctionAccess.CHANGES_STATE,
             List.of(
                     createRequired("table_name", PgType.TEXT),
                     createOptional("as_of", PgType.TIMESTAMPTZ),
@@ -33,7 +33,7 @@ final class UndoFunctions {
 
     static final SqlFunction<Long> PURGE_TABLE = new SqlFunction<>(
             "arimadb_purge_table",
-            FunctionAccess.CHANGES_STATE.withSourceTable(UndoFunctions::getTableName),
+            FunctionAccess.CHANGES_STATE,
             List.of(createRequired("table_name", PgType.TEXT)),
             new RowType<Long>().withColumn("restore_point_count", PgType.INT8, count -> count),
             UndoFunctions::purgeTable);
@@ -52,7 +52,7 @@ final class UndoFunctions {
     private UndoFunctions() {}
 
     private static List<RestoredTable> restoreTable(FunctionCall call) {
-        String tableName = getTableName(call);
+        String tableName = getCommittedName(RESTORE_TABLE, call);
         String outputTable = CreatedTable.checkName(
                 call.findArgument("output_table", String.class).orElse(tableName));
         long removedMicros = call.executeCommand(
@@ -63,7 +63,7 @@ final class UndoFunctions {
     }
 
     private static List<Long> purgeTable(FunctionCall call) {
-        String tableName = getTableName(call);
+        String tableName = getCommittedName(PURGE_TABLE, call);
         return List.of(call.executeCommand(
                 UndoCommands.purgeTable(call.getActor(), tableName), "table \"%s\" was purged".formatted(tableName)));
     }
@@ -81,7 +81,10 @@ final class UndoFunctions {
         return List.of(interval);
     }
 
-    private static String getTableName(FunctionCall call) {
-        return call.getArgument("table_name", String.class);
+    /** A removal has its restore point only once it is committed. */
+    private static String getCommittedName(SqlFunction<?> function, FunctionCall call) {
+        String tableName = call.getArgument("table_name", String.class);
+        FunctionAccess.checkCommitted(function.name(), call, tableName);
+        return tableName;
     }
 }

@@ -19,7 +19,10 @@ final class RestorePointView {
                     .withColumn(
                             "operation", PgType.TEXT, point -> point.operation().name())
                     .withColumn("removed_at", PgType.TIMESTAMPTZ, point -> DateTimes.toInstant(point.removedMicros()))
-                    .withColumn("covers_since", PgType.TIMESTAMPTZ, point -> DateTimes.toInstant(point.sinceMicros()))
+                    .withColumn(
+                            "covers_since",
+                            PgType.TIMESTAMPTZ,
+                            point -> DateTimes.toInstant(point.getNamedSinceMicros()))
                     .withColumn("estimated_removed_row_count", PgType.INT8, RestorePoint::removedRowCount)
                     .withColumn("version", PgType.INT8, point -> point.table().version())
                     .withColumn(

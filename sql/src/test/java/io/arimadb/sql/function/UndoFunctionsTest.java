@@ -63,6 +63,17 @@ class UndoFunctionsTest extends SqlTestBase {
     }
 
     @Test
+    void lookupTableIsRestoredAndPurgedWhileItExists() throws SQLException {
+        execute("DROP TABLE t; CREATE TABLE t (id text PRIMARY KEY, feeder text); INSERT INTO t VALUES ('a', 'north')");
+        execute("DELETE FROM t");
+
+        execute("SELECT * FROM arimadb_restore_table('t', output_table => 'u')");
+
+        assertThat(queryRows("SELECT * FROM u")).containsExactly("a|north");
+        assertThat(queryRows("SELECT * FROM arimadb_purge_table('t')")).containsExactly("2");
+    }
+
+    @Test
     void restoreKeepsTheNameUnlessItIsTaken() throws SQLException {
         execute("DELETE FROM t WHERE ts >= 100");
         assertSqlError("42P07", () -> execute("SELECT * FROM arimadb_restore_table('t')"));
