@@ -1,5 +1,7 @@
 package io.arimadb.model.estimator;
 
+import io.arimadb.model.EstimatorVersion;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.model.FitListener;
@@ -24,11 +26,11 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * The joint fit of a long series in a few passes: it chooses the maximum on an approximate summary, and follows it on a {@link CorrectedProfile}. An
+ * Approaches the joint fit of a long series in a few passes: it chooses the maximum on an approximate summary, and follows it on a {@link CorrectedProfile}. An
  * instance serves the orders with one differencing. Thread-safe.
  */
 final class CorrectedSearch {
-    /** On fewer rows the exact products cost little, and give more accurate standard errors. */
+    /** On fewer rows the exact products cost little. */
     private static final long MIN_ROW_COUNT = 1 << 17;
 
     private static final int MIN_ROWS_PER_FILLED_ROW = 20;
@@ -37,8 +39,12 @@ final class CorrectedSearch {
     private final FitOptions options;
     private final MaximumSearch search;
 
-    /** The end of a search on the reference chunks, and its evaluator. */
-    record End(Maximum maximum, CorrectedProfile profile) {}
+    /**
+     * The end of a search on the reference chunks.
+     *
+     * @param profile its evaluator; null if the summary is exact at {@code maximum}, so that nothing was corrected
+     */
+    record End(Maximum maximum, @Nullable CorrectedProfile profile) {}
 
     CorrectedSearch(SummaryProfile summary, FitOptions options) {
         this.summary = summary;
@@ -67,6 +73,12 @@ final class CorrectedSearch {
         if (start.outcome() == Outcome.FAILED || deviations.isEmpty()) {
             return Optional.empty();
         }
+        if (options.version().isAtLeast(EstimatorVersion.THIRD)
+                && start.outcome() == Outcome.MAXIMUM
+                && problem.summary() != null
+                && summary.isExact(reference, order, start.coefficients())) {
+            return Optional.of(new End(approximate, null));
+        }
         listener.onPhase(FitPhase.ITERATING);
         LikelihoodIteration summaryIteration = Likelihoods.createIteration(
                 _ -> summary.createApproximateLikelihood(reference, order),
@@ -88,8 +100,7 @@ final class CorrectedSearch {
                 start.point(),
                 coefficients -> Arrays.equals(coefficients, start.coefficients())
                         ? start.expansion()
-                        : summaryIteration.findExpansion(coefficients),
-                false);
+                        : summaryIteration.findExpansion(coefficients), true, false);
         return end.outcome() == Outcome.MAXIMUM
                 ? Optional.of(new End(
                         new Maximum(

@@ -1,5 +1,6 @@
 package io.arimadb.model.estimator;
 
+import io.arimadb.model.EstimatorVersion;
 import com.google.common.collect.Maps;
 import io.arimadb.common.Memo;
 import io.arimadb.model.FitListener;
@@ -53,8 +54,12 @@ final class MaximumSearch {
      */
     record Maximum(Result end, Map<Order, Integer> passCounts, int otherPassCount, FitListener listener) {
         Maximum confirmWith(LikelihoodIteration iteration) {
-            Result confirmed = iteration.confirm(end);
-            return new Maximum(confirmed, passCounts, otherPassCount + iteration.getPassCount(), listener);
+            return withEnd(iteration.confirm(end), iteration);
+        }
+
+        /** Returns this search with the {@code result} and the passes of a further {@code iteration}. */
+        Maximum withEnd(Result result, LikelihoodIteration iteration) {
+            return new Maximum(result, passCounts, otherPassCount + iteration.getPassCount(), listener);
         }
 
         int getPassCount() {
@@ -112,7 +117,8 @@ final class MaximumSearch {
         LikelihoodIteration iteration = Likelihoods.createIteration(
                 passes -> factory.apply(order, passes), series, order, levels.getTransform(), options, listener);
         Start first = plan.starts().candidates().getFirst();
-        Result best = iterateFrom(first, iteration, levels);
+        boolean acceptsEstimate = series.getFilledRowCount() == 0 || !options.version().isAtLeast(EstimatorVersion.THIRD);
+        Result best = iterateFrom(first, iteration, levels, acceptsEstimate);
         Map<Order, Integer> passCounts = new HashMap<>();
         for (Order nested : listCompetingOrders(order, plan, best, series.getRowCount())) {
             Maximum maximum = findMaximum(series, nested, FitListener.NONE, factory);
@@ -125,7 +131,7 @@ final class MaximumSearch {
         }
         boolean isShort = SeriesSummary.isHeldWhole(series.getRowCount(), SeriesSummary.LEVELS.getFirst());
         if ((isShort || best.outcome() == Outcome.FAILED) && !Arrays.equals(first.point(), zero.point())) {
-            Result next = iterateFrom(zero, iteration, levels);
+            Result next = iterateFrom(zero, iteration, levels, false);
             best = isMeasurablyBetter(next, best) ? next : best;
         }
         passCounts.put(order, iteration.getPassCount());
@@ -157,7 +163,8 @@ final class MaximumSearch {
                 .keySet());
     }
 
-    private Result iterateFrom(Start start, LikelihoodIteration iteration, SummaryLevels levels) {
+    /** @param acceptsEstimate as in {@link LikelihoodIteration#maximizeFromMinimum} */
+    private Result iterateFrom(Start start, LikelihoodIteration iteration, SummaryLevels levels, boolean acceptsEstimate) {
         ParameterTransform transform = levels.getTransform();
         boolean needsCompensation = RoundingCheck.predictsFailure(
                 transform, levels.getSummary().getRowCount(), start.point(), start.sumOfSquares());
@@ -165,7 +172,7 @@ final class MaximumSearch {
         if (hasHessiansOfSeries
                 && start.isMinimum()
                 && isLong(levels.getSummary().getRowCount())) {
-            return iteration.maximizeFromMinimum(start.point(), levels.getHessianSource(start), needsCompensation);
+            return iteration.maximizeFromMinimum(start.point(), levels.getHessianSource(start), acceptsEstimate, needsCompensation);
         }
         return iteration.maximize(
                 start.point(),

@@ -1,5 +1,7 @@
 package io.arimadb.model.estimator;
 
+import io.arimadb.model.EstimatorVersion;
+import io.arimadb.model.optimizer.LikelihoodIteration.Result;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.Memo;
@@ -52,7 +54,8 @@ import java.util.stream.DoubleStream;
  *
  * <ol>
  *   <li>A corrected summary: at least 2^17 rows, and the filter's weights fall to 1e-3 within a summary. With missing readings or the exact likelihood, at
- *       most 5% are missing and the sparse solver seeds every chunk. An order takes 1 pass without gaps and 3 to 8 with them, which all orders share.
+ *       most 5% are missing and the sparse solver seeds every chunk. It takes 2 to 8 passes, which all orders share, and gives the start of the third form.
+ *       Where the summary is exact at its maximum, the second form confirms that instead.
  *   <li>The summary: the conditional sum of squares of a complete series, whose filter forgets a row within a summary. It takes 1 pass.
  *   <li>The rows: each point takes a pass that filters every term, and those of the errors' likelihood. Their sums of squares must agree to 1e-8.
  * </ol>
@@ -139,10 +142,11 @@ final class RegressionEstimator {
         FitListener searchListener = hasReferenceChunks ? listener : FitListener.NONE;
         Optional<CorrectedSearch.End> corrected = pilot.correctedSearch.findMaximum(
                 createProblem(reference, reference, order, pilot), pilotErrors, levels.getTransform(), searchListener);
-        if (corrected.isPresent() && hasReferenceChunks) {
+        boolean endsOnRows = options.version().isAtLeast(EstimatorVersion.THIRD);
+        if (corrected.isPresent() && hasReferenceChunks && !endsOnRows) {
             CorrectedSearch.End end = corrected.get();
             FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, levels, end.maximum());
-            Optional<RegressionEstimate> estimate = end.profile()
+            Optional<RegressionEstimate> estimate = requireNonNull(end.profile())
                     .estimateRegression(model.coefficients(), factorCovariance(end.maximum(), model), model.sums());
             if (estimate.isPresent()) {
                 return model.withRegression(estimate.get(), model.lastValues(), model.lastResiduals());
@@ -166,7 +170,12 @@ final class RegressionEstimator {
                 options,
                 listener);
         listener.onPhase(FitPhase.ITERATING);
-        Maximum result = maximum.confirmWith(iteration);
+        // A corrected summary gives only a start: its products, and so its Hessian, can be far from those of the rows.
+        Result end = endsOnRows && corrected.map(CorrectedSearch.End::profile).isPresent()
+                ? iteration.maximize(maximum.end().point(), maximum.end().expansion(), false)
+                : iteration.confirm(maximum.end());
+        Maximum result = maximum.withEnd(
+                endsOnRows ? iteration.refineMaximum(end, requireNonNull(profile.get())::measureChange) : end, iteration);
         FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, levels, result);
         RegressionEstimate estimate = requireNonNull(profile.get())
                 .estimateRegression(model.coefficients(), factorCovariance(result, model), model.sums());

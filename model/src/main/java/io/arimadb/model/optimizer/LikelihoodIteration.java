@@ -1,5 +1,6 @@
 package io.arimadb.model.optimizer;
 
+import java.util.function.ToDoubleBiFunction;
 import com.google.common.collect.Comparators;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.FitListener;
@@ -46,14 +47,15 @@ public final class LikelihoodIteration {
     /**
      * The last accepted point of a run.
      *
+     * @param nextPoint the end of the negligible Newton step from {@code point}, or {@code point} itself
      * @param expansion of the generalized sum of squares, in the coefficients
      * @param startValue the generalized sum of squares where the run began
      */
     public record Result(
             Outcome outcome,
             double[] point,
-            double[] coefficients,
-            LikelihoodSums sums,
+ double[] nextPoint,
+ double[] coefficients, LikelihoodSums sums,
             Quadratic expansion,
             Precision precision,
             int stepCount,
@@ -99,30 +101,32 @@ public final class LikelihoodIteration {
      * @param needsCompensation whether doubles are known to fail there
      */
     public Result maximize(double[] start, @Nullable Quadratic approximation, boolean needsCompensation) {
-        return maximize(start, approximation, HessianSource.NONE, needsCompensation);
+        return maximize(start, approximation, HessianSource.NONE, false, needsCompensation);
     }
 
-    /** As {@link #maximize} from the minimum of the filled series, whose Hessians replace the differences if the steps confirm them. */
-    public Result maximizeFromMinimum(double[] minimum, HessianSource filledSeries, boolean needsCompensation) {
+    /**
+     * As {@link #maximize} from the minimum of the filled series, whose Hessians steer the steps.
+     *
+     * @param acceptsEstimate whether they also replace the final differences if they have predicted every step, which tests only the steps' directions
+     */
+    public Result maximizeFromMinimum(double[] minimum, HessianSource filledSeries, boolean acceptsEstimate, boolean needsCompensation) {
         return maximize(
                 minimum,
                 filledSeries.findExpansion(transform.toCoefficients(minimum)),
-                filledSeries,
-                needsCompensation);
+                filledSeries, acceptsEstimate, needsCompensation);
     }
 
     private Result maximize(
-            double[] start, @Nullable Quadratic approximation, HessianSource filledSeries, boolean needsCompensation) {
+            double[] start, @Nullable Quadratic approximation, HessianSource filledSeries, boolean acceptsEstimate, boolean needsCompensation) {
         Result result =
-                iterate(start, approximation, filledSeries, needsCompensation ? maxPrecision : Precision.DOUBLE, null);
+                iterate(start, approximation, filledSeries, acceptsEstimate, needsCompensation ? maxPrecision : Precision.DOUBLE, null);
         Precision nextPrecision = result.outcome == Outcome.FAILED ? recoveryPrecision : maxPrecision;
         return result.outcome == Outcome.MAXIMUM || result.precision == nextPrecision
                 ? result
                 : iterate(
                         result.point,
                         result.expansion.isFinite() ? result.expansion : null,
-                        HessianSource.NONE,
-                        nextPrecision,
+                        HessianSource.NONE, false, nextPrecision,
                         result);
     }
 
@@ -137,29 +141,49 @@ public final class LikelihoodIteration {
         }
         if (end.outcome == Outcome.MAXIMUM) {
             for (Precision precision : EnumSet.of(end.precision, maxPrecision)) {
-                Result next = continueFrom(end, precision, precision == maxPrecision ? MAX_CONFIRMING_STEP_COUNT : 0);
+                Result next = continueFrom(end, end.point, precision, precision == maxPrecision ? MAX_CONFIRMING_STEP_COUNT : 0);
                 if (next.outcome == Outcome.MAXIMUM && !hasFollowedNoise(end, next)) {
                     return next;
                 }
             }
         }
-        Result same = continueFrom(end, maxPrecision, 0);
+        Result same = continueFrom(end, end.point, maxPrecision, 0);
         boolean isReproduced = Math.abs(same.expansion.value() / end.expansion.value() - 1) < MAX_RELATIVE_ERROR;
         return new Result(
                 isReproduced ? Outcome.RIDGE : Outcome.FAILED,
-                end.point,
-                end.coefficients,
-                same.sums,
+                end.point, end.point, end.coefficients, same.sums,
                 end.expansion,
                 end.precision,
                 end.stepCount,
                 end.startValue);
     }
 
+    /**
+     * Takes negligible Newton steps from {@code end} while they shrink and move a quantity that depends on the coefficients.
+     *
+     * @param changeMeter gives the change of that quantity between two coefficient vectors, in units of its tolerance
+     */
+    public Result refineMaximum(Result end, ToDoubleBiFunction<double[], double[]> changeMeter) {
+        Result best = end;
+        for (double maxChange = Double.MAX_VALUE; best.outcome == Outcome.MAXIMUM; ) {
+            double change = changeMeter.applyAsDouble(best.coefficients, transform.toCoefficients(best.nextPoint));
+            if (!(change > 1 && change <= maxChange)) {
+                break;
+            }
+            Result next = continueFrom(best, best.nextPoint, best.precision, 0);
+            if (next.outcome != Outcome.MAXIMUM) {
+                break;
+            }
+            best = next;
+            maxChange = change / 2;
+        }
+        return best;
+    }
+
     /** Returns the expansion at {@code coefficients} with a Hessian from finite differences, or null if an evaluation is rejected. */
     public @Nullable Quadratic findExpansion(double[] coefficients) {
         LikelihoodObjective objective = new LikelihoodObjective(
-                new CountingLikelihood(), transform, Precision.DOUBLE, null, HessianSource.NONE, null);
+                new CountingLikelihood(), transform, Precision.DOUBLE, null, HessianSource.NONE, false, null);
         Quadratic expansion = runOptimizer(
                         objective,
                         transform.toPoint(DoubleDoubles.fromDoubles(coefficients)),
@@ -183,22 +207,21 @@ public final class LikelihoodIteration {
         return Math.abs(squaredDistance) <= MAX_NOISE_DISTANCE * MAX_NOISE_DISTANCE;
     }
 
-    private Result continueFrom(Result end, Precision minPrecision, int maxStepCount) {
+    private Result continueFrom(Result end, double[] start, Precision minPrecision, int maxStepCount) {
         // The other evaluator may have found that doubles do not suffice at this point.
         Precision precision = Comparators.max(minPrecision, end.sums.precision());
         LikelihoodObjective objective = new LikelihoodObjective(
-                new CountingLikelihood(), transform, precision, end.expansion, HessianSource.NONE, end.point);
-        return runOptimizer(objective, end.point, precision, maxStepCount, end);
+                new CountingLikelihood(), transform, precision, end.expansion, HessianSource.NONE, false, start);
+        return runOptimizer(objective, start, precision, maxStepCount, end);
     }
 
     private Result iterate(
             double[] start,
             @Nullable Quadratic approximation,
-            HessianSource filledSeries,
-            Precision precision,
+            HessianSource filledSeries, boolean acceptsEstimate, Precision precision,
             @Nullable Result earlier) {
         LikelihoodObjective objective = new LikelihoodObjective(
-                new CountingLikelihood(), transform, precision, approximation, filledSeries, null);
+                new CountingLikelihood(), transform, precision, approximation, filledSeries, acceptsEstimate, null);
         return runOptimizer(objective, start, precision, MAX_STEP_COUNT, earlier);
     }
 
@@ -220,8 +243,7 @@ public final class LikelihoodIteration {
         boolean isMaximum = end.converged() && !(hasRoundedValues && objective.hasNoisyLastStep());
         return new Result(
                 isMaximum ? Outcome.MAXIMUM : end.converged() || objective.isStalled() ? Outcome.RIDGE : Outcome.FAILED,
-                end.point(),
-                end.coefficients(),
+                end.point(), end.refinedPoint(), end.coefficients(),
                 objective.getSums(),
                 end.sumOfSquares(),
                 precision,

@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The function whose minimum maximizes a likelihood, for one run of the optimizer: the <em>generalized sum of squares</em>
  * {@code SSE exp(logDeterminant / residualCount)}. The rows give its value and gradient. Its Hessian costs one more evaluation
- * for each coefficient, so a {@link HessianEstimate} stands in for it while the steps shrink, and at the end of the run if
- * they have confirmed it.
+ * for each coefficient, so a {@link HessianEstimate} stands in for it while the steps shrink.
  */
 final class LikelihoodObjective implements NewtonOptimizer.Function {
     /** A Hessian serves unchanged within this distance in the coordinates. */
@@ -51,6 +50,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
 
     private final @Nullable Quadratic startExpansion;
     private final HessianSource filledSeries;
+    private final boolean acceptsEstimate;
     private @Nullable Sample latest;
     private @Nullable Sample accepted;
     private @Nullable Step lastStep;
@@ -72,7 +72,8 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
 
     /**
      * @param startExpansion of this or a similar sum of squares at the start, or null if none is known
-     * @param filledSeries gives the Hessians of the filled series if the start is its minimum, and they may replace the differences
+     * @param filledSeries gives the Hessians of the filled series if the start is its minimum
+     * @param acceptsEstimate whether the run may end without differences if those Hessians have predicted its steps
      * @param hessianPoint the start, if {@code startExpansion} has the Hessian of this function
      */
     LikelihoodObjective(
@@ -81,6 +82,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
             Precision precision,
             @Nullable Quadratic startExpansion,
             HessianSource filledSeries,
+            boolean acceptsEstimate,
             double @Nullable [] hessianPoint) {
         this.likelihood = likelihood;
         this.transform = transform;
@@ -88,6 +90,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
 
         this.startExpansion = startExpansion;
         this.filledSeries = filledSeries;
+        this.acceptsEstimate = acceptsEstimate;
         this.hessianPoint = hessianPoint;
         slowStepAllowance = transform.getDimension() + 1;
         slowStepCount = startExpansion == null ? slowStepAllowance : 0;
@@ -125,7 +128,7 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
             hessianPoint = null;
             slowStepCount += step.isNewton() && length <= lastStepLength / 2 ? 0 : 1;
             boolean isSlow = slowStepCount > slowStepAllowance || slowStepAllowance == 0;
-            boolean isConfirmed = requireNonNull(accepted).estimate.predictionError() <= MAX_PREDICTION_ERROR;
+            boolean isConfirmed = acceptsEstimate && requireNonNull(accepted).estimate.predictionError() <= MAX_PREDICTION_ERROR;
             if (isSlow || (!isConfirmed && (isNegligible || length <= HESSIAN_RADIUS / 10))) {
                 slowStepCount = 0;
                 slowStepAllowance /= 2;

@@ -31,9 +31,6 @@ public final class CorrectedProfile implements LikelihoodIteration.ReportingLike
     /** A step of the offset may be wrong by this share. A second pass at one point must show that. */
     private static final double MAX_STEP_ERROR = 0.1;
 
-    /** With the optimizer's own tolerance, two fits then end within 1e-6 of each other. */
-    private static final double MAX_RELATIVE_ERROR = 4e-7;
-
     /** In standard errors. A shorter step consists of rounding errors. */
     private static final double MIN_STEP_DISTANCE = 1e-9;
 
@@ -85,7 +82,7 @@ public final class CorrectedProfile implements LikelihoodIteration.ReportingLike
                 .toList();
     }
 
-    /** As {@link ProfileLikelihood#estimateRegression}, with the products of the summary. Returns nothing after a failure. */
+    /** As {@link ProfileLikelihood#estimateRegression}, with the products of the summary, for estimator version 2. Returns nothing after a failure. */
     public Optional<RegressionEstimate> estimateRegression(
             double[] armaCoefficients, Optional<List<double[]>> finalDeviations, FitSums sums) {
         return Optional.ofNullable(latest)
@@ -189,7 +186,7 @@ public final class CorrectedProfile implements LikelihoodIteration.ReportingLike
         return solution.distance <= MIN_STEP_DISTANCE
                 || IntStream.range(0, variances.length)
                         .allMatch(i -> MAX_STEP_ERROR * solution.distance * Math.sqrt(variances[i])
-                                <= MAX_RELATIVE_ERROR * Math.abs(coefficients[i]));
+                                <= ProfileLikelihood.MAX_RELATIVE_ERROR * Math.abs(coefficients[i]));
     }
 
     private double[] addPilot(double[] changes) {

@@ -1,5 +1,6 @@
 package io.arimadb.model.regression;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EvictingQueue;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class ProfileLikelihood implements LikelihoodIteration.ReportingLikelihood {
     /** A solution and the evaluation of its errors share no recurrence. Their sums of squares must agree this closely. */
     private static final double MAX_RELATIVE_MISMATCH = 1e-8;
+
+    /** The tolerance of the regressors' coefficients. Two fits then end within 1e-6 of each other. */
+    static final double MAX_RELATIVE_ERROR = 4e-7;
 
     /** The finite differences of the regressors' coefficients take steps of this many standard errors. */
     private static final double DIFFERENCE_STEP = 1e-3;
@@ -123,11 +127,7 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
      */
     public RegressionEstimate estimateRegression(
             double[] armaCoefficients, Optional<List<double[]>> deviations, FitSums sums) {
-        Solution solution = solutions.stream()
-                .filter(cached -> Arrays.equals(cached.armaCoefficients, armaCoefficients))
-                .findFirst()
-                .or(() -> solveOnRows(armaCoefficients))
-                .orElseThrow(() -> SeriesChecks.createConvergenceFailure(order));
+        Solution solution = findSolution(armaCoefficients).orElseThrow(() -> SeriesChecks.createConvergenceFailure(order));
         return new RegressionEstimate(
                 solution.coefficients,
                 computeStandardErrors(
@@ -136,11 +136,34 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
                         solution.coefficients,
                         deviations,
                         sums,
-                        point -> findSummaryPoint(point)
-                                .map(near -> createSolution(
-                                        point, near.matrix(), near.matrix().solveCoefficients()))
-                                .or(() -> solveOnRows(point))
-                                .map(Solution::coefficients)));
+                        this::findCoefficients));
+    }
+
+    /**
+     * Returns the largest change of a regressor's coefficient between two vectors of ARIMA coefficients, in units of its tolerance. It can far exceed
+     * their own: an uncentered regressor follows the mean, whose tolerance is relative to its value.
+     */
+    public double measureChange(double[] armaCoefficients, double[] nextArmaCoefficients) {
+        return findCoefficients(armaCoefficients)
+                .flatMap(before -> findCoefficients(nextArmaCoefficients).map(after -> IntStream.range(0, before.length)
+                        .mapToDouble(i -> Math.abs(after[i] - before[i]) / (MAX_RELATIVE_ERROR * Math.abs(after[i])))
+                        .reduce(0, Math::max)))
+                .orElse(Double.NaN);
+    }
+
+    /** Returns the regressors' coefficients, without a pass if the summary is exact. */
+    private Optional<double[]> findCoefficients(double[] armaCoefficients) {
+        return findSummaryPoint(armaCoefficients)
+                .map(point -> createSolution(armaCoefficients, point.matrix(), point.matrix().solveCoefficients()))
+                .or(() -> findSolution(armaCoefficients))
+                .map(Solution::coefficients);
+    }
+
+    private Optional<Solution> findSolution(double[] armaCoefficients) {
+        return solutions.stream()
+                .filter(cached -> Arrays.equals(cached.armaCoefficients, armaCoefficients))
+                .findFirst()
+                .or(() -> solveOnRows(armaCoefficients));
     }
 
     /** {@code solver} gives the regressors' coefficients at other ARIMA coefficients, with the same origin as {@code solution}. */

@@ -53,6 +53,11 @@ public final class SummaryProfile {
         this.pilot = pilot;
     }
 
+    /** Returns whether a summary gives the conditional sum of squares of {@code reference} at {@code armaCoefficients}. */
+    public boolean isExact(RegressionSeries reference, Order order, double[] armaCoefficients) {
+        return findPoint(reference, order, armaCoefficients).isPresent();
+    }
+
     /** Returns nothing where no summary of {@code reference} is accurate. */
     Optional<Point> findPoint(RegressionSeries reference, Order order, double[] armaCoefficients) {
         return findUntruncatedPoint(reference, order, armaCoefficients, MAX_CANCELLATION);

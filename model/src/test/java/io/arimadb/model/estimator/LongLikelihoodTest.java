@@ -1,5 +1,6 @@
 package io.arimadb.model.estimator;
 
+import io.arimadb.model.TestSeries;
 import static io.arimadb.model.FitAssertions.TOLERANCE;
 import static io.arimadb.model.FitAssertions.assertRelativelyClose;
 import static io.arimadb.model.TestSeries.integrateValues;
@@ -28,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The evaluations that a fit omits on a series of more than one reference chunk. */
+/** The evaluations and the standard errors of a series of more than one reference chunk. */
 class LongLikelihoodTest {
     private static final Order ORDER = Order.of(1, 1, 1);
     private static final double[] VALUES =
@@ -38,13 +39,22 @@ class LongLikelihoodTest {
 
     @ParameterizedTest
     @CsvSource({"1, 1", "100, 48", "1000, 1"})
-    void fewGapsNeedNeitherDifferencesNorTheNestedOrder(int gapCount, int gapLength) {
+    void fewGapsNeedOneBatchOfDifferencesAndNoNestedOrder(int gapCount, int gapLength) {
         assertMatchesDifferences(createSeries(removeRuns(VALUES, gapCount, gapLength, 1)));
 
-        assertThat(tasks).hasSizeBetween(1, 4).allSatisfy(task -> {
-            assertThat(task.spec().order()).isEqualTo(ORDER);
-            assertThat(task.candidates()).hasSize(1);
-        });
+        assertThat(tasks).allSatisfy(task -> assertThat(task.spec().order()).isEqualTo(ORDER));
+        assertThat(tasks).filteredOn(task -> task.candidates().size() == 1).hasSizeBetween(1, 4);
+        assertThat(tasks).filteredOn(task -> task.candidates().size() > 1).hasSize(1);
+    }
+
+    /** No step moves the mean far, so the steps do not show that the filled series overstates its information. */
+    @Test
+    void standardErrorOfTheMeanCountsOnlyReadings() {
+        Order order = Order.parse("(1,0,0)(1,0,0)[4]");
+        double[] values = TestSeries.applyFactor(simulateArma(VALUES.length, 1, List.of(0.5), List.of()), 4, 0.7, 0);
+        double[] readings = removeRuns(TestSeries.rescaleValues(values, 1, 1000), VALUES.length / 20, 1, 1);
+
+        assertMatchesDifferences(LocalSeries.of(GapRule.of(order).fillGaps(readings), 2), order);
     }
 
     @ParameterizedTest
@@ -68,25 +78,29 @@ class LongLikelihoodTest {
         return LocalSeries.of(GapRule.of(ORDER).fillGaps(readings), 2);
     }
 
-    /** Compares a fit with a run from zero, which ends with finite differences. */
     private void assertMatchesDifferences(ChunkedSeries series) {
+        assertMatchesDifferences(series, ORDER);
+    }
+
+    /** Compares a fit with a run from zero, which ends with finite differences. */
+    private void assertMatchesDifferences(ChunkedSeries series, Order order) {
         ChunkedSeries observed = new InterceptedSeries(series, (task, inputs) -> {
             if (task instanceof FilterTask filterTask) {
                 tasks.add(filterTask);
             }
             return series.runTask(task, inputs);
         });
-        FittedModel model = Estimator.fit(observed, ORDER, FitOptions.DEFAULT, FitListener.NONE);
+        FittedModel model = Estimator.fit(observed, order, FitOptions.DEFAULT, FitListener.NONE);
 
-        ParameterTransform transform = new SummaryLevels(series, FitOptions.DEFAULT.getSpec(ORDER)).getTransform();
+        ParameterTransform transform = new SummaryLevels(series, FitOptions.DEFAULT.getSpec(order)).getTransform();
         LikelihoodIteration.Result expected = Likelihoods.createIteration(
-                        passes -> Likelihoods.createChunked(series, ORDER, FitOptions.DEFAULT, passes),
+                        passes -> Likelihoods.createChunked(series, order, FitOptions.DEFAULT, passes),
                         series,
-                        ORDER,
+                        order,
                         transform,
                         FitOptions.DEFAULT,
                         FitListener.NONE)
-                .maximize(new double[2], null, false);
+                .maximize(new double[transform.getDimension()], null, false);
         assertRelativelyClose("coefficients", model.coefficients(), expected.coefficients(), TOLERANCE);
         assertRelativelyClose(
                 "standard errors",

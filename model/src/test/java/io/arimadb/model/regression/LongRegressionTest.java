@@ -1,5 +1,16 @@
 package io.arimadb.model.regression;
 
+import static org.assertj.core.api.Assertions.withinPercentage;
+import io.arimadb.model.FitSums;
+import io.arimadb.model.RegressionEstimate;
+import io.arimadb.model.kernel.Precision;
+import io.arimadb.model.likelihood.filter.SequentialFilter;
+import io.arimadb.model.optimizer.LikelihoodIteration;
+import io.arimadb.model.optimizer.ParameterTransform;
+import io.arimadb.model.optimizer.StandardErrors;
+import io.arimadb.model.start.SummaryLevels;
+import java.util.stream.IntStream;
+import com.google.common.math.PairedStatsAccumulator;
 import static io.arimadb.model.FitAssertions.TOLERANCE;
 import static io.arimadb.model.FitAssertions.assertRelativelyClose;
 import static io.arimadb.model.TestSeries.removeRuns;
@@ -49,21 +60,73 @@ class LongRegressionTest {
 
         FittedModel model = fitAndObserve(data, order, options);
 
-        assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSizeLessThanOrEqualTo(3);
+        assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSizeLessThanOrEqualTo(3 + countFinalPasses(model));
         assertThat(tasks).filteredOn(GapGradientTask.class::isInstance).hasSizeBetween(2, 10);
-
         assertSameFit(model, data.fitSequentially(order, options));
+        assertSameFit(model, fitWithoutSummary(data, model, options));
+    }
+
+    /** The filled summary draws the indicator across each gap, so its products are 17 times those of the readings. */
+    @Test
+    void indicatorAfterGapsGetsTheDifferenceOfTheMeans() {
+        double[] readings = TestSeries.rescaleValues(TestSeries.simulateArma(ROW_COUNT, 1, List.of(), List.of()), 10, 1000);
+        double[] indicator = new double[ROW_COUNT];
+        for (int row : new int[] {5000, 60_000, 100_000}) {
+            Arrays.fill(readings, row - 48, row, Double.NaN);
+            readings[row] += 48_000;
+            indicator[row] = 1;
+        }
+        PairedStatsAccumulator pairs = new PairedStatsAccumulator();
+        IntStream.range(0, ROW_COUNT)
+                .filter(row -> !Double.isNaN(readings[row]))
+                .forEach(row -> pairs.add(indicator[row], readings[row]));
+        double slope = pairs.leastSquaresFit().slope();
+        double varianceRatio = pairs.yStats().populationVariance() / pairs.xStats().populationVariance();
+        double standardError = Math.sqrt((varianceRatio - slope * slope) / (double) pairs.count());
+
+        RegressionEstimate estimate = RegressionCase.of(readings, indicator)
+                .fitChunked("(0,0,0)", FitOptions.DEFAULT, 1)
+                .regression();
+
+        assertThat(estimate.coefficients()[0]).isCloseTo(slope, withinPercentage(100 * TOLERANCE));
+        assertThat(estimate.standardErrors()[0]).isCloseTo(standardError, withinPercentage(0.1));
+    }
+
+    @Test
+    void standardErrorOfAnIndicatorCountsOnlyItsReadings() {
+        double[] readings = TestSeries.simulateArma(ROW_COUNT, 1, List.of(0.2), List.of());
+        double[] indicator = new double[ROW_COUNT];
+        for (int row = 0; row < ROW_COUNT; row++) {
+            indicator[row] = row % 2000 < 48 ? 1 : 0;
+            readings[row] += indicator[row] > 0 && row % 10 == 5 ? Double.NaN : 100 + 5 * indicator[row];
+        }
+        RegressionCase data = RegressionCase.of(readings, indicator);
+
+        FittedModel model = data.fitChunked("(1,0,0)", FitOptions.DEFAULT, 1);
+
+        assertSameFit(model, fitWithoutSummary(data, model, FitOptions.DEFAULT));
+    }
+
+    @Test
+    void exactSummaryTakesOnePass() {
+        RegressionCase data = RegressionCase.simulate(RegressionCase.simulateErrors(Order.of(2, 1, 1), ROW_COUNT), "24:1");
+
+        FittedModel model = fitAndObserve(data, "(2,1,1)", FitOptions.DEFAULT);
+
+        assertThat(tasks).filteredOn(GradientTask.class::isInstance).hasSize(1);
+        assertThat(model.passCount()).isEqualTo(1);
+        assertSameFit(model, fitWithoutSummary(data, model, FitOptions.DEFAULT));
     }
 
     /** With 22 terms the summary has 1,024 lags, and an MA root of 0.985 needs over 2,000. */
     @Test
-    void filterThatOutlastsTheSummaryNeedsNoProductsOfTheRows() {
+    void filterThatOutlastsTheSummaryNeedsTheProductsOfTheRowsOnlyAtTheEnd() {
         RegressionCase data = RegressionCase.simulate(
                 TestSeries.integrateValues(TestSeries.simulateArma(ROW_COUNT, 1, List.of(), List.of(-0.985))), "24:10");
 
         FittedModel model = fitAndObserve(data, "(0,1,1)", FitOptions.DEFAULT);
 
-        assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSize(2);
+        assertThat(tasks).filteredOn(GramTask.class::isInstance).hasSizeBetween(3, 2 + countFinalPasses(model));
         assertThat(tasks).filteredOn(GradientTask.class::isInstance).hasSizeBetween(1, 3);
         assertSameFit(model, data.fitSequentially("(0,1,1)", FitOptions.DEFAULT));
     }
@@ -152,6 +215,37 @@ class LongRegressionTest {
             return series.rows().runTask(task, inputs);
         });
         return new Estimator(options).fitRegression(series.withRows(observed), Order.parse(order), FitListener.NONE);
+    }
+
+    /** The products at the maximum (twice), at the end of its last step, at each difference of the Hessian, and at each slope of the regressors. */
+    private static int countFinalPasses(FittedModel model) {
+        return 3 + 2 * model.coefficients().length + (model.hasMean() ? 1 : 0);
+    }
+
+    /** Fits the order of {@code model} again from zero, with one filter of all regressors at every point. */
+    private static FittedModel fitWithoutSummary(RegressionCase data, FittedModel model, FitOptions options) {
+        Order order = model.order();
+        RegressionSeries series = data.createSeries(order, 1);
+        LikelihoodSpec spec = new LikelihoodSpec(order, options.hasStationaryStart());
+        LeastSquares pilot = LeastSquares.estimate(series, LeastSquares.removeArmaTerms(model.getSpec()));
+        ProfileLikelihood profile = new ProfileLikelihood(
+                new ProfileLikelihood.Problem(series, series, spec, pilot, null),
+                ProfileLikelihood.Source.SEQUENTIAL,
+                PassListener.NONE,
+                errors -> new SequentialFilter(errors, spec));
+        ParameterTransform transform =
+                new SummaryLevels(series.getErrors(pilot.coefficients(), order), model.getSpec()).getTransform();
+        LikelihoodIteration.Result end = new LikelihoodIteration(
+                        _ -> profile, transform, Precision.DOUBLE, Precision.DOUBLE, FitListener.NONE)
+                .maximize(new double[transform.getDimension()], null, false);
+        long count = model.sums().observationCount();
+        FitSums sums = new FitSums(end.sums().sse().hi(), end.sums().logDeterminant().hi(), end.sums().residualCount(), count);
+        double[] none = {};
+        return new FittedModel(order, end.coefficients(), StandardErrors.compute(end.expansion(), count), model.rowCount(), sums, false, 0, 0, none, none)
+                .withRegression(
+                        profile.estimateRegression(end.coefficients(), StandardErrors.factorCovariance(end.expansion(), count), sums),
+                        none,
+                        none);
     }
 
     private static void assertSameFit(FittedModel actual, FittedModel expected) {

@@ -31,6 +31,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Readings at the times 0, 1, ..., with NaN where one is missing, and their regressors. */
 public record RegressionCase(double[] readings, List<double[]> regressors, RegressionSpec spec) {
+    /** Returns a joint regression on one column. */
+    public static RegressionCase of(double[] readings, double[] regressor) {
+        return new RegressionCase(
+                readings,
+                List.of(regressor),
+                new RegressionSpec(Transform.NONE, List.of("x"), null, FourierTerms.NONE, RegressionSpec.Method.JOINT));
+    }
+
     /** Adds a smooth regressor, a rare indicator and a cycle of 24 rows to {@code errors}. */
     public static RegressionCase simulate(double[] errors, String fourier) {
         double[] temperatures =
