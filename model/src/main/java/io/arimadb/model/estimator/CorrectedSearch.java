@@ -1,9 +1,8 @@
 package io.arimadb.model.estimator;
 
-import io.arimadb.model.EstimatorVersion;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitPhase;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Approaches the joint fit of a long series in a few passes: it chooses the maximum on an approximate summary, and follows it on a {@link CorrectedProfile}. An
@@ -100,7 +100,9 @@ final class CorrectedSearch {
                 start.point(),
                 coefficients -> Arrays.equals(coefficients, start.coefficients())
                         ? start.expansion()
-                        : summaryIteration.findExpansion(coefficients), true, false);
+                        : summaryIteration.findExpansion(coefficients),
+                true,
+                false);
         return end.outcome() == Outcome.MAXIMUM
                 ? Optional.of(new End(
                         new Maximum(

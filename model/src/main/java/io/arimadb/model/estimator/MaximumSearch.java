@@ -1,8 +1,8 @@
 package io.arimadb.model.estimator;
 
-import io.arimadb.model.EstimatorVersion;
 import com.google.common.collect.Maps;
 import io.arimadb.common.Memo;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitPhase;
@@ -117,7 +117,8 @@ final class MaximumSearch {
         LikelihoodIteration iteration = Likelihoods.createIteration(
                 passes -> factory.apply(order, passes), series, order, levels.getTransform(), options, listener);
         Start first = plan.starts().candidates().getFirst();
-        boolean acceptsEstimate = series.getFilledRowCount() == 0 || !options.version().isAtLeast(EstimatorVersion.THIRD);
+        boolean acceptsEstimate =
+                series.getFilledRowCount() == 0 || !options.version().isAtLeast(EstimatorVersion.THIRD);
         Result best = iterateFrom(first, iteration, levels, acceptsEstimate);
         Map<Order, Integer> passCounts = new HashMap<>();
         for (Order nested : listCompetingOrders(order, plan, best, series.getRowCount())) {
@@ -164,7 +165,8 @@ final class MaximumSearch {
     }
 
     /** @param acceptsEstimate as in {@link LikelihoodIteration#maximizeFromMinimum} */
-    private Result iterateFrom(Start start, LikelihoodIteration iteration, SummaryLevels levels, boolean acceptsEstimate) {
+    private Result iterateFrom(
+            Start start, LikelihoodIteration iteration, SummaryLevels levels, boolean acceptsEstimate) {
         ParameterTransform transform = levels.getTransform();
         boolean needsCompensation = RoundingCheck.predictsFailure(
                 transform, levels.getSummary().getRowCount(), start.point(), start.sumOfSquares());
@@ -172,7 +174,8 @@ final class MaximumSearch {
         if (hasHessiansOfSeries
                 && start.isMinimum()
                 && isLong(levels.getSummary().getRowCount())) {
-            return iteration.maximizeFromMinimum(start.point(), levels.getHessianSource(start), acceptsEstimate, needsCompensation);
+            return iteration.maximizeFromMinimum(
+                    start.point(), levels.getHessianSource(start), acceptsEstimate, needsCompensation);
         }
         return iteration.maximize(
                 start.point(),

@@ -1,11 +1,10 @@
 package io.arimadb.model.estimator;
 
-import io.arimadb.model.EstimatorVersion;
-import io.arimadb.model.optimizer.LikelihoodIteration.Result;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.Memo;
 import io.arimadb.model.Arguments;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitPhase;
@@ -22,6 +21,7 @@ import io.arimadb.model.iteration.SequentialObjective;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.optimizer.LikelihoodIteration;
+import io.arimadb.model.optimizer.LikelihoodIteration.Result;
 import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.regression.ErrorSeries;
 import io.arimadb.model.regression.JointStart;
@@ -175,7 +175,8 @@ final class RegressionEstimator {
                 ? iteration.maximize(maximum.end().point(), maximum.end().expansion(), false)
                 : iteration.confirm(maximum.end());
         Maximum result = maximum.withEnd(
-                endsOnRows ? iteration.refineMaximum(end, requireNonNull(profile.get())::measureChange) : end, iteration);
+                endsOnRows ? iteration.refineMaximum(end, requireNonNull(profile.get())::measureChange) : end,
+                iteration);
         FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, levels, result);
         RegressionEstimate estimate = requireNonNull(profile.get())
                 .estimateRegression(model.coefficients(), factorCovariance(result, model), model.sums());

@@ -1,6 +1,5 @@
 package io.arimadb.model.optimizer;
 
-import java.util.function.ToDoubleBiFunction;
 import com.google.common.collect.Comparators;
 import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.FitListener;
@@ -12,6 +11,7 @@ import io.arimadb.model.optimizer.RowIteration.HessianSource;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToDoubleBiFunction;
 import org.apache.commons.numbers.core.DD;
 import org.hipparchus.util.MathArrays;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +54,9 @@ public final class LikelihoodIteration {
     public record Result(
             Outcome outcome,
             double[] point,
- double[] nextPoint,
- double[] coefficients, LikelihoodSums sums,
+            double[] nextPoint,
+            double[] coefficients,
+            LikelihoodSums sums,
             Quadratic expansion,
             Precision precision,
             int stepCount,
@@ -109,24 +110,38 @@ public final class LikelihoodIteration {
      *
      * @param acceptsEstimate whether they also replace the final differences if they have predicted every step, which tests only the steps' directions
      */
-    public Result maximizeFromMinimum(double[] minimum, HessianSource filledSeries, boolean acceptsEstimate, boolean needsCompensation) {
+    public Result maximizeFromMinimum(
+            double[] minimum, HessianSource filledSeries, boolean acceptsEstimate, boolean needsCompensation) {
         return maximize(
                 minimum,
                 filledSeries.findExpansion(transform.toCoefficients(minimum)),
-                filledSeries, acceptsEstimate, needsCompensation);
+                filledSeries,
+                acceptsEstimate,
+                needsCompensation);
     }
 
     private Result maximize(
-            double[] start, @Nullable Quadratic approximation, HessianSource filledSeries, boolean acceptsEstimate, boolean needsCompensation) {
-        Result result =
-                iterate(start, approximation, filledSeries, acceptsEstimate, needsCompensation ? maxPrecision : Precision.DOUBLE, null);
+            double[] start,
+            @Nullable Quadratic approximation,
+            HessianSource filledSeries,
+            boolean acceptsEstimate,
+            boolean needsCompensation) {
+        Result result = iterate(
+                start,
+                approximation,
+                filledSeries,
+                acceptsEstimate,
+                needsCompensation ? maxPrecision : Precision.DOUBLE,
+                null);
         Precision nextPrecision = result.outcome == Outcome.FAILED ? recoveryPrecision : maxPrecision;
         return result.outcome == Outcome.MAXIMUM || result.precision == nextPrecision
                 ? result
                 : iterate(
                         result.point,
                         result.expansion.isFinite() ? result.expansion : null,
-                        HessianSource.NONE, false, nextPrecision,
+                        HessianSource.NONE,
+                        false,
+                        nextPrecision,
                         result);
     }
 
@@ -141,7 +156,8 @@ public final class LikelihoodIteration {
         }
         if (end.outcome == Outcome.MAXIMUM) {
             for (Precision precision : EnumSet.of(end.precision, maxPrecision)) {
-                Result next = continueFrom(end, end.point, precision, precision == maxPrecision ? MAX_CONFIRMING_STEP_COUNT : 0);
+                Result next = continueFrom(
+                        end, end.point, precision, precision == maxPrecision ? MAX_CONFIRMING_STEP_COUNT : 0);
                 if (next.outcome == Outcome.MAXIMUM && !hasFollowedNoise(end, next)) {
                     return next;
                 }
@@ -151,7 +167,10 @@ public final class LikelihoodIteration {
         boolean isReproduced = Math.abs(same.expansion.value() / end.expansion.value() - 1) < MAX_RELATIVE_ERROR;
         return new Result(
                 isReproduced ? Outcome.RIDGE : Outcome.FAILED,
-                end.point, end.point, end.coefficients, same.sums,
+                end.point,
+                end.point,
+                end.coefficients,
+                same.sums,
                 end.expansion,
                 end.precision,
                 end.stepCount,
@@ -218,7 +237,9 @@ public final class LikelihoodIteration {
     private Result iterate(
             double[] start,
             @Nullable Quadratic approximation,
-            HessianSource filledSeries, boolean acceptsEstimate, Precision precision,
+            HessianSource filledSeries,
+            boolean acceptsEstimate,
+            Precision precision,
             @Nullable Result earlier) {
         LikelihoodObjective objective = new LikelihoodObjective(
                 new CountingLikelihood(), transform, precision, approximation, filledSeries, acceptsEstimate, null);
@@ -243,7 +264,9 @@ public final class LikelihoodIteration {
         boolean isMaximum = end.converged() && !(hasRoundedValues && objective.hasNoisyLastStep());
         return new Result(
                 isMaximum ? Outcome.MAXIMUM : end.converged() || objective.isStalled() ? Outcome.RIDGE : Outcome.FAILED,
-                end.point(), end.refinedPoint(), end.coefficients(),
+                end.point(),
+                end.refinedPoint(),
+                end.coefficients(),
                 objective.getSums(),
                 end.sumOfSquares(),
                 precision,

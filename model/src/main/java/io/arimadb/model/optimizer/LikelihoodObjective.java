@@ -128,7 +128,8 @@ final class LikelihoodObjective implements NewtonOptimizer.Function {
             hessianPoint = null;
             slowStepCount += step.isNewton() && length <= lastStepLength / 2 ? 0 : 1;
             boolean isSlow = slowStepCount > slowStepAllowance || slowStepAllowance == 0;
-            boolean isConfirmed = acceptsEstimate && requireNonNull(accepted).estimate.predictionError() <= MAX_PREDICTION_ERROR;
+            boolean isConfirmed =
+                    acceptsEstimate && requireNonNull(accepted).estimate.predictionError() <= MAX_PREDICTION_ERROR;
             if (isSlow || (!isConfirmed && (isNegligible || length <= HESSIAN_RADIUS / 10))) {
                 slowStepCount = 0;
                 slowStepAllowance /= 2;

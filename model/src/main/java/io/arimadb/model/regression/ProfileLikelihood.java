@@ -1,6 +1,5 @@
 package io.arimadb.model.regression;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.EvictingQueue;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.commons.numbers.core.DD;
 import org.hipparchus.util.MathArrays;
 import org.jspecify.annotations.Nullable;
@@ -127,7 +127,8 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
      */
     public RegressionEstimate estimateRegression(
             double[] armaCoefficients, Optional<List<double[]>> deviations, FitSums sums) {
-        Solution solution = findSolution(armaCoefficients).orElseThrow(() -> SeriesChecks.createConvergenceFailure(order));
+        Solution solution =
+                findSolution(armaCoefficients).orElseThrow(() -> SeriesChecks.createConvergenceFailure(order));
         return new RegressionEstimate(
                 solution.coefficients,
                 computeStandardErrors(
@@ -145,16 +146,19 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
      */
     public double measureChange(double[] armaCoefficients, double[] nextArmaCoefficients) {
         return findCoefficients(armaCoefficients)
-                .flatMap(before -> findCoefficients(nextArmaCoefficients).map(after -> IntStream.range(0, before.length)
-                        .mapToDouble(i -> Math.abs(after[i] - before[i]) / (MAX_RELATIVE_ERROR * Math.abs(after[i])))
-                        .reduce(0, Math::max)))
+                .flatMap(before -> findCoefficients(nextArmaCoefficients)
+                        .map(after -> IntStream.range(0, before.length)
+                                .mapToDouble(
+                                        i -> Math.abs(after[i] - before[i]) / (MAX_RELATIVE_ERROR * Math.abs(after[i])))
+                                .reduce(0, Math::max)))
                 .orElse(Double.NaN);
     }
 
     /** Returns the regressors' coefficients, without a pass if the summary is exact. */
     private Optional<double[]> findCoefficients(double[] armaCoefficients) {
         return findSummaryPoint(armaCoefficients)
-                .map(point -> createSolution(armaCoefficients, point.matrix(), point.matrix().solveCoefficients()))
+                .map(point -> createSolution(
+                        armaCoefficients, point.matrix(), point.matrix().solveCoefficients()))
                 .or(() -> findSolution(armaCoefficients))
                 .map(Solution::coefficients);
     }

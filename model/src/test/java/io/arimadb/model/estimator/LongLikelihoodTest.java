@@ -1,6 +1,5 @@
 package io.arimadb.model.estimator;
 
-import io.arimadb.model.TestSeries;
 import static io.arimadb.model.FitAssertions.TOLERANCE;
 import static io.arimadb.model.FitAssertions.assertRelativelyClose;
 import static io.arimadb.model.TestSeries.integrateValues;
@@ -12,6 +11,7 @@ import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.TestSeries;
 import io.arimadb.model.iteration.InterceptedSeries;
 import io.arimadb.model.likelihood.filter.FilterTask;
 import io.arimadb.model.optimizer.LikelihoodIteration;

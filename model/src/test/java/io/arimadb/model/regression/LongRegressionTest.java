@@ -1,39 +1,39 @@
 package io.arimadb.model.regression;
 
-import static org.assertj.core.api.Assertions.withinPercentage;
-import io.arimadb.model.FitSums;
-import io.arimadb.model.RegressionEstimate;
-import io.arimadb.model.kernel.Precision;
-import io.arimadb.model.likelihood.filter.SequentialFilter;
-import io.arimadb.model.optimizer.LikelihoodIteration;
-import io.arimadb.model.optimizer.ParameterTransform;
-import io.arimadb.model.optimizer.StandardErrors;
-import io.arimadb.model.start.SummaryLevels;
-import java.util.stream.IntStream;
-import com.google.common.math.PairedStatsAccumulator;
 import static io.arimadb.model.FitAssertions.TOLERANCE;
 import static io.arimadb.model.FitAssertions.assertRelativelyClose;
 import static io.arimadb.model.TestSeries.removeRuns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.math.PairedStatsAccumulator;
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
+import io.arimadb.model.FitSums;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
+import io.arimadb.model.RegressionEstimate;
 import io.arimadb.model.TestSeries;
 import io.arimadb.model.Transform;
 import io.arimadb.model.estimator.Estimator;
 import io.arimadb.model.iteration.InterceptedSeries;
 import io.arimadb.model.iteration.PassListener;
+import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.filter.SequentialFilter;
+import io.arimadb.model.optimizer.LikelihoodIteration;
+import io.arimadb.model.optimizer.ParameterTransform;
+import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.start.SummaryLevels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +69,8 @@ class LongRegressionTest {
     /** The filled summary draws the indicator across each gap, so its products are 17 times those of the readings. */
     @Test
     void indicatorAfterGapsGetsTheDifferenceOfTheMeans() {
-        double[] readings = TestSeries.rescaleValues(TestSeries.simulateArma(ROW_COUNT, 1, List.of(), List.of()), 10, 1000);
+        double[] readings =
+                TestSeries.rescaleValues(TestSeries.simulateArma(ROW_COUNT, 1, List.of(), List.of()), 10, 1000);
         double[] indicator = new double[ROW_COUNT];
         for (int row : new int[] {5000, 60_000, 100_000}) {
             Arrays.fill(readings, row - 48, row, Double.NaN);
@@ -81,7 +82,8 @@ class LongRegressionTest {
                 .filter(row -> !Double.isNaN(readings[row]))
                 .forEach(row -> pairs.add(indicator[row], readings[row]));
         double slope = pairs.leastSquaresFit().slope();
-        double varianceRatio = pairs.yStats().populationVariance() / pairs.xStats().populationVariance();
+        double varianceRatio =
+                pairs.yStats().populationVariance() / pairs.xStats().populationVariance();
         double standardError = Math.sqrt((varianceRatio - slope * slope) / (double) pairs.count());
 
         RegressionEstimate estimate = RegressionCase.of(readings, indicator)
@@ -109,7 +111,8 @@ class LongRegressionTest {
 
     @Test
     void exactSummaryTakesOnePass() {
-        RegressionCase data = RegressionCase.simulate(RegressionCase.simulateErrors(Order.of(2, 1, 1), ROW_COUNT), "24:1");
+        RegressionCase data =
+                RegressionCase.simulate(RegressionCase.simulateErrors(Order.of(2, 1, 1), ROW_COUNT), "24:1");
 
         FittedModel model = fitAndObserve(data, "(2,1,1)", FitOptions.DEFAULT);
 
@@ -239,11 +242,26 @@ class LongRegressionTest {
                         _ -> profile, transform, Precision.DOUBLE, Precision.DOUBLE, FitListener.NONE)
                 .maximize(new double[transform.getDimension()], null, false);
         long count = model.sums().observationCount();
-        FitSums sums = new FitSums(end.sums().sse().hi(), end.sums().logDeterminant().hi(), end.sums().residualCount(), count);
+        FitSums sums = new FitSums(
+                end.sums().sse().hi(),
+                end.sums().logDeterminant().hi(),
+                end.sums().residualCount(),
+                count);
         double[] none = {};
-        return new FittedModel(order, end.coefficients(), StandardErrors.compute(end.expansion(), count), model.rowCount(), sums, false, 0, 0, none, none)
+        return new FittedModel(
+                        order,
+                        end.coefficients(),
+                        StandardErrors.compute(end.expansion(), count),
+                        model.rowCount(),
+                        sums,
+                        false,
+                        0,
+                        0,
+                        none,
+                        none)
                 .withRegression(
-                        profile.estimateRegression(end.coefficients(), StandardErrors.factorCovariance(end.expansion(), count), sums),
+                        profile.estimateRegression(
+                                end.coefficients(), StandardErrors.factorCovariance(end.expansion(), count), sums),
                         none,
                         none);
     }

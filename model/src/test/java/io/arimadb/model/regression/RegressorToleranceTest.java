@@ -19,16 +19,19 @@ class RegressorToleranceTest {
     void levelsChangeNoCoefficientOfAWeakRegressor() {
         for (int seed = 0; seed < 20; seed++) {
             double[] regressor = TestSeries.simulateArma(ROW_COUNT, 100 + seed, List.of(0.99), List.of());
-            double[] readings = TestSeries.removeRuns(TestSeries.simulateArma(ROW_COUNT, seed, List.of(0.95), List.of()), 30, 1, seed);
+            double[] readings = TestSeries.removeRuns(
+                    TestSeries.simulateArma(ROW_COUNT, seed, List.of(0.95), List.of()), 30, 1, seed);
             Arrays.setAll(readings, row -> readings[row] + 0.01 * regressor[row]);
             FittedModel expected = RegressionCase.of(readings, regressor).fitChunked("(1,0,0)", FitOptions.DEFAULT, 1);
 
-            FittedModel model = RegressionCase.of(TestSeries.rescaleValues(readings, 1, 230), TestSeries.rescaleValues(regressor, 1, 10))
+            FittedModel model = RegressionCase.of(
+                            TestSeries.rescaleValues(readings, 1, 230), TestSeries.rescaleValues(regressor, 1, 10))
                     .fitChunked("(1,0,0)", FitOptions.DEFAULT, 1);
 
             assertThat(model.regression().coefficients()[0])
                     .as("seed %d", seed)
-                    .isCloseTo(expected.regression().coefficients()[0], withinPercentage(100 * FitAssertions.TOLERANCE));
+                    .isCloseTo(
+                            expected.regression().coefficients()[0], withinPercentage(100 * FitAssertions.TOLERANCE));
         }
     }
 }
