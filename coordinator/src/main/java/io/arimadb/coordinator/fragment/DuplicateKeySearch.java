@@ -74,11 +74,12 @@ record DuplicateKeySearch(
             return false;
         }
         List<KeyInput.Part> storedParts = listStoredParts(bounds, storedBlocks);
-        findRepeatedKey(bounds, addedBlocks, hasRow(storedParts) ? storedParts : List.of())
-                .ifPresent(key -> {
-                    throw encoder.createViolation(key);
-                });
-        return true;
+        OptionalLong key = findRepeatedKey(bounds, addedBlocks, hasRow(storedParts) ? storedParts : List.of());
+        if (key.isPresent() && hasKey(addedBlocks, key.getAsLong())) {
+            throw encoder.createViolation(key.getAsLong());
+        }
+        // A key that only stored rows repeat is no violation, but can hide one.
+        return key.isEmpty();
     }
 
     /**
@@ -136,6 +137,16 @@ record DuplicateKeySearch(
     /** Stops at the first row, and starts with the newest blocks, which corrections most often concern. */
     private boolean hasRow(List<KeyInput.Part> parts) {
         return findKey(parts.reversed(), List.of(), LongStream::findFirst).isPresent();
+    }
+
+    private boolean hasKey(TableBlocks blocks, long key) {
+        List<KeyInput.Part> parts = IntStream.range(0, blocks.getBlockCount())
+                .filter(index -> blocks.getBlock(index).keyRange().contains(key))
+                .mapToObj(index -> new KeyInput.Part(blocks, index, List.of()))
+                .toList();
+        Operator filter = new Operator.Filter(new BoundExpression.Comparison(
+                KEY, ComparisonOperator.EQUAL, new BoundExpression.Constant(key, BIGINT)));
+        return findKey(parts, List.of(filter), LongStream::findFirst).isPresent();
     }
 
     /** Returns filters that pass every key within {@code bounds}. */

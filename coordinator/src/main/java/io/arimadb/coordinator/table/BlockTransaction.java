@@ -44,6 +44,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +93,7 @@ final class BlockTransaction implements Transaction {
         savepoints = new Savepoints(statements, buffers, memory);
         reader = new TransactionReader(catalog, client, tables, user);
         removals = new Removals(tables.getPins(), reader::hasSameRows);
-        uniqueKeys = new UniqueKeys(context, reader);
+        uniqueKeys = new UniqueKeys(context, buffers, reader);
         committer = new TransactionCommitter(catalog, transaction, user, reader, removals, uniqueKeys);
     }
 
@@ -107,14 +108,14 @@ final class BlockTransaction implements Transaction {
     @Override
     public synchronized void dropTable(String tableName) {
         TableSnapshot table = getOwnedRows(tableName).flush();
-        addRemoval(readSnapshot(), table, KeyRangeSet.ALL, List.of(TableStatements.dropTable(table)));
+        addRemoval(readCheckedSnapshot(table), table, KeyRangeSet.ALL, List.of(TableStatements.dropTable(table)));
         buffers.removeTable(tableName);
     }
 
     @Override
     public synchronized void truncateTable(String tableName) {
         TableSnapshot table = getPendingRows(tableName, Privilege.TRUNCATE).flush();
-        addRemoval(readSnapshot(), table, KeyRangeSet.ALL, List.of(TableStatements.truncateTable(table)));
+        addRemoval(readCheckedSnapshot(table), table, KeyRangeSet.ALL, List.of(TableStatements.truncateTable(table)));
     }
 
     @Override
@@ -129,7 +130,11 @@ final class BlockTransaction implements Transaction {
     public synchronized void replaceTable(String tableName, String successorName) {
         var _ = getOwnedRows(successorName).flush();
         TableSnapshot table = getOwnedRows(tableName).flush();
-        addRemoval(readSnapshot(), table, KeyRangeSet.ALL, List.of(TableStatements.replaceTable(table, successorName)));
+        addRemoval(
+                readCheckedSnapshot(table),
+                table,
+                KeyRangeSet.ALL,
+                List.of(TableStatements.replaceTable(table, successorName)));
         buffers.removeTable(tableName);
         buffers.removeTable(successorName);
     }
@@ -201,15 +206,14 @@ final class BlockTransaction implements Transaction {
     }
 
     @Override
-    public synchronized RowEditor startUpdate(String tableName, boolean addsRows) {
+    public synchronized RowEditor startUpdate(String tableName, boolean addsRows, boolean hasOldValues) {
         var _ = getPendingRows(tableName, addsRows ? Privilege.INSERT : Privilege.DELETE);
-        return new UpdateEditor(new EditTarget(tableName, Privilege.DELETE), addsRows);
+        return new UpdateEditor(new EditTarget(tableName, Privilege.DELETE), addsRows, hasOldValues);
     }
 
     @Override
     public synchronized UpsertEditor startUpsert(String tableName, @Nullable ConflictAction action) {
         var _ = getPendingRows(tableName, action == null ? Privilege.INSERT : Privilege.DELETE);
-        uniqueKeys.markUpsert();
         return new UpsertEditor(new EditTarget(tableName, Privilege.INSERT), action);
     }
 
@@ -232,7 +236,7 @@ final class BlockTransaction implements Transaction {
         }
         pending.checkKeys();
         pending.awaitWrites();
-        CatalogState state = readSnapshot();
+        CatalogState state = readCheckedSnapshot(pending.getTable());
         try (SnapshotView view = reader.createView(previewKeys(state, keys))) {
             long storedRowCount = DeletionCounter.countRows(view.openReader(tableName, keys));
             addRemoval(
@@ -338,7 +342,7 @@ final class BlockTransaction implements Transaction {
         ReadView view = reader.createView(
                 statements.isEmpty()
                         ? readSnapshot(state -> state.findUser(user))
-                        : readSnapshot().previewStatements(user, statements));
+                        : readCheckedSnapshot(_ -> true).previewStatements(user, statements));
         transaction.findId().ifPresent(tables.getRegistrar()::flushBlocks);
         return view;
     }
@@ -418,7 +422,9 @@ final class BlockTransaction implements Transaction {
         buffers.flushAll();
         buffers.removeAllTables();
         statements.add(TableStatements.createTable(emptyTable.name(), emptyTable.schema()));
-        buffers.openRows(emptyTable).markChecked(Privilege.INSERT);
+        PendingRows pending = buffers.openRows(emptyTable);
+        pending.markChecked(Privilege.INSERT);
+        pending.disableKeyChecks();
     }
 
     @Override
@@ -509,6 +515,8 @@ final class BlockTransaction implements Transaction {
 
     /** Returns a view in which a statement looks for {@code keys} of {@code table}, which must still exist. */
     private SnapshotView openKeyView(CatalogState committed, TableSnapshot table, KeyRangeSet keys) {
+        // A tombstone of this transaction must not hide a later row that has one of the keys.
+        var _ = removals.advanceRemovals(committed, tableId -> tableId == table.id());
         CatalogState preview = previewKeys(committed, keys);
         if (preview.findTable(table.name())
                 .filter(current -> current.id() == table.id())
@@ -521,16 +529,8 @@ final class BlockTransaction implements Transaction {
         return reader.createView(preview);
     }
 
-    /** Replaying deletions of other ranges would make a long series of corrections cubic in its length. */
     private CatalogState previewKeys(CatalogState committed, KeyRangeSet keys) {
-        return committed.previewStatements(
-                user,
-                statements.stream()
-                        .filter(statement -> statement.hasDelete()
-                                ? TableStatements.listChangedRanges(statement).stream()
-                                        .anyMatch(keys::overlaps)
-                                : !statement.hasAddSeries())
-                        .toList());
+        return committed.previewStatements(user, UniqueKeys.selectStatements(statements, keys));
     }
 
     private synchronized void writeIdleBuffers() {
@@ -558,7 +558,21 @@ final class BlockTransaction implements Transaction {
                         .toList());
     }
 
-    /** Returns the committed state that a statement reads. */
+    /**
+     * Returns the committed state on which a statement reads or removes rows of the tables whose ids {@code isRead} accepts. The
+     * transaction's earlier writes are replayed after all commits of that state, so this throws if they conflict with one.
+     */
+    private CatalogState readCheckedSnapshot(LongPredicate isRead) {
+        CatalogState state = readSnapshot();
+        var _ = committer.advanceChecks(state, statements, isRead);
+        return state;
+    }
+
+    private CatalogState readCheckedSnapshot(TableSnapshot table) {
+        return readCheckedSnapshot(tableId -> tableId == table.id());
+    }
+
+    /** Returns the committed state in which a statement finds names, privileges and used keys. Rows need {@link #readCheckedSnapshot}. */
     private CatalogState readSnapshot() {
         return readSnapshot(Function.identity());
     }
@@ -639,6 +653,11 @@ final class BlockTransaction implements Transaction {
             return createEncoder(tableName, privilege);
         }
 
+        @Override
+        public void markUpsertedKeys(TableSnapshot table, KeyRangeSet keys) {
+            uniqueKeys.markUpsertedKeys(table.id(), keys);
+        }
+
         /** Buffered rows with other keys follow the tombstones, so a series of upserts shares one block. */
         @Override
         public long applyEdit(Optional<long[]> keys, Consumer<TableEdit> action) {
@@ -654,7 +673,7 @@ final class BlockTransaction implements Transaction {
                     pending.cutBlock();
                 }
                 pending.awaitWrites();
-                CatalogState state = readSnapshot();
+                CatalogState state = readCheckedSnapshot(table);
                 try (TableEdit edit = new TableEdit(
                         context,
                         openKeyView(state, table, keys.map(KeyCounts::getSpan).orElse(KeyRangeSet.ALL)),

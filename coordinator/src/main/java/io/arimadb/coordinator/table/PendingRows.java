@@ -44,7 +44,6 @@ final class PendingRows {
 
     private final WriteBuffers owner;
     private final SeriesRegistrar series;
-    private final boolean checksKeys;
     private final RowBatch.Builder buffer;
     private final long rowOverheadBytes;
     private final Set<Privilege> checkedPrivileges = EnumSet.noneOf(Privilege.class);
@@ -54,6 +53,7 @@ final class PendingRows {
     /** The leading rows of the buffer whose keys are known to be unique. */
     private int checkedRowCount;
 
+    private boolean checksKeys;
     private boolean hasUncheckedWrites;
 
     PendingRows(WriteBuffers owner, TableSnapshot table) {
@@ -179,6 +179,11 @@ final class PendingRows {
         if (checkedRowCount > MAX_CHECKED_ROW_COUNT) {
             cutBlock();
         }
+    }
+
+    /** Call it before the first row, to store rows whose keys may repeat. */
+    void disableKeyChecks() {
+        checksKeys = false;
     }
 
     /** Call it if the rows since the last {@link #checkKeys} are known to have unique keys. */

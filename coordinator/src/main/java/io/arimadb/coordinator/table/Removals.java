@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
  * The DELETE, TRUNCATE and DROP statements of a transaction, each with the version of the table that it read. They take
@@ -24,13 +25,17 @@ final class Removals implements AutoCloseable {
     private final List<SnapshotPins.Reader> readers = new ArrayList<>();
     private final Map<Long, TableSnapshot> lastPinnedByTableId = new HashMap<>();
 
-    /** The statements from {@code startIndex} to before {@code endIndex} remove the rows of {@code table} that have {@code keys}. */
-    record Removal(TableSnapshot table, KeyRangeSet keys, int startIndex, int endIndex) {
+    /**
+     * The statements from {@code startIndex} to before {@code endIndex} remove the rows of {@code table} that have {@code keys}.
+     *
+     * @param checkedVersion the latest version of the table that is known to have the same rows with {@code keys}
+     */
+    record Removal(TableSnapshot table, long checkedVersion, KeyRangeSet keys, int startIndex, int endIndex) {
         /** Returns a superset of the keys whose rows differ in {@code newTable}. */
         KeyRangeSet findChangedKeys(TableSnapshot newTable) {
             TimeRange times =
                     TableStatements.findTimes(keys.ranges(), table.schema().getKeyCodec());
-            return new KeyRangeSet(newTable.getRangesChangedSince(table.version(), times).ranges().stream()
+            return new KeyRangeSet(newTable.getRangesChangedSince(checkedVersion, times).ranges().stream()
                     .flatMap(range -> keys.intersect(range).stream())
                     .toList());
         }
@@ -51,7 +56,7 @@ final class Removals implements AutoCloseable {
         if (table.id() != TableSnapshot.UNCOMMITTED_ID) {
             TableSnapshot committed = state.getTable(table.name(), table.id());
             pinBlocks(state, committed, keys);
-            removals.add(new Removal(committed, keys, startIndex, endIndex));
+            removals.add(new Removal(committed, committed.version(), keys, startIndex, endIndex));
         }
     }
 
@@ -69,35 +74,51 @@ final class Removals implements AutoCloseable {
         List<TableStatement> checked = new ArrayList<>(statements);
         for (Removal removal : removals) {
             checked.subList(removal.startIndex(), removal.endIndex())
-                    .replaceAll(statement -> TableStatements.withSnapshotVersion(
-                            statement, removal.table().version()));
+                    .replaceAll(statement -> TableStatements.withSnapshotVersion(statement, removal.checkedVersion()));
         }
         return checked;
     }
 
     /**
-     * Moves the removals to the versions in {@code state}, or throws if the rows of one have changed. The change log
-     * merges nearby ranges and forgets old ones, so a conflict with it proves no change.
+     * Moves the removals from the tables whose ids {@code isSelected} accepts to the versions in {@code state}, or throws if the rows of
+     * one have changed. The change log merges nearby ranges and forgets old ones, so a conflict with it proves no change.
      *
      * @return whether the change log of {@code state} conflicted with a removal
      */
-    boolean advanceRemovals(CatalogState state) {
+    boolean advanceRemovals(CatalogState state, LongPredicate isSelected) {
         boolean hasLoggedConflict = false;
         for (int index = 0; index < removals.size(); index++) {
             Removal removal = removals.get(index);
-            TableSnapshot table = state.findTable(removal.table().name()).orElse(null);
-            if (table == null || table.id() != removal.table().id()) {
-                return false;
+            TableSnapshot table = isSelected.test(removal.table().id())
+                    ? findLaterVersion(state, removal.table(), removal.checkedVersion())
+                            .orElse(null)
+                    : null;
+            if (table == null) {
+                continue;
             }
-            pinBlocks(state, table, removal.keys());
             KeyRangeSet changedKeys = removal.findChangedKeys(table);
-            if (!changedKeys.isEmpty() && !comparer.hasSameRows(removal.table(), table, changedKeys)) {
-                throw TableStatements.createConflictError(table.name());
+            if (!changedKeys.isEmpty()) {
+                hasLoggedConflict = true;
+                pinBlocks(state, table, removal.keys());
+                if (!comparer.hasSameRows(removal.table(), table, changedKeys)) {
+                    throw TableStatements.createConflictError(table.name());
+                }
             }
-            hasLoggedConflict |= !changedKeys.isEmpty();
-            removals.set(index, new Removal(table, removal.keys(), removal.startIndex(), removal.endIndex()));
+            removals.set(
+                    index,
+                    new Removal(
+                            changedKeys.isEmpty() ? removal.table() : table,
+                            table.version(),
+                            removal.keys(),
+                            removal.startIndex(),
+                            removal.endIndex()));
         }
         return hasLoggedConflict;
+    }
+
+    /** Returns {@code table} in {@code state} if it is newer than {@code version}. The catalog refuses a write to a dropped or renamed table. */
+    static Optional<TableSnapshot> findLaterVersion(CatalogState state, TableSnapshot table, long version) {
+        return state.findTable(table.name()).filter(latest -> latest.id() == table.id() && latest.version() > version);
     }
 
     /**

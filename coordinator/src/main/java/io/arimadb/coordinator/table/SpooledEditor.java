@@ -1,6 +1,8 @@
 package io.arimadb.coordinator.table;
 
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +19,9 @@ abstract class SpooledEditor implements RowEditor {
         WriteContext getContext();
 
         KeyEncoder getEncoder();
+
+        /** See {@link UniqueKeys#markUpsertedKeys}. Call it within {@link #applyEdit}. */
+        void markUpsertedKeys(TableSnapshot table, KeyRangeSet keys);
 
         /**
          * Runs {@code action} on a new edit, and applies that to the transaction.

@@ -14,6 +14,7 @@ import io.arimadb.storage.TimeRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The changes of one statement to one table. All its reads see the table as it was before, and its deletions precede its new
@@ -84,6 +85,11 @@ final class TableEdit implements AutoCloseable {
         newRows.append(stored);
     }
 
+    /** Has the keys of all new rows checked. Call it if a row that stays can have a key that was given as free. */
+    void requireKeyCheck() {
+        hasUncheckedKeys = true;
+    }
+
     /** Adds blocks of the table whose keys are distinct, and unused or deleted. */
     void addNewBlocks(List<WrittenBlock> blocks) {
         newRows.addBlocks(blocks);
@@ -108,7 +114,7 @@ final class TableEdit implements AutoCloseable {
         for (KeyRange cover : codec.coverTimes(times).ranges()) {
             for (KeyRange range : wholePartitions.subtractFrom(cover)) {
                 context.readKeys(view.openReader(table, KeyRangeSet.of(range)), filters, keys -> {
-                    rewriter.deleteRuns(probeKeys(keys).findRuns(_ -> true));
+                    rewriter.deleteRuns(probeKeys(removeRepeatedKeys(keys)).findRuns(_ -> true));
                     countChangedRows(keys.length);
                 });
             }
@@ -122,6 +128,13 @@ final class TableEdit implements AutoCloseable {
             target.markKeysChecked();
         }
         target.checkKeys();
+    }
+
+    private static long[] removeRepeatedKeys(long[] sortedKeys) {
+        return IntStream.range(0, sortedKeys.length)
+                .filter(index -> index == 0 || sortedKeys[index] != sortedKeys[index - 1])
+                .mapToLong(index -> sortedKeys[index])
+                .toArray();
     }
 
     @Override

@@ -91,9 +91,10 @@ public interface Transaction extends AutoCloseable {
 
     /**
      * Starts a DELETE or, if {@code addsRows}, an UPDATE, within {@link #runOnOneSnapshot}. A row of the editor identifies a
-     * selected row by its primary key, or without one by all its columns. For an UPDATE, all columns of the new row follow.
+     * selected row by all its columns if {@code hasOldValues}, and otherwise by its primary key, which can end in an {@link
+     * AmbiguousKeyException}. For an UPDATE, all columns of the new row follow.
      */
-    RowEditor startUpdate(String tableName, boolean addsRows);
+    RowEditor startUpdate(String tableName, boolean addsRows, boolean hasOldValues);
 
     /**
      * Starts an INSERT ... ON CONFLICT into a table with a primary key, within {@link #runOnOneSnapshot}. The editor's rows
@@ -146,7 +147,10 @@ public interface Transaction extends AutoCloseable {
     /** Returns whether this transaction has changed nothing. */
     boolean isEmpty();
 
-    /** Returns the tables as of now, with this transaction's writes. One statement uses one view. */
+    /**
+     * Returns the tables as of now, with this transaction's writes. One statement uses one view. It throws as {@link #commit} does if
+     * those writes conflict with a commit that the view would include, and so does a removal or an edit of the table concerned.
+     */
     ReadView openView();
 
     /**
@@ -168,7 +172,8 @@ public interface Transaction extends AutoCloseable {
 
     /**
      * Creates a table of a restore, and ends the appends to the preceding one. It reads no catalog state and releases the
-     * preceding table's buffer, so a restore's cost is linear in the number of tables.
+     * preceding table's buffer, so a restore's cost is linear in the number of tables. The rows' keys are not checked, so that
+     * a table that was backed up with a duplicate key is restored whole.
      */
     void createRestoredTable(TableSnapshot emptyTable);
 

@@ -13,6 +13,7 @@ import io.arimadb.rpc.proto.StoredCatalog;
 import io.arimadb.rpc.proto.TableStatement;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 
 /** Sends the commit record of a transaction whose blocks are durable, and resolves the conflicts of its removals and unique keys. */
 record TransactionCommitter(
@@ -30,7 +31,7 @@ record TransactionCommitter(
         boolean hasLargeDeletion = statements.stream().anyMatch(TransactionMemory::isLargeDeletion);
         if (hasLargeDeletion) {
             // A staged commit cannot be sent again.
-            var _ = advanceChecks(catalog.getLocalState(), statements);
+            var _ = advanceChecks(catalog.getLocalState(), statements, _ -> true);
         }
         for (int attempt = 1; ; attempt++) {
             CatalogCommand command =
@@ -44,11 +45,22 @@ record TransactionCommitter(
                 if (e.getCode() != ErrorCode.SERIALIZATION_FAILURE
                         || attempt == MAX_COMMIT_ATTEMPT_COUNT
                         || isStaged
-                        || !advanceChecks(catalog.getLocalState(), statements)) {
+                        || !advanceChecks(catalog.getLocalState(), statements, _ -> true)) {
                     throw e;
                 }
             }
         }
+    }
+
+    /**
+     * Throws unless the removals and appended keys of the tables whose ids {@code isSelected} accepts are still valid in {@code state}.
+     *
+     * @return whether the change log of {@code state} would have refused the commit
+     */
+    boolean advanceChecks(CatalogState state, List<TableStatement> statements, LongPredicate isSelected) {
+        // The removals come first, because their tombstones can hide a later row from the probe of the keys.
+        boolean hasRemovalConflict = removals.advanceRemovals(state, isSelected);
+        return uniqueKeys.advanceChecks(state, statements, isSelected) || hasRemovalConflict;
     }
 
     /** Commits whatever other transactions have written, and returns the observer that {@link #recountRows} needs. */
@@ -90,12 +102,6 @@ record TransactionCommitter(
         } else {
             transaction.executeCommit(command);
         }
-    }
-
-    /** Returns whether the change log of {@code state} explains the refusal of the commit. */
-    private boolean advanceChecks(CatalogState state, List<TableStatement> statements) {
-        boolean hasRemovalConflict = removals.advanceRemovals(state);
-        return uniqueKeys.advanceChecks(state, statements) || hasRemovalConflict;
     }
 
     private CatalogCommand createCommand(List<TableStatement> statements) {

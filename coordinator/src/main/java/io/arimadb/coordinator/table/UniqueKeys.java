@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.table;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -10,11 +12,17 @@ import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.TimeRange;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,18 +30,23 @@ import org.pcollections.TreePMap;
 
 /**
  * Enforces the primary keys of the tables that a transaction appends to. Each statement's keys are probed in the table as
- * the statement sees it. The commit is refused if the change log has a later write near those keys, and is sent again once
- * they have been probed in the later blocks. Not thread-safe.
+ * the statement sees it, and again in the later blocks before the transaction reads a newer version. The commit is refused if the
+ * change log has a later write near those keys, and is sent again after the same probe. Not thread-safe.
  */
 final class UniqueKeys {
+    /** Bounds the memory of a table's upserted keys. The keys in the gaps that are closed count as upserted. */
+    private static final int MAX_UPSERTED_RANGE_COUNT = 1024;
+
     private final WriteContext context;
+    private final WriteBuffers buffers;
     private final TransactionReader reader;
     /** By table id, the committed version in which all appended keys were unused. */
     private final Map<Long, TableSnapshot> checkedTablesById = new HashMap<>();
 
-    private boolean hasUpsert;
+    private final Map<Long, KeyRangeSet> upsertedKeysByTableId = new HashMap<>();
 
-    UniqueKeys(WriteContext context, TransactionReader reader) {
+    UniqueKeys(WriteContext context, WriteBuffers buffers, TransactionReader reader) {
+        this.buffers = buffers;
         this.context = context;
         this.reader = reader;
     }
@@ -50,9 +63,12 @@ final class UniqueKeys {
         return Optional.ofNullable(checkedTablesById.get(tableId));
     }
 
-    /** Makes a key that another transaction inserts a conflict, after which the transaction can succeed if it is repeated. */
-    void markUpsert() {
-        hasUpsert = true;
+    /** Makes it a conflict if another transaction inserts one of {@code keys}, since an upsert can succeed if it is repeated. */
+    void markUpsertedKeys(long tableId, KeyRangeSet keys) {
+        List<KeyRange> ranges = new ArrayList<>(keys.ranges());
+        ranges.addAll(
+                upsertedKeysByTableId.getOrDefault(tableId, KeyRangeSet.EMPTY).ranges());
+        upsertedKeysByTableId.put(tableId, new KeyRangeSet(ranges).coarsen(MAX_UPSERTED_RANGE_COUNT));
     }
 
     /** Throws {@code UNIQUE_VIOLATION} if the ascending {@code keys} repeat one, or if {@code view} has one in {@code table}. */
@@ -75,6 +91,14 @@ final class UniqueKeys {
         return OptionalLong.empty();
     }
 
+    /** Returns the error for a statement that needs the one row of {@code key}, but finds {@code rowCount} committed ones. */
+    static ArimadbException createStoredDuplicateError(TableSnapshot table, long key, long rowCount) {
+        return new ArimadbException(
+                ErrorCode.UNIQUE_VIOLATION,
+                "table \"%s\" has %d rows with the primary key %s; delete all but one of them first"
+                        .formatted(table.name(), rowCount, KeyEncoder.formatKey(table, key)));
+    }
+
     static ArimadbException createViolation(TableSnapshot table, long key) {
         return new ArimadbException(
                 ErrorCode.UNIQUE_VIOLATION,
@@ -95,35 +119,76 @@ final class UniqueKeys {
     }
 
     /**
-     * Moves the checks to the versions in {@code state}, or throws if another transaction has committed one of the keys.
+     * Moves the checks of the tables whose ids {@code isSelected} accepts to the versions in {@code state}, or throws if another
+     * transaction has committed one of the keys. Each row of those tables must be buffered or in {@code statements}.
      *
      * @return whether the change log of {@code state} conflicted with an append
      */
-    boolean advanceChecks(CatalogState state, List<TableStatement> statements) {
+    boolean advanceChecks(CatalogState state, List<TableStatement> statements, LongPredicate isSelected) {
         boolean hasLoggedConflict = false;
         for (TableSnapshot checked : List.copyOf(checkedTablesById.values())) {
-            TableSnapshot latest = state.findTable(checked.name())
-                    .filter(table -> table.id() == checked.id())
-                    .orElseThrow(() -> TableStatements.createDropError(checked.name()));
-            // A transaction that drops the table is refused for any change.
-            List<TableStatement> ownStatements = statements.stream()
-                    .filter(statement ->
-                            statement.getTableId() == checked.id() && !statement.hasDrop() && !statement.hasRenameTo())
-                    .map(statement ->
-                            statement.toBuilder().setTableName(checked.name()).build())
-                    .toList();
-
-            KeyRangeSet contendedKeys = new KeyRangeSet(ownStatements.stream()
-                    .filter(UniqueKeys::addsKeys)
-                    .flatMap(append -> findContendedRanges(append, checked, latest))
-                    .toList());
-            if (!contendedKeys.isEmpty()) {
-                hasLoggedConflict = true;
-                probeLaterBlocks(state.previewStatements(context.user(), ownStatements), checked, contendedKeys);
+            Optional<TableSnapshot> latest = Removals.findLaterVersion(state, checked, checked.version());
+            if (isSelected.test(checked.id()) && latest.isPresent()) {
+                hasLoggedConflict |= checkLaterRows(state, statements, checked, latest.get());
+                checkedTablesById.put(checked.id(), latest.get());
             }
-            checkedTablesById.put(latest.id(), latest);
         }
         return hasLoggedConflict;
+    }
+
+    /** Returns whether the change log has a write after {@code checked} near an appended key. */
+    private boolean checkLaterRows(
+            CatalogState state, List<TableStatement> statements, TableSnapshot checked, TableSnapshot latest) {
+        // A transaction that drops the table is refused for any change.
+        List<TableStatement> ownStatements = statements.stream()
+                .filter(statement ->
+                        statement.getTableId() == checked.id() && !statement.hasDrop() && !statement.hasRenameTo())
+                .toList();
+        long[] bufferedKeys = findContendedBufferedKeys(checked, latest);
+        KeyRangeSet contendedKeys = new KeyRangeSet(Stream.concat(
+                        ownStatements.stream()
+                                .filter(UniqueKeys::addsKeys)
+                                .flatMap(append -> findContendedRanges(append, checked, latest)),
+                        Arrays.stream(bufferedKeys).mapToObj(key -> new KeyRange(key, key)))
+                .toList());
+        if (contendedKeys.isEmpty()) {
+            return false;
+        }
+        CatalogState preview = state.previewStatements(
+                context.user(),
+                selectStatements(ownStatements, contendedKeys).stream()
+                        .map(statement -> statement.toBuilder()
+                                .setTableName(checked.name())
+                                .build())
+                        .toList());
+        probeLaterBlocks(preview, checked, contendedKeys, bufferedKeys);
+        return true;
+    }
+
+    /** Omits the statements that cannot affect {@code keys}. Replaying them would make a long series of corrections cubic in its length. */
+    static List<TableStatement> selectStatements(List<TableStatement> statements, KeyRangeSet keys) {
+        return statements.stream()
+                .filter(statement -> statement.hasDelete()
+                        ? TableStatements.listChangedRanges(statement).stream().anyMatch(keys::overlaps)
+                        : !statement.hasAddSeries())
+                .toList();
+    }
+
+    private long[] findContendedBufferedKeys(TableSnapshot checked, TableSnapshot latest) {
+        Optional<PendingRows> pending = buffers.getAllRows().stream()
+                .filter(rows -> rows.getTable().id() == checked.id() && !rows.isEmpty())
+                .findAny();
+        if (pending.isEmpty()) {
+            return new long[0];
+        }
+        checkState(!pending.get().hasWrites(), "blocks of table %s are in no statement", checked);
+        long[] keys = pending.get().sortBufferedKeys(0);
+        LongSummaryStatistics times = Arrays.stream(keys)
+                .map(latest.schema().getKeyCodec()::decodeTime)
+                .summaryStatistics();
+        KeyRangeSet changedKeys =
+                latest.getRangesChangedSince(checked.version(), new TimeRange(times.getMin(), times.getMax()));
+        return Arrays.stream(keys).filter(changedKeys::contains).distinct().toArray();
     }
 
     private static Stream<KeyRange> findContendedRanges(
@@ -136,24 +201,27 @@ final class UniqueKeys {
     }
 
     /** A compaction gives its blocks the version that it has read, so later rows are always in later blocks. */
-    private void probeLaterBlocks(CatalogState preview, TableSnapshot checked, KeyRangeSet contendedKeys) {
-        long transactionId = context.transaction().getId();
+    private void probeLaterBlocks(
+            CatalogState preview, TableSnapshot checked, KeyRangeSet contendedKeys, long[] bufferedKeys) {
+        Optional<Long> transactionId = context.transaction().findId();
+        Predicate<BlockEntry> isOwn =
+                block -> transactionId.equals(Optional.of(block.id().transactionId()));
         try (SnapshotView view = reader.createView(preview)) {
             TableSnapshot table = view.openReader(checked.name(), contendedKeys).getTable();
-            TableSnapshot ownRows = selectBlocks(table, block -> block.id().transactionId() == transactionId);
             TableSnapshot laterRows = selectBlocks(
-                    table,
-                    block -> block.id().transactionId() != transactionId
-                            && block.commitOrder().version() > checked.version());
-            context.readKeys(
-                    view.openReader(ownRows, contendedKeys),
-                    List.of(),
-                    keys -> findUsedKey(view.openReader(laterRows, KeyCounts.getSpan(keys)), keys)
-                            .ifPresent(key -> {
-                                throw hasUpsert
-                                        ? TableStatements.createConflictError(table.name())
-                                        : createViolation(table, key);
-                            }));
+                    table, block -> !isOwn.test(block) && block.commitOrder().version() > checked.version());
+            Consumer<long[]> probe = keys -> findUsedKey(view.openReader(laterRows, KeyCounts.getSpan(keys)), keys)
+                    .ifPresent(key -> {
+                        throw upsertedKeysByTableId
+                                        .getOrDefault(table.id(), KeyRangeSet.EMPTY)
+                                        .contains(key)
+                                ? TableStatements.createConflictError(table.name())
+                                : createViolation(table, key);
+                    });
+            context.readKeys(view.openReader(selectBlocks(table, isOwn), contendedKeys), List.of(), probe);
+            if (bufferedKeys.length > 0) {
+                probe.accept(bufferedKeys);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.table;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.arimadb.storage.ColumnType;
@@ -18,32 +19,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the rows that a query has selected, and for an UPDATE adds their new versions. A tombstone deletes all rows of a
- * key, so without a primary key the other rows of that key are found by their values and written again.
+ * key, so the other rows of that key are found by their values and written again.
  */
 final class UpdateEditor extends SpooledEditor {
     private final TableSchema schema;
-    /** The values of the old row that follow the key in a spooled row: none with a primary key, and otherwise all. */
+    /** The values of the old row that follow the key in a spooled row: all or none. */
     private final int oldColumnCount;
 
     private final boolean addsRows;
 
-    UpdateEditor(Target target, boolean addsRows) {
-        super(target, listSpooledTypes(target.getEncoder().table().schema(), addsRows));
+    UpdateEditor(Target target, boolean addsRows, boolean hasOldValues) {
+        super(target, listSpooledTypes(target.getEncoder().table().schema(), addsRows, hasOldValues));
         this.addsRows = addsRows;
         schema = target.getEncoder().table().schema();
-        oldColumnCount = schema.hasPrimaryKey() ? 0 : schema.columns().size();
+        checkArgument(hasOldValues || schema.hasPrimaryKey(), "a table without a primary key needs hasOldValues");
+        oldColumnCount = hasOldValues ? schema.columns().size() : 0;
     }
 
-    private static List<ColumnType> listSpooledTypes(TableSchema schema, boolean addsRows) {
-        return Collections.nCopies((schema.hasPrimaryKey() ? 0 : 1) + (addsRows ? 1 : 0), schema.getColumnTypes())
-                .stream()
+    private static List<ColumnType> listSpooledTypes(TableSchema schema, boolean addsRows, boolean hasOldValues) {
+        return Collections.nCopies((hasOldValues ? 1 : 0) + (addsRows ? 1 : 0), schema.getColumnTypes()).stream()
                 .flatMap(List::stream)
                 .toList();
     }
 
     @Override
     public void addRows(RowBatch rows) {
-        if (schema.hasPrimaryKey()) {
+        if (oldColumnCount == 0) {
             int keyColumnCount = schema.getKeyColumnIndexes().size();
             spoolRows(rows.sliceColumns(0, keyColumnCount), rows.sliceColumns(keyColumnCount, rows.getColumnCount()));
         } else {
@@ -68,6 +69,11 @@ final class UpdateEditor extends SpooledEditor {
                 changedRows.set(firstRows[index]);
                 continue;
             }
+            if (oldColumnCount == 0) {
+                throw new AmbiguousKeyException(UniqueKeys.createStoredDuplicateError(
+                        edit.getTable(), counts.keys()[index], counts.matchCounts()[index]));
+            }
+            edit.requireKeyCheck();
             int endRow = index + 1 < firstRows.length ? firstRows[index + 1] : rows.getRowCount();
             for (int row = firstRows[index]; row < endRow; row++) {
                 rowIndexesByValues

@@ -7,13 +7,16 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.block.BlockCursor;
 import io.arimadb.storage.block.BlockEncoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -98,6 +101,10 @@ public final class UpsertEditor extends SpooledEditor {
     private void editBlocks(TableEdit edit) {
         WriteContext context = target.getContext();
         TableReader proposed = context.openBlocks(target.getEncoder().table(), blocks);
+        target.markUpsertedKeys(
+                edit.getTable(),
+                new KeyRangeSet(
+                        TableStatements.listChangedRanges(TableStatements.appendBlocks(edit.getTable(), blocks))));
         if (uniquenessTest.test(
                 new TableBlocks(proposed, /* isEmpty= */ false), edit.listOverlappingBlocks(proposed))) {
             edit.addNewBlocks(blocks);
@@ -133,6 +140,9 @@ public final class UpsertEditor extends SpooledEditor {
     private void editDistinctRows(TableEdit edit, RowBatch rows) {
         KeyCounts counts = edit.probeKeys(rows.getColumn(0).copyLongs());
         RowBatch inserted = rows.selectRows(findRows(counts, false));
+        target.markUpsertedKeys(
+                edit.getTable(),
+                KeyRangeSet.ofKeys(Arrays.stream(inserted.getColumn(0).copyLongs())));
         edit.addNewRows(getTableColumns(inserted), inserted.getColumn(0));
         edit.countChangedRows(inserted.getRowCount());
         if (action != null && inserted.getRowCount() < rows.getRowCount()) {
@@ -157,6 +167,12 @@ public final class UpsertEditor extends SpooledEditor {
             TableEdit edit, KeyCounts counts, List<Integer> columnIndexes, int expectedRowCount) {
         if (columnIndexes.isEmpty()) {
             return new RowBatch(List.of(), expectedRowCount);
+        }
+        for (int index = 0; index < counts.keys().length; index++) {
+            if (counts.matchCounts()[index] > 1) {
+                throw UniqueKeys.createStoredDuplicateError(
+                        edit.getTable(), counts.keys()[index], counts.matchCounts()[index]);
+            }
         }
         RowBatch.Builder existing = RowBatch.builder(Lists.transform(columnIndexes, schema.getColumnTypes()::get));
         edit.readRows(counts.selectKeys(_ -> true), columnIndexes, batch -> {

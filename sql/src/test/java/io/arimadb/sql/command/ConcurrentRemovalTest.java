@@ -66,6 +66,16 @@ class ConcurrentRemovalTest extends SqlTestBase {
     }
 
     @Test
+    void queryFailsInsteadOfHidingACommittedRow() throws SQLException {
+        execute("BEGIN; DELETE FROM t WHERE ts < 10");
+        execute(writer, "INSERT INTO t VALUES (40)");
+        assertThat(queryRows("SELECT ts FROM t")).containsExactly("40");
+        execute(writer, "INSERT INTO t VALUES (5), (50)");
+
+        assertSqlError("40001", () -> execute("TABLE t"));
+    }
+
+    @Test
     void twoTransactionsDoNotBothCountOneRow() throws SQLException {
         execute("BEGIN; DELETE FROM t WHERE ts = 2");
         assertThat(execute(writer, "DELETE FROM t WHERE ts = 2")).isEqualTo(1);

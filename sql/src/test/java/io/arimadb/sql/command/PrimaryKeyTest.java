@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
 
@@ -79,6 +80,56 @@ class PrimaryKeyTest extends SqlTestBase {
             assertSqlError("40001", () -> execute("COMMIT"));
         }
         assertThat(queryRows("SELECT meter, kwh FROM t ORDER BY 1")).containsExactly("a|2", "b|4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TABLE t",
+                "UPDATE t SET kwh = kwh + 10",
+                "DELETE FROM t WHERE kwh = 1",
+                "DELETE FROM t WHERE ts < '2025-01-01'",
+                "TRUNCATE t",
+                "INSERT INTO t VALUES ('a', '2024-01-01', 3) ON CONFLICT (meter, ts) DO UPDATE SET kwh = t.kwh + 1",
+                "INSERT INTO t VALUES ('a', '2024-01-01', 3) ON CONFLICT (meter, ts) DO UPDATE SET kwh = excluded.kwh",
+                "INSERT INTO t VALUES ('b', '2024-01-01', 3) ON CONFLICT DO NOTHING",
+                "ALTER TABLE t ADD COLUMN note text"
+            })
+    void statementFailsOnceAnotherTransactionHasCommittedAnInsertedKey(String statement) throws SQLException {
+        execute(CREATE_TABLE);
+        try (Connection other = EmbeddedCluster.getShared().connect()) {
+            execute("BEGIN;" + INSERT_ROW.formatted("a", 1) + "; SAVEPOINT s");
+            execute(other, INSERT_ROW.formatted("a", 2));
+            assertSqlError("23505", () -> execute(statement));
+            execute("ROLLBACK TO s");
+            assertSqlError("23505", () -> execute("COMMIT"));
+        }
+        assertThat(queryRows("SELECT meter, kwh FROM t")).containsExactly("a|2");
+    }
+
+    /** The UPDATE has so many runs that it would write the rows between them again. */
+    @Test
+    void rewrittenRangeDoesNotCommitAKeyTwice() throws SQLException {
+        execute("CREATE TABLE t (ts bigint PRIMARY KEY, n int)");
+        execute("INSERT INTO t SELECT i, 0 FROM generate_series(0, 9999) i WHERE i <> 1001");
+        try (Connection other = EmbeddedCluster.getShared().connect()) {
+            execute("BEGIN; INSERT INTO t VALUES (1001, 1)");
+            execute(other, "INSERT INTO t VALUES (1001, 2)");
+            assertSqlError("23505", () -> execute("UPDATE t SET n = 3 WHERE ts % 2 = 0; COMMIT"));
+            assertThat(queryRows(other, "SELECT * FROM t WHERE n > 0")).containsExactly("1001|2");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t", "u"})
+    void upsertOfAnotherKeyDoesNotMakeAViolationAConflict(String upsertedTable) throws SQLException {
+        execute("CREATE TABLE t (ts bigint PRIMARY KEY); CREATE TABLE u (ts bigint PRIMARY KEY)");
+        try (Connection other = EmbeddedCluster.getShared().connect()) {
+            execute("BEGIN; INSERT INTO %s VALUES (1), (3) ON CONFLICT DO NOTHING; INSERT INTO t VALUES (2)"
+                    .formatted(upsertedTable));
+            execute(other, "INSERT INTO t VALUES (2)");
+            assertSqlError("23505", () -> execute("COMMIT"));
+        }
     }
 
     @Test
