@@ -29,9 +29,8 @@ class IdentityTest {
         catalog.execute(UndoCommands.setRetention(ADMINISTRATOR, Duration.ofDays(1)));
         fixture.createTable(ADMINISTRATOR, "load");
         fixture.appendRows("load", 1, 10);
-        earlierModel = catalog.read()
-                .getSearch(fixture.submitSearch(ADMINISTRATOR, "load"))
-                .definition();
+        long searchId = fixture.submitSearch(ADMINISTRATOR, "load");
+        earlierModel = catalog.read().getSearch(searchId).definition();
     }
 
     @Test
