@@ -153,7 +153,7 @@ class RetentionTest extends MaintenanceTestBase {
                 transaction.replaceTable(TABLE, "successor");
                 return;
             }
-            try (RowEditor editor = transaction.startUpdate(TABLE, false)) {
+            try (RowEditor editor = transaction.startUpdate(TABLE, false, /* hasOldValues= */ true)) {
                 editor.addRows(RowBatch.ofLongs(LongStream.rangeClosed(1, 10_000)
                         .filter(key -> key % 3 == 1)
                         .toArray()));
