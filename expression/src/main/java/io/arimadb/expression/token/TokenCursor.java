@@ -26,6 +26,7 @@ public final class TokenCursor {
     private final List<Token> tokens;
     private int position;
     private final Set<String> unqualifiedTableNames = new LinkedHashSet<>();
+    private final Set<String> qualifiedTableNames = new LinkedHashSet<>();
 
     public TokenCursor(String sql, List<Token> tokens) {
         this.sql = sql;
@@ -152,7 +153,14 @@ public final class TokenCursor {
                     ErrorCode.UNDEFINED_SCHEMA,
                     "schema \"%s\" cannot hold tables; all tables are in schema \"public\"".formatted(name));
         }
-        return readIdentifier();
+        String qualifiedName = readIdentifier();
+        qualifiedTableNames.add(qualifiedName);
+        return qualifiedName;
+    }
+
+    /** Returns the names that {@link #readTableName} read after a schema. */
+    public Set<String> getQualifiedTableNames() {
+        return Set.copyOf(qualifiedTableNames);
     }
 
     /** Returns the names that {@link #readTableName} read without a schema. */

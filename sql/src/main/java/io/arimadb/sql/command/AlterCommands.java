@@ -105,7 +105,7 @@ public record AlterCommands(QueryEngine engine, QueryContext context) {
     }
 
     private boolean shouldSkip(String tableName, boolean ifExists) {
-        boolean shouldSkip = ifExists && !context.getTransaction().hasTable(tableName);
+        boolean shouldSkip = ifExists && !ViewCommands.hasRelation(tableName, context);
         if (shouldSkip) {
             context.sendNotice("table \"%s\" does not exist, skipping".formatted(tableName));
         }

@@ -55,7 +55,7 @@ public record BackupCommands(Catalog catalog, TableService tables, UserIdentity 
             ClusterRestore restore = new ClusterRestore(new CopyInputStream(channel.startCopyIn(true, 0)), transaction);
             return "COPY "
                     + (statement.hasOnlyTables()
-                            ? restore.restoreTables(PgCatalog::checkTableName)
+                            ? restore.restoreTables(PgCatalog::checkRestoredTableName)
                             : restore.restoreBackup());
         } catch (IOException e) {
             throw new CorruptDataException("the backup has a malformed record", e);

@@ -160,7 +160,7 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
 
     public String dropTables(Statement.DropTables drop) {
         for (String tableName : drop.tableNames()) {
-            if (drop.ifExists() && !context.getTransaction().hasTable(tableName)) {
+            if (drop.ifExists() && !ViewCommands.hasRelation(tableName, context)) {
                 context.sendNotice("table \"%s\" does not exist, skipping".formatted(tableName));
             } else {
                 context.getTransaction().dropTable(tableName);
@@ -201,7 +201,7 @@ public record TableCommands(QueryEngine engine, QueryContext context) {
     }
 
     private boolean shouldSkipCreation(String tableName, boolean ifNotExists) {
-        boolean shouldSkip = ifNotExists && context.getTransaction().hasTable(tableName);
+        boolean shouldSkip = ifNotExists && ViewCommands.hasRelation(tableName, context);
         if (shouldSkip) {
             context.sendNotice("relation \"%s\" already exists, skipping".formatted(tableName));
         }

@@ -11,6 +11,7 @@ import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.query.ResultColumn;
+import io.arimadb.sql.query.relation.TableName;
 import io.arimadb.sql.statement.Statement;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ public record ViewCommands(QueryEngine engine, QueryContext context) {
                 "the length of a view's query", create.query().sql().length(), MAX_QUERY_CHARS);
         PreparedQuery query = engine.prepare(create.query().sql(), List.of(), context);
         Plan.checkNoParameters(query.getParameterTypes());
+        query.getColumnNamesByRelation().keySet().forEach(TableName::checkPermanent);
         context.getTransaction()
                 .createView(
                         StoredView.newBuilder()
@@ -35,14 +37,14 @@ public record ViewCommands(QueryEngine engine, QueryContext context) {
                                 .addAllColumns(describeColumns(create.columnNames(), query.getColumns()))
                                 .build(),
                         create.mayReplace());
-        // The expansion refuses a cycle, a temporary table and a call with a side effect.
+        // The expansion refuses a cycle and a call with a side effect.
         var _ = engine.prepare("SELECT * FROM public." + SqlQuoting.quoteIdentifier(name), List.of(), context);
         return "CREATE VIEW";
     }
 
     public String dropViews(Statement.DropViews drop) {
         for (String name : drop.viewNames()) {
-            if (drop.ifExists() && !hasRelation(name)) {
+            if (drop.ifExists() && !hasRelation(name, context)) {
                 context.sendNotice("view \"%s\" does not exist, skipping".formatted(name));
             } else {
                 context.getTransaction().dropView(name);
@@ -51,7 +53,8 @@ public record ViewCommands(QueryEngine engine, QueryContext context) {
         return "DROP VIEW";
     }
 
-    private boolean hasRelation(String name) {
+    /** Returns whether a table or a view has the catalog's name {@code name}. */
+    static boolean hasRelation(String name, QueryContext context) {
         try (ReadView view = context.getTransaction().openView()) {
             return view.findView(name).isPresent() || view.findTable(name).isPresent();
         }

@@ -69,12 +69,12 @@ public final class DuckDbQueryEngine implements QueryEngine {
     public PreparedQuery prepare(String sql, List<PgType> parameterTypes, QueryContext context) {
         QueryText text = new QueryText(sql, List.copyOf(parameterTypes));
         QueryPlan plan = permanentPlans.getIfPresent(text);
-        if (plan == null) {
-            try (StatementScope scope = new StatementScope(coordinator, context)) {
+        try (StatementScope scope = new StatementScope(coordinator, context)) {
+            if (plan == null || !plan.isCurrent(scope)) {
                 plan = compilePlan(sql, parameterTypes, Map.of(), scope);
-            }
-            if (plan.isPermanent()) {
-                permanentPlans.put(text, plan);
+                if (plan.isPermanent()) {
+                    permanentPlans.put(text, plan);
+                }
             }
         }
         return new PlannedQuery(sql, plan);
@@ -135,6 +135,11 @@ public final class DuckDbQueryEngine implements QueryEngine {
         @Override
         public SignalUse getSignalUse() {
             return plan.getSignalUse();
+        }
+
+        @Override
+        public Map<String, List<String>> getColumnNamesByRelation() {
+            return plan.getColumnNamesByRelation();
         }
 
         @Override

@@ -14,6 +14,7 @@ import io.arimadb.expression.token.Tokenizer;
 import io.arimadb.expression.type.TextValues;
 import io.arimadb.model.Order;
 import io.arimadb.sql.query.relation.FunctionCall;
+import io.arimadb.sql.query.relation.TableName;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,15 @@ final class MadlibArguments {
 
     /** Returns the name in an argument, which MADlib reads as a SQL identifier. */
     static String getIdentifier(FunctionCall call, String parameterName) {
+        return parseName(call, parameterName).name();
+    }
+
+    /** Returns the catalog's name of the existing table that the argument names. */
+    static String resolveTable(FunctionCall call, String parameterName) {
+        return parseName(call, parameterName).resolveCatalogName(call.scope().getContext());
+    }
+
+    private static TableName parseName(FunctionCall call, String parameterName) {
         String text = call.getArgument(parameterName, String.class);
         List<Token> tokens = Tokenizer.tokenize(text);
         boolean isQualified = tokens.size() == 3
@@ -39,7 +49,7 @@ final class MadlibArguments {
                     "%s must be a name, not an expression or a name in a schema other than public, got %s"
                             .formatted(parameterName, TextValues.quoteForMessage(text)));
         }
-        return tokens.getLast().value();
+        return new TableName(tokens.getLast().value(), isQualified);
     }
 
     static boolean isGrouped(FunctionCall call) {
@@ -48,7 +58,7 @@ final class MadlibArguments {
 
     static SearchRequest createRequest(FunctionCall call) {
         checkOptimizerParameters(call);
-        TableDescription table = call.scope().getTables().getTable(getIdentifier(call, "input_table"));
+        TableDescription table = call.scope().getTables().getTable(resolveTable(call, "input_table"));
         checkTimeColumn(table, getIdentifier(call, "timestamp_column"));
         checkGrouping(call, table);
         List<Integer> orders =

@@ -18,6 +18,7 @@ import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.rpc.search.FitValues;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
+import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
@@ -33,9 +34,9 @@ final class MadlibFunctions {
 
     static final SqlFunction<String> TRAIN = new SqlFunction<>(
             "madlib.arima_train",
-            FunctionAccess.CHANGES_STATE.withSourceTable(call -> MadlibArguments.getIdentifier(call, "input_table")),
+            FunctionAccess.CHANGES_STATE.withSourceTable(call -> MadlibArguments.resolveTable(call, "input_table")),
             List.of(
-                    createRequired("input_table", PgType.TEXT), createRequired("output_table", PgType.TEXT),
+                    Parameter.createIdentifier("input_table"), Parameter.createIdentifier("output_table"),
                     createRequired("timestamp_column", PgType.TEXT), createRequired("timeseries_column", PgType.TEXT),
                     createOptional("grouping_columns", PgType.TEXT), createOptional("include_mean", PgType.BOOL),
                     createOptional("non_seasonal_orders", PgType.INT4_ARRAY),
@@ -47,8 +48,7 @@ final class MadlibFunctions {
             "madlib.arima_forecast",
             new FunctionAccess(true, MadlibFunctions::findInputTableName),
             List.of(
-                    createRequired("model_table", PgType.TEXT),
-                    createRequired("output_table", PgType.TEXT),
+                    Parameter.createIdentifier("model_table"), Parameter.createIdentifier("output_table"),
                     createRequired("steps_ahead", PgType.INT4)),
             new RowType<String>().withColumn("arima_forecast", PgType.TEXT, value -> value),
             MadlibFunctions::writeForecast);
@@ -131,7 +131,7 @@ final class MadlibFunctions {
     /** Returns the model table if it has a model for each series. */
     private static Optional<ModelTable> findGroups(FunctionCall call) {
         ReadView tables = call.scope().getTables();
-        return Optional.of(MadlibArguments.getIdentifier(call, "model_table"))
+        return Optional.of(MadlibArguments.resolveTable(call, "model_table"))
                 .filter(name -> ModelTable.hasStateColumn(tables.getTable(name).schema()))
                 .map(name -> ModelTable.open(tables, name));
     }

@@ -51,8 +51,17 @@ public final class PgCatalog {
                 .filter(VIEW_NAMES::contains);
     }
 
-    /** Throws if a system view would hide a table called {@code name}. */
+    /** Throws unless a new table or view can be called {@code name}. */
     public static void checkTableName(String name) {
+        checkRestoredTableName(name);
+        if (findView("", name).isPresent() || Views.findView(name).isPresent()) {
+            throw new ArimadbException(
+                    ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists as a system view".formatted(name));
+        }
+    }
+
+    /** As {@link #checkTableName}, but accepts a system view's name, since a backup may be older than that view. */
+    public static void checkRestoredTableName(String name) {
         if (name.isEmpty()) {
             throw new ArimadbException(ErrorCode.INVALID_PARAMETER_VALUE, "the table name must not be empty");
         }
@@ -64,10 +73,6 @@ public final class PgCatalog {
             throw new ArimadbException(
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     "the name \"%s\" is reserved for a temporary table".formatted(name));
-        }
-        if (findView("", name).isPresent() || Views.findView(name).isPresent()) {
-            throw new ArimadbException(
-                    ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists as a system view".formatted(name));
         }
     }
 

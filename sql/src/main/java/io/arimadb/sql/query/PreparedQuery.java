@@ -4,6 +4,7 @@ import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.type.PgType;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,12 @@ public interface PreparedQuery {
     List<ResultColumn> getColumns();
 
     SignalUse getSignalUse();
+
+    /**
+     * Returns the tables and views that the query's own text names, by their names in the catalog. Each has the names of its
+     * columns, or none if it is only a function's argument.
+     */
+    Map<String, List<String>> getColumnNamesByRelation();
 
     /** Plans the query again if one of its tables was replaced. Unlike an execution, this may change its columns. */
     void refreshPlan(QueryContext context);

@@ -48,6 +48,11 @@ public interface QueryContext {
         return false;
     }
 
+    /** Returns whether {@link #reserveTemporaryName} has been called. */
+    default boolean hasTemporarySchema() {
+        return false;
+    }
+
     /** Returns the run-time parameters that SHOW ALL lists, by name. */
     Map<String, String> getSettings();
 

@@ -24,6 +24,7 @@ import io.arimadb.sql.statement.Statement;
 import io.arimadb.sql.statement.TableNameMapper;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Chooses the command that runs each kind of statement. */
 record Planner(Backend backend, Session session, Settings settings, ClientChannel channel) {
@@ -41,10 +42,7 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
                 new SessionCommands(session, settings).planCommand(command, declaredTypes);
             case Statement.CreateTable create -> Plan.ofCommand(() -> tables.createTable(create));
             case Statement.CreateTableAs create -> tables.planCreateTableAs(create, declaredTypes);
-            case Statement.CreateTemporary create ->
-                planStatement(
-                        new TableNameMapper(session::reserveTemporaryName).mapCreatedTable(create.creation()),
-                        declaredTypes);
+            case Statement.CreateTemporary create -> throw new IllegalArgumentException(create + " has a schema");
             case Statement.RenameTable rename ->
                 Plan.ofCommand(() -> new AlterCommands(engine, session).renameTable(rename));
             case Statement.AddColumns add -> Plan.ofCommand(() -> new AlterCommands(engine, session).addColumns(add));
@@ -74,6 +72,9 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
 
     /** The search path and the temporary tables can change between the executions of a prepared statement. */
     private Plan planUnqualified(Statement.Unqualified statement, List<PgType> declaredTypes) {
+        if (statement.command() instanceof Statement.CreateTemporary create) {
+            return planCreateTemporary(statement.tableNames().getFirst(), create, declaredTypes);
+        }
         Statement planned = resolveNames(statement);
         Plan plan = planStatement(planned, declaredTypes);
         return new Plan(plan.parameterTypes(), plan.columns(), parameters -> {
@@ -85,11 +86,22 @@ record Planner(Backend backend, Session session, Settings settings, ClientChanne
         });
     }
 
+    /** In the statement's own query, {@code name} keeps the meaning that it had before the table was created. */
+    private Plan planCreateTemporary(String name, Statement.CreateTemporary create, List<PgType> declaredTypes) {
+        Plan plan = planStatement(
+                new TableNameMapper(session::reserveTemporaryName, Set.of()).mapCreatedTable(create.creation()),
+                declaredTypes);
+        return new Plan(
+                plan.parameterTypes(),
+                plan.columns(),
+                parameters -> session.runWithBoundName(name, () -> plan.action().apply(parameters)));
+    }
+
     private Statement resolveNames(Statement.Unqualified statement) {
         Map<String, String> resolvedNames = Maps.toMap(statement.tableNames(), session::resolveTableName);
         return resolvedNames.keySet().containsAll(resolvedNames.values())
                 ? statement.command()
-                : new TableNameMapper(name -> resolvedNames.getOrDefault(name, name))
+                : new TableNameMapper(name -> resolvedNames.getOrDefault(name, name), statement.qualifiedNames())
                         .mapExistingTables(statement.command());
     }
 

@@ -428,7 +428,7 @@ public final class Session implements QueryContext, AutoCloseable {
 
     @Override
     public void checkUnqualifiedName(String relationName) {
-        if (!settings.isPublicSchemaSearched()) {
+        if (!settings.isPublicSchemaSearched() && resolveTableName(relationName).equals(relationName)) {
             throw new ArimadbException(
                     ErrorCode.UNDEFINED_TABLE,
                     "relation \"%s\" does not exist in search_path %s; all tables are in schema \"public\""
@@ -449,6 +449,16 @@ public final class Session implements QueryContext, AutoCloseable {
     @Override
     public boolean isReservedName(String tableName) {
         return temporaryTables.isReserved(tableName);
+    }
+
+    @Override
+    public boolean hasTemporarySchema() {
+        return temporaryTables.hasReservedNames();
+    }
+
+    /** See {@link TemporaryTables#runWithBoundName}. */
+    Result runWithBoundName(String name, Supplier<Result> statement) {
+        return temporaryTables.runWithBoundName(name, this::getTransaction, statement);
     }
 
     void dropTemporaryTables() {

@@ -12,6 +12,7 @@ import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.SqlLimits;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -30,6 +31,9 @@ final class TemporaryTables implements AutoCloseable {
     /** Every name that the session has given to a temporary table, so that other names are resolved without the catalog. */
     private final Set<String> usedNames = new HashSet<>();
 
+    /** The name whose meaning the running statement changes, with its meaning at the start of that statement. */
+    private Map<String, String> boundNames = Map.of();
+
     TemporaryTables(Backend backend, UserIdentity user) {
         this.backend = backend;
         this.user = user;
@@ -47,10 +51,27 @@ final class TemporaryTables implements AutoCloseable {
 
     /** Returns the catalog's name of the temporary table {@code name}, or {@code name} if there is none. */
     String resolveName(String name, Supplier<Transaction> transaction) {
+        if (boundNames.get(name) instanceof String catalogName) {
+            return catalogName;
+        }
         return usedNames.contains(name)
                         && transaction.get().hasTable(names.get().addPrefix(name))
                 ? names.get().addPrefix(name)
                 : name;
+    }
+
+    /** Runs {@code statement}, during which {@code name} keeps its present meaning. */
+    <T> T runWithBoundName(String name, Supplier<Transaction> transaction, Supplier<T> statement) {
+        boundNames = Map.of(name, resolveName(name, transaction));
+        try {
+            return statement.get();
+        } finally {
+            boundNames = Map.of();
+        }
+    }
+
+    boolean hasReservedNames() {
+        return !usedNames.isEmpty();
     }
 
     boolean isReserved(String tableName) {

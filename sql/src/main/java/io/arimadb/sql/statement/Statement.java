@@ -6,6 +6,7 @@ import io.arimadb.expression.copy.CopyOptions;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. An empty list of column names means all columns. */
@@ -23,8 +24,12 @@ public sealed interface Statement {
                 || this instanceof DropTables;
     }
 
-    /** A command that names tables without a schema, and so depends on the search path and on the session's temporary tables. */
-    record Unqualified(List<String> tableNames, Statement command) implements Statement {
+    /**
+     * A command that names tables without a schema, and so depends on the search path and on the session's temporary tables.
+     *
+     * @param qualifiedNames the names that it has with a schema, which may be in {@code tableNames} too
+     */
+    record Unqualified(List<String> tableNames, Set<String> qualifiedNames, Statement command) implements Statement {
         @Override
         public boolean isWrite() {
             return command.isWrite();

@@ -109,7 +109,9 @@ public final class StatementParser {
             throw new ArimadbException(
                     ErrorCode.INVALID_TABLE_DEFINITION, "a temporary table cannot be in schema \"public\"");
         }
-        return tableNames.isEmpty() ? statement : new Statement.Unqualified(tableNames, statement);
+        return tableNames.isEmpty()
+                ? statement
+                : new Statement.Unqualified(tableNames, cursor.getQualifiedTableNames(), statement);
     }
 
     private static Statement parseQuery(TokenCursor cursor) {

@@ -1,10 +1,16 @@
 package io.arimadb.sql.statement;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
-/** Replaces the names of the tables that a command reads or changes. The query engine resolves those in its queries. */
-public record TableNameMapper(UnaryOperator<String> mapper) {
+/**
+ * Replaces the names of the tables that a command reads or changes. The query engine resolves those in its queries.
+ *
+ * @param qualifiedNames the names that a list of tables has with a schema, and that therefore stay in it
+ */
+public record TableNameMapper(UnaryOperator<String> mapper, Set<String> qualifiedNames) {
     /** Keeps the name of a table that {@code statement} creates. */
     public Statement mapExistingTables(Statement statement) {
         return switch (statement) {
@@ -20,6 +26,7 @@ public record TableNameMapper(UnaryOperator<String> mapper) {
             case Statement.Maintenance maintenance ->
                 new Statement.Maintenance(maintenance.commandTag(), mapNames(maintenance.tableNames()));
             case Statement.DropTables drop -> new Statement.DropTables(mapNames(drop.tableNames()), drop.ifExists());
+            case Statement.DropViews drop -> new Statement.DropViews(mapNames(drop.viewNames()), drop.ifExists());
             case Statement.Truncate truncate -> new Statement.Truncate(mapNames(truncate.tableNames()));
             case Statement.InsertValues insert ->
                 new Statement.InsertValues(
@@ -71,6 +78,10 @@ public record TableNameMapper(UnaryOperator<String> mapper) {
     }
 
     private List<String> mapNames(List<String> names) {
-        return names.stream().map(mapper).toList();
+        return names.stream()
+                .flatMap(name -> Stream.concat(
+                        Stream.of(mapper.apply(name)), Stream.of(name).filter(qualifiedNames::contains)))
+                .distinct()
+                .toList();
     }
 }

@@ -29,8 +29,9 @@ CREATE MACRO parse_identifier(x) AS
 CREATE MACRO postgres_parse_ident(qualified_name) AS list_transform(
     regexp_extract_all(qualified_name, '(?:"[^"]*")+|[^".\s]+'), lambda part: parse_identifier(part));
 CREATE MACRO list_relation_names() AS TABLE
-    SELECT *, schema_name = 'pg_catalog' OR list_contains(postgres_current_schemas(false), 'public') AS is_visible
-    FROM (SELECT relation_id, relation_name, 'public' AS schema_name FROM arimadb_scan('relations')
+    SELECT *, schema_name <> 'public' OR list_contains(postgres_current_schemas(false), 'public')
+        AND NOT bool_or(schema_name <> 'public') OVER (PARTITION BY relation_name) AS is_visible
+    FROM (SELECT relation_id, relation_name, schema_name FROM relations
         UNION ALL SELECT *, 'pg_catalog' FROM (VALUES (1247::UINTEGER, 'pg_type'), (1255::UINTEGER, 'pg_proc'),
             (1259::UINTEGER, 'pg_class'), (2615::UINTEGER, 'pg_namespace'), (3079::UINTEGER, 'pg_extension')));
 CREATE MACRO postgres_to_regclass(requested) AS (
@@ -115,9 +116,11 @@ CREATE MACRO postgres_pg_relation_size(requested) AS
 CREATE MACRO postgres_pg_table_size(requested) AS postgres_pg_relation_size(requested);
 CREATE MACRO postgres_pg_total_relation_size(requested) AS postgres_pg_relation_size(requested);
 
--- Every relation and type is on the search path.
+-- Every type is on the search path. A primary key is visible if its table is.
 
-CREATE MACRO postgres_pg_table_is_visible(object_id) AS list_contains(postgres_current_schemas(false), 'public');
+CREATE MACRO postgres_pg_table_is_visible(object_id) AS coalesce(
+    (SELECT bool_or(is_visible) FROM list_relation_names() WHERE relation_id = object_id::BIGINT % 2147483648),
+    list_contains(postgres_current_schemas(false), 'public'));
 CREATE MACRO postgres_pg_collation_is_visible(object_id) AS true;
 CREATE MACRO postgres_pg_type_is_visible(object_id) AS true;
 CREATE MACRO postgres_pg_function_is_visible(requested) AS
@@ -127,7 +130,7 @@ CREATE MACRO postgres_pg_function_is_visible(requested) AS
 
 CREATE MACRO postgres_pg_get_indexdef(object_id, requested_number := 0, pretty := false) AS (
     SELECT if(requested_number > 0, java_quote_identifier(key_columns[requested_number]),
-        'CREATE UNIQUE INDEX ' || java_quote_identifier(key_name) || ' ON public.' || java_quote_identifier(relation_name)
+        'CREATE UNIQUE INDEX ' || java_quote_identifier(key_name) || ' ON ' || schema_name || '.' || java_quote_identifier(relation_name)
             || ' USING column_blocks (' || key_list || ')')
     FROM primary_keys WHERE key_id = object_id);
 CREATE MACRO postgres_pg_get_constraintdef(object_id, pretty := false) AS

@@ -3,31 +3,37 @@
 CREATE VIEW namespaces AS
     SELECT namespace_id::UINTEGER AS namespace_id, namespace_name
     FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema'), (13001, 'madlib'))
-        AS namespace(namespace_id, namespace_name);
+        AS namespace(namespace_id, namespace_name)
+    UNION ALL SELECT 13002::UINTEGER, 'pg_temp_1' FROM arimadb_scan('session') WHERE has_temporary_schema;
+
+-- A session sees only its own temporary tables, so all sessions use one schema name for them.
+CREATE VIEW relations AS
+    SELECT *, if(is_temporary, 13002, 2200)::UINTEGER AS namespace_id, if(is_temporary, 'pg_temp_1', 'public') AS schema_name
+    FROM arimadb_scan('relations');
 
 CREATE VIEW relation_columns AS
     SELECT *, list_contains(not_null_columns, column_name) AS is_not_null
-    FROM (SELECT relation_id, relation_name, not_null_columns, unnest(column_names) AS column_name,
+    FROM (SELECT relation_id, schema_name, relation_name, not_null_columns, unnest(column_names) AS column_name,
             unnest(column_types) AS type_id, generate_subscripts(column_names, 1) AS column_number
-        FROM arimadb_scan('relations'))
+        FROM relations)
     JOIN arimadb_scan('types') USING (type_id);
 
 -- A primary key and its index share an oid, which is above those of all tables.
 CREATE VIEW primary_keys AS
-    SELECT relation_id, relation_name, owner_id, (relation_id + 2147483648)::UINTEGER AS key_id, relation_name || '_pkey' AS key_name,
+    SELECT relation_id, namespace_id, schema_name, relation_name, owner_id,
+        (relation_id + 2147483648)::UINTEGER AS key_id, relation_name || '_pkey' AS key_name,
         key_columns, list_transform(key_columns, lambda key_column: list_position(column_names, key_column)::SMALLINT) AS key_numbers,
         array_to_string(list_transform(key_columns, lambda key_column: java_quote_identifier(key_column)), ', ') AS key_list
-    FROM arimadb_scan('relations') WHERE len(key_columns) > 0;
+    FROM relations WHERE len(key_columns) > 0;
 
 -- The grants, with the implicit privileges of the owner and of PUBLIC, whose name is empty.
 CREATE VIEW relation_privileges AS
-    SELECT relation_id, relation_name, owner_name, grantee, privilege_type
-    FROM (SELECT relation_id, relation_name, owner_name, owner_name AS grantee,
+    SELECT relation_id, schema_name, relation_name, owner_name, owner_name AS grantee,
             unnest(if(is_view, ['SELECT'], ['INSERT', 'SELECT', 'DELETE', 'TRUNCATE'])) AS privilege_type
-        FROM arimadb_scan('relations'))
-    UNION ALL SELECT relation_id, relation_name, owner_name, '', 'SELECT' FROM arimadb_scan('relations')
-    UNION ALL SELECT relation_id, relation_name, owner_name, grantee, privilege_type
-        FROM arimadb_scan('relations') AS relations JOIN arimadb_scan('grants') AS grants USING (relation_name);
+        FROM relations
+    UNION ALL SELECT relation_id, schema_name, relation_name, owner_name, '', 'SELECT' FROM relations
+    UNION ALL SELECT relation_id, schema_name, relation_name, owner_name, grantee, privilege_type
+        FROM relations JOIN arimadb_scan('grants') AS grants USING (relation_id);
 
 CREATE MACRO quote_acl_name(x) AS if(regexp_full_match(x, '\w*'), x, '"' || replace(x, '"', '""') || '"');
 
@@ -39,7 +45,7 @@ CREATE VIEW relation_acls AS
                 || '/' || quote_acl_name(owner_name) AS acl_item
         FROM (SELECT *, MAP {'INSERT': 'a', 'SELECT': 'r', 'DELETE': 'd', 'TRUNCATE': 'D'}[privilege_type] AS letter
             FROM relation_privileges)
-        WHERE relation_name IN (SELECT relation_name FROM arimadb_scan('grants'))
+        WHERE relation_id IN (SELECT relation_id FROM arimadb_scan('grants'))
         GROUP BY relation_id, owner_name, grantee)
     GROUP BY relation_id;
 
@@ -48,22 +54,23 @@ CREATE VIEW "pg_catalog.pg_namespace" AS
     FROM namespaces;
 
 CREATE VIEW "pg_catalog.pg_class" AS
-    SELECT relation_id AS oid, relation_name AS relname, 2200::UINTEGER AS relnamespace, 0::UINTEGER AS reltype,
+    SELECT relation_id AS oid, relation_name AS relname, namespace_id AS relnamespace, 0::UINTEGER AS reltype,
         0::UINTEGER AS reloftype, owner_id AS relowner, if(is_view, 0, 2)::UINTEGER AS relam,
         0::UINTEGER AS reltablespace, (relation_bytes // 8192)::INTEGER AS relpages, relation_rows::FLOAT AS reltuples,
-        0::UINTEGER AS reltoastrelid, len(key_columns) > 0 AS relhasindex, false AS relisshared, 'p' AS relpersistence,
+        0::UINTEGER AS reltoastrelid, len(key_columns) > 0 AS relhasindex, false AS relisshared,
+        if(schema_name = 'public', 'p', 't') AS relpersistence,
         relation_kind AS relkind, len(column_names)::SMALLINT AS relnatts, 0::SMALLINT AS relchecks,
         false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
         false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition,
         acl_items AS relacl, NULL::VARCHAR[] AS reloptions, NULL::VARCHAR AS relpartbound
     FROM (SELECT relation_id, relation_name, owner_id, is_view, relation_bytes, relation_rows, column_names, key_columns,
-                if(is_view, 'v', 'r') AS relation_kind
-            FROM arimadb_scan('relations')
-            UNION ALL SELECT key_id, key_name, owner_id, false, 0, 0, key_columns, [], 'i' FROM primary_keys)
+                if(is_view, 'v', 'r') AS relation_kind, namespace_id, schema_name
+            FROM relations
+            UNION ALL SELECT key_id, key_name, owner_id, false, 0, 0, key_columns, [], 'i', namespace_id, schema_name FROM primary_keys)
         LEFT JOIN relation_acls USING (relation_id);
 
 CREATE VIEW "pg_catalog.pg_constraint" AS
-    SELECT key_id AS oid, key_name AS conname, 2200::UINTEGER AS connamespace, 'p' AS contype, false AS condeferrable,
+    SELECT key_id AS oid, key_name AS conname, namespace_id AS connamespace, 'p' AS contype, false AS condeferrable,
         false AS condeferred, true AS convalidated, relation_id AS conrelid, 0::UINTEGER AS contypid, key_id AS conindid,
         0::UINTEGER AS conparentid, 0::UINTEGER AS confrelid, ' ' AS confupdtype, ' ' AS confdeltype, key_numbers AS conkey,
         NULL::SMALLINT[] AS confkey, true AS conislocal, 0 AS coninhcount, true AS connoinherit
@@ -141,9 +148,9 @@ CREATE VIEW "pg_catalog.pg_cursors" AS
     SELECT *, false AS is_holdable, false AS is_binary, false AS is_scrollable FROM arimadb_scan('cursors');
 
 CREATE VIEW "pg_catalog.pg_tables" AS
-    SELECT 'public' AS schemaname, relation_name AS tablename, owner_name AS tableowner, NULL::VARCHAR AS tablespace,
+    SELECT schema_name AS schemaname, relation_name AS tablename, owner_name AS tableowner, NULL::VARCHAR AS tablespace,
         len(key_columns) > 0 AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
-    FROM arimadb_scan('relations') WHERE NOT is_view;
+    FROM relations WHERE NOT is_view;
 
 CREATE VIEW "pg_catalog.pg_views" AS
     SELECT 'public' AS schemaname, relation_name AS viewname, owner_name AS viewowner, view_query AS definition

@@ -71,6 +71,75 @@ class TemporaryTableTest extends SqlTestBase {
         assertSqlError("42P01", () -> execute("TABLE t"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0})
+    void copiesThePermanentTableThatItHides(int minFragmentRows) throws SQLException {
+        execute("SET min_fragment_rows = " + minFragmentRows);
+        execute("CREATE TABLE t AS SELECT i, 1.5::float8 AS x FROM generate_series(1, 9) s(i) WHERE i <> 5");
+
+        assertThat(execute("CREATE TEMP TABLE t AS SELECT * FROM t WHERE i > 6"))
+                .isEqualTo(3);
+        assertThat(queryRows("SELECT sum(i) FROM t")).containsExactly("24");
+
+        execute("DROP TABLE t; CREATE TEMP TABLE t AS SELECT missing_count FROM arima_gaps('t', 'x')");
+        assertThat(queryRows("TABLE t")).containsExactly("1");
+    }
+
+    @Test
+    void keepsANameApartFromItsQualifiedForm() throws SQLException {
+        execute("CREATE TABLE t AS SELECT 1 AS i; CREATE TEMP TABLE t AS SELECT 2 AS i");
+
+        execute("TRUNCATE t, public.t");
+        assertThat(queryRows("TABLE t UNION ALL TABLE public.t")).isEmpty();
+
+        execute("DROP TABLE public.t, t");
+        assertSqlError("42P01", () -> execute("TABLE t"));
+    }
+
+    @Test
+    void yieldsToAQualifiedArgumentOfAFunction() throws SQLException {
+        execute("CREATE TEMP TABLE t AS SELECT i AS ts, sin(i * i) AS value FROM generate_series(1, 99) s(i)");
+        execute("SELECT * FROM arima_generate('public.t', row_count => 300, ar => ARRAY[0.5])");
+
+        String query = "SELECT row_count FROM arima_fit('%s', 'value', '(1,0,0)')";
+        assertThat(queryRows(query.formatted("t"))).containsExactly("99");
+        assertThat(queryRows(query.formatted("public.t"))).containsExactly("300");
+    }
+
+    @Test
+    void isTheInputOfMadlib() throws SQLException {
+        execute("CREATE TEMP TABLE t AS SELECT i AS ts, sin(i * i) AS value FROM generate_series(1, 99) s(i)");
+
+        execute("BEGIN; SELECT madlib.arima_train('T', 'u', 'ts', 'value', NULL, false, ARRAY[1, 0, 0])");
+
+        assertThat(queryRows("SELECT count(*) FROM u")).containsExactly("1");
+        execute("ROLLBACK");
+    }
+
+    @Test
+    void needsNoSchemaInTheSearchPath() throws SQLException {
+        execute("SET search_path = pg_catalog; CREATE TEMP TABLE t (i integer); INSERT INTO t VALUES (1)");
+
+        assertThat(queryRows("TABLE t")).containsExactly("1");
+    }
+
+    @Test
+    void isListedInItsOwnSchema() throws SQLException {
+        execute("CREATE TABLE t (i integer, x text); CREATE TEMP TABLE t (j integer PRIMARY KEY)");
+
+        assertThat(queryRows("""
+                        SELECT nspname, relpersistence, relnatts, pg_table_is_visible(c.oid), c.oid::regclass
+                        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relname = 't' ORDER BY 1""")).containsExactly("pg_temp_1|t|1|t|t", "public|p|2|f|public.t");
+        assertThat(
+                        queryRows(
+                                "SELECT table_schema, column_name FROM information_schema.columns WHERE table_name = 't' ORDER BY 2"))
+                .containsExactly("public|i", "pg_temp_1|j", "public|x");
+        assertThat(queryRows("SELECT attname FROM pg_attribute WHERE attrelid = 't'::regclass"))
+                .containsExactly("j");
+        assertThat(queryRows("SELECT attname FROM pg_attribute WHERE attrelid = 'public.t'::regclass"))
+                .containsExactly("i", "x");
+    }
+
     @Test
     void followsARollback() throws SQLException {
         execute("BEGIN; CREATE TEMP TABLE t (i integer); ROLLBACK");

@@ -88,6 +88,42 @@ class ViewTest extends SqlTestBase {
     }
 
     @Test
+    void passesNoTemporaryTableToItsFunction() throws SQLException {
+        execute("INSERT INTO t VALUES (9, 1); CREATE VIEW v AS SELECT missing_count FROM arima_gaps('t', 'x')");
+        execute("CREATE TEMP TABLE t AS SELECT * FROM public.t WHERE i < 9");
+
+        assertThat(queryRows("TABLE v")).containsExactly("4");
+    }
+
+    @Test
+    void ignoresTheSearchPathOfItsReader() throws SQLException {
+        execute("CREATE VIEW v AS SELECT count(*) FROM t; SET search_path = pg_catalog");
+
+        assertThat(queryRows("TABLE public.v")).containsExactly("4");
+        execute("RESET search_path");
+    }
+
+    @Test
+    void refusesTheTemporaryTableOfAnotherSession() throws SQLException {
+        try (Connection other = EmbeddedCluster.getShared().connect()) {
+            execute(other, "CREATE TEMP TABLE private_rows AS TABLE t");
+            String name = queryRows("SELECT table_name FROM arimadb_tables WHERE table_name LIKE '%.private_rows'")
+                    .getFirst();
+
+            assertSqlError("42P01", () -> execute("CREATE VIEW v AS TABLE \"%s\"".formatted(name)));
+            assertSqlError(
+                    "42P01", () -> execute("CREATE VIEW v AS SELECT * FROM arima_gaps('%s', 'x')".formatted(name)));
+        }
+    }
+
+    @Test
+    void makesCreateTableIfNotExistsSkip() throws SQLException {
+        execute("CREATE VIEW v AS SELECT 1; CREATE TABLE IF NOT EXISTS v (i integer)");
+
+        assertThat(queryRows("TABLE v")).containsExactly("1");
+    }
+
+    @Test
     void keepsItsColumnsWhenATableGainsOne() throws SQLException {
         execute(
                 "CREATE TABLE u AS SELECT 7 AS j; CREATE VIEW v AS SELECT * FROM t, u WHERE i = 2; ALTER TABLE t ADD note text");
@@ -169,6 +205,10 @@ class ViewTest extends SqlTestBase {
             CREATE VIEW w AS SELECT * FROM arima_fit('t', 'x', '(1,0,0)')    | 0A000
             CREATE VIEW w AS SELECT pg_cancel_backend(1)                     | 0A000
             CREATE TEMP TABLE u (i integer); CREATE VIEW w AS TABLE u        | 42P01
+            CREATE TEMP TABLE t (i integer); CREATE VIEW w AS TABLE t        | 42P01
+            CREATE TEMP TABLE v (i integer); DROP VIEW v                     | 42809
+            DROP TABLE IF EXISTS v                                           | 42809
+            ALTER TABLE IF EXISTS v ADD note text                            | 42809
             """)
     void refusesAnInvalidStatement(String sql, String expectedSqlState) throws SQLException {
         execute("CREATE VIEW v AS TABLE t");

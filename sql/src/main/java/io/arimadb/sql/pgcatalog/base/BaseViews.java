@@ -49,7 +49,8 @@ public final class BaseViews {
             "relations",
             new RowType<Relation>()
                     .withColumn("relation_id", PgType.OID, Relation::oid)
-                    .withColumn("relation_name", PgType.TEXT, Relation::name)
+                    .withColumn("relation_name", PgType.TEXT, relation -> TemporaryNames.removePrefix(relation.name()))
+                    .withColumn("is_temporary", PgType.BOOL, relation -> TemporaryNames.isTemporary(relation.name()))
                     .withColumn("owner_id", PgType.OID, relation -> getUserOid(relation.owner()))
                     .withColumn("owner_name", PgType.TEXT, Relation::owner)
                     .withColumn(
@@ -102,14 +103,15 @@ public final class BaseViews {
     private static final View<TableGrant> GRANTS = new View<>(
             "grants",
             new RowType<TableGrant>()
-                    .withColumn("relation_name", PgType.TEXT, TableGrant::tableName)
+                    .withColumn("relation_id", PgType.OID, TableGrant::tableOid)
                     .withColumn("grantee", PgType.TEXT, row -> row.grant().grantee())
                     .withColumn(
                             "privilege_type",
                             PgType.TEXT,
                             row -> row.grant().privilege().name()),
             scope -> scope.getTables().getCatalogState().getTables().stream()
-                    .flatMap(table -> table.grants().stream().map(grant -> new TableGrant(table.name(), grant))));
+                    .flatMap(table -> table.grants().stream()
+                            .map(grant -> new TableGrant(getTableOid(table.id(), table.name()), grant))));
 
     private static final View<QueryContext> SESSION = new View<>(
             "session",
@@ -121,7 +123,8 @@ public final class BaseViews {
                     .withColumn(
                             "process_id",
                             PgType.INT4,
-                            context -> context.getSessionControl().getProcessId()),
+                            context -> context.getSessionControl().getProcessId())
+                    .withColumn("has_temporary_schema", PgType.BOOL, QueryContext::hasTemporarySchema),
             scope -> Stream.of(scope.getContext()));
 
     private static final View<SessionActivity> ACTIVITY = new View<>(
@@ -199,7 +202,7 @@ public final class BaseViews {
             List<String> keyColumns,
             @Nullable String viewQuery) {}
 
-    private record TableGrant(String tableName, Grant grant) {}
+    private record TableGrant(long tableOid, Grant grant) {}
 
     private BaseViews() {}
 
@@ -215,21 +218,27 @@ public final class BaseViews {
         return session -> session.details() == null ? null : getter.getValue(session.details());
     }
 
-    /** Has the session's temporary tables under their own names, in place of the relations that they hide, and none of another session. */
+    /** Has no temporary table of another session, and no system view whose name a table has. */
     private static Stream<Relation> listRelations(StatementScope scope) {
         Map<String, Relation> relationsByName = new TreeMap<>();
-        List<TableDescription> tables = scope.getTables().listTables();
         scope.getTables()
                 .getCatalogState()
                 .getViews()
                 .forEach(view -> relationsByName.put(view.getName(), describeView(view)));
-        Stream.concat(
-                        tables.stream().filter(table -> !TemporaryNames.isTemporary(table.name())),
-                        tables.stream().filter(table -> scope.getContext().isReservedName(table.name())))
-                .map(BaseViews::describeTable)
-                .forEach(relation -> relationsByName.put(relation.name(), relation));
+        scope.getTables().listTables().stream()
+                .filter(table -> !TemporaryNames.isTemporary(table.name())
+                        || scope.getContext().isReservedName(table.name()))
+                .forEach(table -> relationsByName.put(table.name(), describeTable(table)));
         return Stream.concat(
-                relationsByName.values().stream(), Views.getViews().stream().map(BaseViews::describeView));
+                relationsByName.values().stream(),
+                Views.getViews().stream()
+                        .filter(view -> !relationsByName.containsKey(view.name()))
+                        .map(BaseViews::describeView));
+    }
+
+    /** A table gets its id when its creation commits. */
+    private static long getTableOid(long tableId, String tableName) {
+        return tableId == 0 ? hashName(tableName) : FIRST_TABLE_OID + tableId;
     }
 
     private static Relation describeView(StoredView view) {
@@ -255,11 +264,9 @@ public final class BaseViews {
                 .filter(column -> column.notNull() || column.equals(schema.getTimeColumn()))
                 .map(Column::name)
                 .toList();
-        // A table gets its id when its creation commits.
-        long oid = table.id() == 0 ? hashName(table.name()) : FIRST_TABLE_OID + table.id();
         return new Relation(
-                oid,
-                TemporaryNames.removePrefix(table.name()),
+                getTableOid(table.id(), table.name()),
+                table.name(),
                 table.owner(),
                 table.storedRowCount(),
                 table.byteCount(),

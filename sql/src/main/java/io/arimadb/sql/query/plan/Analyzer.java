@@ -1,12 +1,16 @@
 package io.arimadb.sql.query.plan;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.table.TableDescription;
+import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.sql.function.Functions;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.InputRows;
+import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.query.relation.View;
 import io.arimadb.sql.query.syntax.ColumnNames;
 import io.arimadb.sql.query.syntax.Node;
@@ -14,6 +18,7 @@ import io.arimadb.sql.query.syntax.Nodes;
 import io.arimadb.sql.query.syntax.RepeatedKeys;
 import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.view.Views;
+import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -140,15 +145,9 @@ final class Analyzer {
                         && Set.of("", "public").contains(table.getText("schema_name"))
                 ? compiler.getScope()
                         .getTables()
-                        .findTable(getCatalogName(table))
+                        .findTable(compiler.getNames().resolveTable(table))
                         .map(TableDescription::schema)
                 : Optional.empty();
-    }
-
-    private String getCatalogName(Node table) {
-        return table.hasValue("schema_name")
-                ? table.getText("table_name")
-                : compiler.getViews().resolveName(table);
     }
 
     private void resolveTable(Node table, Node select, MergedColumns mergedColumns) {
@@ -172,8 +171,8 @@ final class Analyzer {
         String name = table.getText("table_name");
         String schema = table.getText("schema_name");
         setDefaultAlias(table, name);
-        Optional<String> catalogView = PgCatalog.findView(schema, name);
-        Optional<View<?>> view = Views.findView(name);
+        Optional<String> catalogView = PgCatalog.findView(schema, name)
+                .filter(_ -> !schema.isEmpty() || !compiler.getNames().isSystemViewHidden(name));
         InputRows input = compiler.getScope().getContext().getInputRows().get(name);
         if (table.hasValue("catalog_name")) {
             throw createUnsupportedError("a database name in a table reference");
@@ -187,27 +186,41 @@ final class Analyzer {
             throw new ArimadbException(
                     ErrorCode.UNDEFINED_TABLE, "relation \"%s.%s\" does not exist".formatted(schema, name));
         } else {
-            if (schema.isEmpty()) {
-                compiler.addUnqualifiedName(name);
-            }
-            SelectBlock block = new SelectBlock(
+            resolveRelation(new SelectBlock(
                     pushesDown ? select : Nodes.createSelect(Nodes.createStar(), List.of()),
                     table,
                     compiler,
                     commonTables,
-                    mergedColumns);
-            if (view.isEmpty() && compiler.getViews().tryExpand(block, getCatalogName(table))) {
-                // The statement's common tables do not hide a view's tables.
-                new Analyzer(compiler, pushesDown, List.of(), Set.of()).analyzeTree(table);
-                return;
-            }
-            compiler.replaceTable(
-                    table,
-                    view.isPresent()
-                            ? ViewSource.create(view.get(), block)
-                            : TablePushdown.createSource(
-                                    compiler.getScope().getTables().getTable(getCatalogName(table)), block));
+                    mergedColumns));
         }
+    }
+
+    /** Resolves the table of {@code block}, which is in the schema {@code public}. */
+    private void resolveRelation(SelectBlock block) {
+        Node table = block.table();
+        NameResolver names = compiler.getNames();
+        String name = names.resolveTable(table);
+        View<?> systemView = Views.findView(name)
+                .filter(_ -> !names.isSystemViewHidden(name))
+                .orElse(null);
+        if (systemView != null) {
+            bindColumns(table, name, Lists.transform(systemView.rowType().getColumns(), ResultColumn::name));
+            compiler.replaceTable(table, ViewSource.create(systemView, block));
+        } else if (names.findStoredView(name).orElse(null) instanceof StoredView view) {
+            bindColumns(table, name, Lists.transform(view.getColumnsList(), StoredView.Column::getName));
+            compiler.getViews().expandView(block, view);
+            // The statement's common tables do not hide a view's tables.
+            new Analyzer(compiler, pushesDown, List.of(), Set.of()).analyzeTree(table);
+        } else {
+            TableDescription description = compiler.getScope().getTables().getTable(name);
+            bindColumns(
+                    table, name, Lists.transform(TableColumns.getVisibleColumns(description.schema()), Column::name));
+            compiler.replaceTable(table, TablePushdown.createSource(description, block));
+        }
+    }
+
+    private void bindColumns(Node table, String catalogName, List<String> columnNames) {
+        compiler.getNames().recordColumns(table, catalogName, columnNames);
     }
 
     private void resolveFunction(Node table) {

@@ -26,11 +26,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +42,11 @@ final class Compiler implements Environment {
     private final List<PgType> parameterTypes;
     private final Map<String, Source> sources = new LinkedHashMap<>();
     private final Map<String, String> sourceNamesByLocation = new HashMap<>();
-    private final Set<String> unqualifiedNames = new LinkedHashSet<>();
+
     private final Map<String, List<ResultColumn>> columnsBySql = new HashMap<>();
     private final Map<Integer, Integer> scalesByParameter;
     private final ViewExpansion views;
+    private final NameResolver names;
 
     Compiler(
             Database database,
@@ -58,7 +57,8 @@ final class Compiler implements Environment {
         this.scalesByParameter = scalesByParameter;
         this.database = database;
         this.scope = scope;
-        views = new ViewExpansion(database, scope);
+        views = new ViewExpansion(database);
+        names = new NameResolver(scope);
         this.parameterTypes = new ArrayList<>(declaredTypes);
         for (Node parameter : query.findAll(node -> node.hasClass("PARAMETER"))) {
             parameterTypes.addAll(
@@ -96,13 +96,8 @@ final class Compiler implements Environment {
         return ImmutableMap.copyOf(sources);
     }
 
-    /** Records a table or view that the search path must find. */
-    void addUnqualifiedName(String relationName) {
-        unqualifiedNames.add(relationName);
-    }
-
-    List<String> getUnqualifiedNames() {
-        return List.copyOf(unqualifiedNames);
+    NameResolver getNames() {
+        return names;
     }
 
     List<PgType> getParameterTypes() {

@@ -15,17 +15,20 @@ import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
 import io.arimadb.sql.query.relation.StatementScope;
+import io.arimadb.sql.query.relation.TableName;
 import io.arimadb.sql.query.syntax.Node;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A call of a {@link SqlFunction}. */
-record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parameter, Constant> arguments)
+record FunctionSource<T>(
+        SqlFunction<T> function, RowType<T> rowType, Map<Parameter, Constant> arguments, boolean isInView)
         implements Source {
     static <T> Source create(SqlFunction<T> function, Node call, Compiler compiler, List<Node> commonTables) {
         Map<Parameter, Node> expressions = matchArguments(function, call.getNodes("arguments"));
@@ -43,6 +46,12 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
                                 e);
             }
         });
+        // A table that is named by a literal is bound now, like one in FROM.
+        expressions.forEach((parameter, expression) -> expression
+                .findLiteral("STRING")
+                .ifPresent(text -> {
+                    var _ = bindArgument(parameter, text, call, compiler);
+                }));
         RowType<T> rowType = function.rowType();
 
         SqlFunction.TimeColumns<T> timeColumns = function.timeColumns();
@@ -64,9 +73,16 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
                     : timeColumns
                             .rowTypeResolver()
                             .apply(new FunctionCall(
-                                    scope, Map.of(first.name(), resolveTableName(first, value, scope))));
+                                    scope, Map.of(first.name(), bindArgument(first, value, call, compiler))));
         }
-        return new FunctionSource<>(function, rowType, arguments);
+        return new FunctionSource<>(function, rowType, arguments, ViewExpansion.isInView(call));
+    }
+
+    /** As {@link #resolveArgument}, during the compilation. */
+    private static Object bindArgument(Parameter parameter, Object value, Node call, Compiler compiler) {
+        return findTableName(parameter, value, ViewExpansion.isInView(call), compiler.getScope())
+                .<Object>map(name -> compiler.getNames().resolveArgument(call, name))
+                .orElse(value);
     }
 
     private static Map<Parameter, Node> matchArguments(SqlFunction<?> function, List<Node> arguments) {
@@ -127,7 +143,7 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
         arguments.forEach((parameter, argument) -> {
             Object value = castArgument(parameter, argument.evaluate(execution), execution.getTimeZone());
             if (value != null) {
-                values.put(parameter.name(), resolveTableName(parameter, value, execution.getScope()));
+                values.put(parameter.name(), resolveArgument(parameter, value, execution.getScope()));
             } else if (parameter.isRequired()) {
                 throw new ArimadbException(
                         ErrorCode.INVALID_PARAMETER_VALUE,
@@ -144,12 +160,16 @@ record FunctionSource<T>(SqlFunction<T> function, RowType<T> rowType, Map<Parame
         return rowType.toScanSource(rows.estimatedCount(), rows.opener());
     }
 
-    private static Object resolveTableName(Parameter parameter, Object value, StatementScope scope) {
-        return value instanceof String name
-                        && (parameter.name().endsWith("_table")
-                                || parameter.name().equals("table_name"))
-                ? scope.getContext().resolveTableName(name)
-                : value;
+    /** Returns the catalog's name if {@code value} names a table, and otherwise {@code value}. */
+    private Object resolveArgument(Parameter parameter, Object value, StatementScope scope) {
+        return findTableName(parameter, value, isInView, scope)
+                .<Object>map(name -> name.resolveCatalogName(scope.getContext()))
+                .orElse(value);
+    }
+
+    private static Optional<TableName> findTableName(
+            Parameter parameter, Object value, boolean isInView, StatementScope scope) {
+        return parameter.findTableName(value, scope.getContext()).map(name -> isInView ? name.qualifyForView() : name);
     }
 
     private @Nullable Object castArgument(Parameter parameter, Value value, ZoneId timeZone) {

@@ -25,11 +25,11 @@ public final class QueryPlan {
     private final CompiledSelect select;
     private final ImmutableMap<String, Source> sources;
     private final List<PgType> parameterTypes;
-    private final List<String> unqualifiedNames;
+
     private final SignalUse signalUse;
     private final ParameterScales parameterScales;
     private final List<TableSource> largeTables;
-    private final ViewExpansion.Bindings bindings;
+    private final NameResolver.Bindings bindings;
 
     /**
      * Compiles {@code sql} without side effects.
@@ -55,9 +55,9 @@ public final class QueryPlan {
         select = compiler.compileSelect(query);
         sources = compiler.getSources();
         parameterTypes = compiler.getParameterTypes();
-        unqualifiedNames = compiler.getUnqualifiedNames();
+
         largeTables = listLargeTables(scope);
-        bindings = compiler.getViews().getBindings();
+        bindings = compiler.getNames().getBindings();
     }
 
     /** Returns the scales, by parameter number, with which a plan computes exactly on {@code parameters}. */
@@ -75,6 +75,11 @@ public final class QueryPlan {
 
     public List<PgType> getParameterTypes() {
         return parameterTypes;
+    }
+
+    /** See {@link io.arimadb.sql.query.PreparedQuery#getColumnNamesByRelation}. */
+    public Map<String, List<String>> getColumnNamesByRelation() {
+        return bindings.columnNamesByRelation();
     }
 
     public boolean readsTables() {
@@ -171,7 +176,7 @@ public final class QueryPlan {
     }
 
     private Execution createExecution(List<@Nullable Object> parameters, Database database, StatementScope scope) {
-        unqualifiedNames.forEach(scope.getContext()::checkUnqualifiedName);
+        bindings.searchedNames().forEach(scope.getContext()::checkUnqualifiedName);
         List<Value> values = IntStream.range(0, parameterTypes.size())
                 .mapToObj(index -> new Value(parameterTypes.get(index), parameters.get(index)))
                 .toList();
