@@ -16,6 +16,7 @@ import io.arimadb.rpc.proto.KeyRangeMessage;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.rpc.proto.WrittenBlock;
 import io.arimadb.storage.BlockId;
+import io.arimadb.storage.Column;
 import io.arimadb.storage.CommitOrder;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
@@ -216,6 +217,8 @@ final class TableEditor {
 
     private void replaceTable(TableSnapshot table, String successorName, CommitOrder order) {
         long searchedId = searchedIdsByName.getOrDefault(table.name(), table.id());
+        UnboundViews.bindColumns(
+                previous, next, table.name(), Lists.transform(table.schema().getNamedColumns(), Column::name));
         TableSnapshot predecessor = removeName(table.name());
         next.putTable(predecessor);
         if (retainsRewrittenBlocks()) {

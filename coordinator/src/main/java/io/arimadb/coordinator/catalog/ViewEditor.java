@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.collect.Lists;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.StoredView;
@@ -29,6 +30,8 @@ record ViewEditor(CatalogState previous, StateBuilder next) {
         if (statement.hasDropView()) {
             next.views = next.views.minus(name);
         } else {
+            UnboundViews.bindColumns(
+                    previous, next, name, Lists.transform(existing.getColumnsList(), StoredView.Column::getName));
             putView(statement, existing.getOwner());
         }
     }

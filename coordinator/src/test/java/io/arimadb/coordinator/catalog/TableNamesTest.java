@@ -2,12 +2,16 @@ package io.arimadb.coordinator.catalog;
 
 import static io.arimadb.coordinator.catalog.CatalogFixture.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogRecord;
 import io.arimadb.rpc.proto.StoredView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableNamesTest {
     private final InMemoryCatalog catalog = new InMemoryCatalog(2);
@@ -34,6 +38,45 @@ class TableNamesTest {
         assertThat(decoded.getViews()).extracting(StoredView::getQuery).containsExactly("TABLE archive");
         assertThat(decoded.getSearch(searchId).definition().getTableName()).isEqualTo("archive");
         assertThat(decoded.getPinnedSnapshots()).isEqualTo(catalog.read().getPinnedSnapshots());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void viewWithoutBindingsGetsThemOnlyFromTheThirdVersion(int versionNumber) {
+        var versioned = new InMemoryCatalog(2, 1024, new ClusterVersion(versionNumber));
+        StoredView inner = StoredView.newBuilder()
+                .setName("v")
+                .setQuery("SELECT 1 AS a")
+                .addColumns(StoredView.Column.newBuilder().setName("a"))
+                .build();
+        StoredView outer = StoredView.newBuilder()
+                .setName("w")
+                .setQuery("SELECT DISTINCT * FROM V")
+                .build();
+        new CatalogFixture(versioned)
+                .commitStatements(
+                        ADMINISTRATOR,
+                        TableStatements.createView(inner, false),
+                        TableStatements.createView(outer, false));
+        Throwable refusal = catchThrowable(() -> UnboundViews.checkAddedColumns(versioned.read(), "v", List.of("b")));
+
+        new CatalogFixture(versioned).commitStatements(ADMINISTRATOR, TableStatements.createView(inner, true));
+
+        List<StoredView.Relation> relations = CatalogCodec.decodeState(CatalogCodec.encodeState(versioned.read()))
+                .findView("w")
+                .orElseThrow()
+                .getRelationsList();
+        if (versionNumber == 2) {
+            assertThat(refusal).hasMessageContainingAll("view \"w\"", "cluster version 3");
+            assertThat(relations).isEmpty();
+        } else {
+            assertThat(refusal).isNull();
+            assertThat(relations)
+                    .containsExactly(StoredView.Relation.newBuilder()
+                            .setName("v")
+                            .addColumnNames("a")
+                            .build());
+        }
     }
 
     @Test

@@ -15,7 +15,7 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** The dates and timestamps that PostgreSQL reads although they are not in ISO 8601 form. */
-final class DateTimeWords {
+public final class DateTimeWords {
     private static final Pattern WORDS = Pattern.compile(
             "(?<![a-z])(?:(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)[a-z]*+"
                     + "|am|pm|ad|bc|at|on|[jtz]|now|allballs|today|tomorrow|yesterday|infinity)(?![a-z])");
@@ -61,16 +61,20 @@ final class DateTimeWords {
         };
     }
 
-    private static Optional<ZonedDateTime> findWord(String text, ZoneId timeZone) {
-        String word = Ascii.toLowerCase(text.strip());
-        LocalDate today = LocalDate.now(timeZone);
+    /** Returns the date if {@code text} is {@code yesterday}, {@code today} or {@code tomorrow}. */
+    public static Optional<LocalDate> findRelativeDate(String text, LocalDate today) {
         return Optional.ofNullable(
-                switch (word) {
-                    case "epoch" -> Instant.EPOCH.atZone(ZoneOffset.UTC);
-                    case "yesterday" -> today.minusDays(1).atStartOfDay(timeZone);
-                    case "today" -> today.atStartOfDay(timeZone);
-                    case "tomorrow" -> today.plusDays(1).atStartOfDay(timeZone);
+                switch (Ascii.toLowerCase(text.strip())) {
+                    case "yesterday" -> today.minusDays(1);
+                    case "today" -> today;
+                    case "tomorrow" -> today.plusDays(1);
                     default -> null;
                 });
+    }
+
+    private static Optional<ZonedDateTime> findWord(String text, ZoneId timeZone) {
+        return Ascii.equalsIgnoreCase(text.strip(), "epoch")
+                ? Optional.of(Instant.EPOCH.atZone(ZoneOffset.UTC))
+                : findRelativeDate(text, LocalDate.now(timeZone)).map(date -> date.atStartOfDay(timeZone));
     }
 }

@@ -8,6 +8,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TemporaryNames;
+import io.arimadb.coordinator.catalog.UnboundViews;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.token.SqlQuoting;
@@ -17,6 +18,7 @@ import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.query.relation.TableColumns;
 import io.arimadb.sql.statement.Statement;
+import io.arimadb.storage.Column;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import java.util.List;
@@ -53,14 +55,19 @@ public record AlterCommands(QueryEngine engine, QueryContext context) {
     private boolean copyWithColumns(Statement.AddColumns add) {
         Transaction transaction = context.getTransaction();
         TableSnapshot table;
+        TableSchema schema;
         SeriesDictionary series;
         try (ReadView view = transaction.openView()) {
             CatalogState state = view.getCatalogState();
             table = state.getTable(add.tableName());
             state.checkOwner(context.getUserIdentity(), table);
+            schema = extendSchema(table, add.columns());
+            List<Column> addedColumns = schema.getNamedColumns().stream()
+                    .filter(column -> !table.schema().columns().contains(column))
+                    .toList();
+            UnboundViews.checkAddedColumns(state, table.name(), Lists.transform(addedColumns, Column::name));
             series = view.getSeries(table.name());
         }
-        TableSchema schema = extendSchema(table, add.columns());
         if (schema.equals(table.schema())) {
             return false;
         }

@@ -1,7 +1,10 @@
 package io.arimadb.sql.command;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.UnboundViews;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.token.SqlQuoting;
@@ -13,9 +16,11 @@ import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.relation.TableName;
 import io.arimadb.sql.statement.Statement;
+import java.time.LocalDate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Runs CREATE VIEW and DROP VIEW. */
 public record ViewCommands(QueryEngine engine, QueryContext context) {
@@ -29,14 +34,17 @@ public record ViewCommands(QueryEngine engine, QueryContext context) {
         PreparedQuery query = engine.prepare(create.query().sql(), List.of(), context);
         Plan.checkNoParameters(query.getParameterTypes());
         query.getColumnNamesByRelation().keySet().forEach(TableName::checkPermanent);
-        context.getTransaction()
-                .createView(
-                        StoredView.newBuilder()
-                                .setName(name)
-                                .setQuery(create.query().sql())
-                                .addAllColumns(describeColumns(create.columnNames(), query.getColumns()))
-                                .build(),
-                        create.mayReplace());
+        StoredView view = StoredView.newBuilder()
+                .setName(name)
+                .setQuery(create.query().sql())
+                .addAllColumns(describeColumns(create.columnNames(), query.getColumns()))
+                .addAllRelations(describeRelations(query))
+                .setTimeZone(context.getTimeZone().getId())
+                .setCreationDay(
+                        Math.toIntExact(LocalDate.now(context.getTimeZone()).toEpochDay()))
+                .build();
+        checkUnboundReaders(view);
+        context.getTransaction().createView(view, create.mayReplace());
         // The expansion refuses a cycle and a call with a side effect.
         var _ = engine.prepare("SELECT * FROM public." + SqlQuoting.quoteIdentifier(name), List.of(), context);
         return "CREATE VIEW";
@@ -58,6 +66,30 @@ public record ViewCommands(QueryEngine engine, QueryContext context) {
         try (ReadView view = context.getTransaction().openView()) {
             return view.findView(name).isPresent() || view.findTable(name).isPresent();
         }
+    }
+
+    private void checkUnboundReaders(StoredView replacement) {
+        try (ReadView tables = context.getTransaction().openView()) {
+            tables.findView(replacement.getName())
+                    .ifPresent(existing -> UnboundViews.checkAddedColumns(
+                            tables.getCatalogState(),
+                            existing.getName(),
+                            Sets.difference(getColumnNames(replacement), getColumnNames(existing))));
+        }
+    }
+
+    private static Set<String> getColumnNames(StoredView view) {
+        return Set.copyOf(Lists.transform(view.getColumnsList(), StoredView.Column::getName));
+    }
+
+    private static List<StoredView.Relation> describeRelations(PreparedQuery query) {
+        return query.getColumnNamesByRelation().entrySet().stream()
+                .filter(entry -> !entry.getValue().isEmpty())
+                .map(entry -> StoredView.Relation.newBuilder()
+                        .setName(entry.getKey())
+                        .addAllColumnNames(entry.getValue())
+                        .build())
+                .toList();
     }
 
     private static List<StoredView.Column> describeColumns(List<String> names, List<ResultColumn> queryColumns) {

@@ -48,7 +48,8 @@ final class MadlibFunctions {
             "madlib.arima_forecast",
             new FunctionAccess(true, MadlibFunctions::findInputTableName),
             List.of(
-                    Parameter.createIdentifier("model_table"), Parameter.createIdentifier("output_table"),
+                    Parameter.createIdentifier("model_table"),
+                    Parameter.createIdentifier("output_table"),
                     createRequired("steps_ahead", PgType.INT4)),
             new RowType<String>().withColumn("arima_forecast", PgType.TEXT, value -> value),
             MadlibFunctions::writeForecast);
@@ -143,7 +144,7 @@ final class MadlibFunctions {
     }
 
     private static long readFitId(FunctionCall call) {
-        return MadlibModelTable.readFitId(call.scope(), MadlibArguments.getIdentifier(call, "model_table"));
+        return MadlibModelTable.readFitId(call.scope(), MadlibArguments.resolveTable(call, "model_table"));
     }
 
     private static void writeFitTable(

@@ -89,7 +89,7 @@ final class SearchArguments {
 
     /** Returns the arguments of {@code call} that are options of a search. */
     static OptionValues parseOptions(FunctionCall call, Supplier<ColumnType> timeType) {
-        ZoneId sessionZone = call.scope().getContext().getTimeZone();
+        ZoneId sessionZone = call.timeZone();
         Map<String, String> texts = new HashMap<>();
         SearchOptions.ALL.forEach(option -> call.findArgument(option.name(), Object.class)
                 .ifPresent(value ->

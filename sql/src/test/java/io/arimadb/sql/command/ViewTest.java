@@ -3,6 +3,10 @@ package io.arimadb.sql.command;
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.expression.type.PgType;
+import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
 import java.sql.Connection;
@@ -128,6 +132,99 @@ class ViewTest extends SqlTestBase {
         execute(
                 "CREATE TABLE u AS SELECT 7 AS j; CREATE VIEW v AS SELECT * FROM t, u WHERE i = 2; ALTER TABLE t ADD note text");
         assertThat(queryRows("TABLE v")).containsExactly("2|3|7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(a, b, c, d) AS SELECT * FROM t JOIN u ON t.i = u.i",
+                "AS SELECT * FROM t NATURAL JOIN u",
+                "AS SELECT *, -i AS j FROM t ORDER BY 3 LIMIT 1",
+                "AS SELECT i FROM u WHERE EXISTS (SELECT 1 FROM t WHERE t.i = u.i AND y > 0)",
+                "AS SELECT i, y FROM t JOIN u USING (i) WHERE y = 7",
+                "AS SELECT * FROM u JOIN t a(j) ON i = j",
+                "AS SELECT count(*), sum(x) FROM t WHERE i > 1",
+                "AS TABLE t UNION ALL SELECT 0, 0"
+            })
+    void keepsItsRowsWhenATableGainsAColumnOrIsReplaced(String definition) throws SQLException {
+        execute("CREATE TABLE u AS SELECT 2 AS i, 7 AS y; CREATE VIEW v " + definition);
+        List<String> expectedRows = queryRows("TABLE v");
+        assertThat(expectedRows).isNotEmpty();
+        for (String change : List.of(
+                "ALTER TABLE t ADD y integer",
+                "CREATE TABLE reordered WITH (time_column = 'i') AS SELECT y, x, i FROM t; DROP TABLE t; ALTER TABLE reordered RENAME TO t")) {
+            execute(change);
+            for (int minFragmentRows : List.of(-1, 0)) {
+                execute("SET min_fragment_rows = " + minFragmentRows);
+                assertThat(queryRows("TABLE v")).as(change).containsExactlyInAnyOrderElementsOf(expectedRows);
+            }
+        }
+    }
+
+    @Test
+    void narrowsTheScanOfATableThatHasGainedAColumn() throws SQLException {
+        execute("CREATE VIEW v AS TABLE t; ALTER TABLE t ADD note text");
+
+        assertThat(String.join("\n", queryRows("EXPLAIN SELECT * FROM v WHERE i = 2")))
+                .contains("scan t, in a time range");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM u WHERE ts >= '2024-01-02'",
+                "SELECT count(*) FROM u WHERE ts + interval '1 hour' BETWEEN '2024-01-02' AND timestamptz '2024-01-09'",
+                "SELECT sum(x) FROM u WHERE ts IN ('2024-01-02', '2024-01-02 01:00')",
+                "SELECT sum(x) FROM u WHERE ts = ANY ('{2024-01-02}')",
+                "SELECT sum(x) FROM u WHERE ts = ANY (ARRAY['2024-01-02']::timestamptz[])",
+                "SELECT count(*) FROM arima_gaps('u', 'x', time_from => '2024-01-02')"
+            })
+    void readsItsLiteralsInTheZoneOfItsCreation(String query) throws SQLException {
+        execute(
+                "CREATE TABLE u AS SELECT timestamptz '2024-01-01' + x * interval '1 hour' AS ts, x FROM generate_series(0, 47) s(x) WHERE x <> 20");
+        execute("SET TIME ZONE 'Europe/Berlin'; CREATE VIEW v AS " + query);
+        List<String> expectedRows = queryRows(query);
+
+        execute("SET TIME ZONE 'Australia/Melbourne'");
+
+        assertThat(queryRows(query)).isNotEqualTo(expectedRows);
+        assertThat(queryRows("TABLE v")).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void readsTodayAsTheDayOfItsCreation() throws SQLException {
+        // The dates of these zones always differ.
+        execute("SET TIME ZONE 'Pacific/Kiritimati'; CREATE VIEW v AS SELECT 'today'::date::text");
+        List<String> expectedRows = queryRows("TABLE v");
+
+        execute("SET TIME ZONE 'Pacific/Pago_Pago'");
+
+        assertThat(queryRows("TABLE v")).isEqualTo(expectedRows);
+    }
+
+    @Test
+    void isBoundAtAddColumnIfItHasOnlyItsText() throws SQLException {
+        StoredView.Column column = StoredView.Column.newBuilder()
+                .setName("count")
+                .setQueryName("count")
+                .setTypeOid(PgType.INT8.getOid())
+                .build();
+        execute("CREATE TABLE u AS SELECT 2 AS i, 7 AS y");
+        try (Transaction transaction =
+                EmbeddedCluster.getShared().getCoordinator().getTables().begin(UserIdentity.FIRST_ADMINISTRATOR)) {
+            transaction.createView(
+                    StoredView.newBuilder()
+                            .setName("v")
+                            .setQuery("SELECT count(*) FROM T NATURAL JOIN u")
+                            .addColumns(column)
+                            .build(),
+                    false);
+            transaction.commit();
+        }
+
+        execute("ALTER TABLE t ADD y integer; ALTER TABLE u ADD x float8");
+
+        assertThat(queryRows("TABLE v")).containsExactly("1");
     }
 
     @Test

@@ -221,6 +221,7 @@ final class Analyzer {
 
     private void bindColumns(Node table, String catalogName, List<String> columnNames) {
         compiler.getNames().recordColumns(table, catalogName, columnNames);
+        compiler.getViews().restrictColumns(table, catalogName, columnNames);
     }
 
     private void resolveFunction(Node table) {

@@ -8,6 +8,7 @@ import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Scan;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.translate.FromTranslator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ record CompiledSelect(
         Node table = query.findNode("from_table").orElse(null);
         if (table == null
                 || table.hasValue("column_name_alias")
+                || table.hasValue(FromTranslator.VISIBLE_COLUMNS)
                 || !table.hasValue("source_name")
                 || hasOtherClauses(query)) {
             return Optional.empty();

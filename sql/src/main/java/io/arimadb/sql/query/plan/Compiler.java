@@ -18,7 +18,9 @@ import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.Nodes;
+import io.arimadb.sql.query.syntax.ViewLiterals;
 import io.arimadb.sql.query.translate.Environment;
+import io.arimadb.sql.query.translate.FromTranslator;
 import io.arimadb.sql.query.translate.Literals;
 import io.arimadb.sql.query.translate.QueryTranslator;
 import java.time.ZoneOffset;
@@ -111,6 +113,9 @@ final class Compiler implements Environment {
         String name = Integer.toString(sources.size());
         sources.put(name, source);
         referToSource(table, name);
+        if (source instanceof AggregateSource) {
+            table.setField(FromTranslator.VISIBLE_COLUMNS, null);
+        }
     }
 
     /**
@@ -134,6 +139,7 @@ final class Compiler implements Environment {
         table.replaceWith(Node.create()
                 .setField("type", "TABLE_FUNCTION")
                 .setField("source_name", name)
+                .setField(FromTranslator.VISIBLE_COLUMNS, table.getTexts(FromTranslator.VISIBLE_COLUMNS))
                 .setField("column_name_alias", table.getTexts("column_name_alias")));
     }
 
@@ -211,7 +217,7 @@ final class Compiler implements Environment {
      * @param expectedType the type of the expression if it is a parameter without a declared type
      */
     Constant compileConstant(Node expression, PgType expectedType, List<Node> commonTables) {
-        Optional<Value> literal = findLiteral(expression);
+        Optional<Value> literal = findLiteral(expression, expectedType);
         if (literal.isPresent()) {
             return new Constant(literal.get().type(), _ -> literal.get());
         }
@@ -239,7 +245,7 @@ final class Compiler implements Environment {
     /** Evaluates {@code constant} now, unless that could need a parameter value or have a side effect. */
     Optional<Value> evaluateEarly(Node expression, Constant constant) {
         if (sources.values().stream().anyMatch(FunctionSource.class::isInstance)) {
-            return findLiteral(expression);
+            return findLiteral(expression, PgType.TEXT);
         }
         return tryCompile(() -> {
                     try (Execution execution = new Execution(database, scope, sources, List.of())) {
@@ -247,14 +253,18 @@ final class Compiler implements Environment {
                         return constant.evaluate(execution);
                     }
                 })
-                .or(() -> findLiteral(expression));
+                .or(() -> findLiteral(expression, PgType.TEXT));
     }
 
-    private static Optional<Value> findLiteral(Node expression) {
+    private static Optional<Value> findLiteral(Node expression, PgType expectedType) {
         return expression
                 .findNode("literal")
                 .flatMap(literal -> Optional.ofNullable(LITERAL_TYPES.get(literal.getText("kind")))
-                        .map(type -> new Value(type, type.parseText(literal.getText("text"), ZoneOffset.UTC))));
+                        .map(type -> new Value(
+                                type,
+                                type.parseText(
+                                        ViewLiterals.convertText(literal, literal.getText("text"), expectedType),
+                                        ZoneOffset.UTC))));
     }
 
     /** Returns the result of a speculative compilation, or empty if it fails. */

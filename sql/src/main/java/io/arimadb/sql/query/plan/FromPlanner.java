@@ -111,7 +111,9 @@ final class FromPlanner {
             columns.add(new ColumnBindings.NamedExpression(
                     column.getKey(), Broadcast.readColumn(firstIndex + columns.size(), column.getValue())));
         }
-        ColumnBindings smallerNames = ColumnBindings.forItem(compiler, smaller, columns);
+        // The query has already selected and renamed the columns.
+        ColumnBindings smallerNames =
+                ColumnBindings.forItem(compiler, Node.create().setField("alias", smaller.getText("alias")), columns);
         ColumnBindings.MergedJoin merged =
                 streamsLeft ? larger.names().joinWith(smallerNames, join) : smallerNames.joinWith(larger.names(), join);
         List<BoundExpression> conditions = new ArrayList<>(merged.conditions());

@@ -26,9 +26,17 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A call of a {@link SqlFunction}. */
+/**
+ * A call of a {@link SqlFunction}.
+ *
+ * @param viewTimeZone the zone of the CREATE VIEW that has the call, if any
+ */
 record FunctionSource<T>(
-        SqlFunction<T> function, RowType<T> rowType, Map<Parameter, Constant> arguments, boolean isInView)
+        SqlFunction<T> function,
+        RowType<T> rowType,
+        Map<Parameter, Constant> arguments,
+        boolean isInView,
+        Optional<ZoneId> viewTimeZone)
         implements Source {
     static <T> Source create(SqlFunction<T> function, Node call, Compiler compiler, List<Node> commonTables) {
         Map<Parameter, Node> expressions = matchArguments(function, call.getNodes("arguments"));
@@ -75,7 +83,12 @@ record FunctionSource<T>(
                             .apply(new FunctionCall(
                                     scope, Map.of(first.name(), bindArgument(first, value, call, compiler))));
         }
-        return new FunctionSource<>(function, rowType, arguments, ViewExpansion.isInView(call));
+        return new FunctionSource<>(
+                function,
+                rowType,
+                arguments,
+                ViewExpansion.isInView(call),
+                compiler.getViews().findTimeZone(call));
     }
 
     /** As {@link #resolveArgument}, during the compilation. */
@@ -150,7 +163,8 @@ record FunctionSource<T>(
                         "argument %s of %s must not be NULL".formatted(parameter.name(), function.name()));
             }
         });
-        FunctionCall call = new FunctionCall(execution.getScope(), values);
+        FunctionCall call =
+                new FunctionCall(execution.getScope(), values, viewTimeZone.orElse(execution.getTimeZone()));
         function.access().checkCall(function.name(), call);
         SqlFunction.Rows<T> rows = function.body().apply(call);
         if (function.timeColumns() != null && getTypes().contains(SqlType.TIME_TEXT)) {

@@ -7,6 +7,7 @@ import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.translate.BuiltInFunctions;
+import io.arimadb.sql.query.translate.FromTranslator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,8 @@ record SelectBlock(Node select, Node table, Compiler compiler, List<Node> common
     boolean isColumn(Node expression, String columnName) {
         List<String> names = expression.getTexts("column_names");
         return !table.hasValue("column_name_alias")
+                && (!table.hasValue(FromTranslator.VISIBLE_COLUMNS)
+                        || table.getTexts(FromTranslator.VISIBLE_COLUMNS).contains(columnName))
                 && ((names.equals(List.of(columnName)) && !mergedColumns.canChangeType(columnName))
                         || names.equals(List.of(table.getText("alias"), columnName)));
     }

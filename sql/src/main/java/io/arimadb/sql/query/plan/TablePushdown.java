@@ -20,6 +20,7 @@ import io.arimadb.sql.query.syntax.Nodes;
 import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.query.syntax.TokenRewriter;
 import io.arimadb.sql.query.translate.BuiltInFunctions;
+import io.arimadb.sql.query.translate.FromTranslator;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.TableSchema;
 import java.util.ArrayList;
@@ -157,9 +158,11 @@ final class TablePushdown {
     }
 
     private Stream<Node> expandStar(Node expression) {
+        List<String> columnNames = block.table().hasValue(FromTranslator.VISIBLE_COLUMNS)
+                ? block.table().getTexts(FromTranslator.VISIBLE_COLUMNS)
+                : Lists.transform(TableColumns.getVisibleColumns(schema), Column::name);
         return expression.hasClass("STAR")
-                ? TableColumns.getVisibleColumns(schema).stream()
-                        .map(column -> Nodes.createColumnReference(column.name()))
+                ? columnNames.stream().map(Nodes::createColumnReference)
                 : Stream.of(expression);
     }
 

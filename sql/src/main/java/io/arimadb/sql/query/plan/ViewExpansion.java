@@ -2,6 +2,7 @@ package io.arimadb.sql.query.plan;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.token.SqlQuoting;
@@ -9,7 +10,14 @@ import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.SqlParser;
+import io.arimadb.sql.query.syntax.ViewLiterals;
+import io.arimadb.sql.query.translate.FromTranslator;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Replaces the references to users' views in one statement by their queries. */
@@ -20,7 +28,7 @@ final class ViewExpansion {
     private static final int MAX_EXPANSION_COUNT = 100;
 
     private final Database database;
-    private int expansionCount;
+    private final List<StoredView> expandedViews = new ArrayList<>();
 
     ViewExpansion(Database database) {
         this.database = database;
@@ -31,11 +39,41 @@ final class ViewExpansion {
         return node.hasValue(EXPANSION_NUMBER);
     }
 
+    /** Returns the zone of the CREATE VIEW that {@code node} is part of, if any. */
+    Optional<ZoneId> findTimeZone(Node node) {
+        return findView(node).flatMap(ViewExpansion::findTimeZone);
+    }
+
+    /**
+     * If the FROM item {@code table} is in a view, lets it have only those of {@code columnNames} that the relation {@code
+     * catalogName} had at CREATE VIEW, in their order of that time.
+     */
+    void restrictColumns(Node table, String catalogName, List<String> columnNames) {
+        findView(table).stream()
+                .flatMap(view -> view.getRelationsList().stream())
+                .filter(relation -> relation.getName().equals(catalogName))
+                .map(relation -> relation.getColumnNamesList().stream()
+                        .filter(Set.copyOf(columnNames)::contains)
+                        .toList())
+                .filter(visibleNames -> !visibleNames.equals(columnNames))
+                .forEach(visibleNames -> table.setField(FromTranslator.VISIBLE_COLUMNS, visibleNames));
+    }
+
+    private Optional<StoredView> findView(Node node) {
+        return Optional.ofNullable(Ints.tryParse(node.getText(EXPANSION_NUMBER)))
+                .map(number -> expandedViews.get(number - 1));
+    }
+
+    private static Optional<ZoneId> findTimeZone(StoredView view) {
+        return Optional.of(view.getTimeZone()).filter(id -> !id.isEmpty()).map(ZoneId::of);
+    }
+
     /** Makes the table of {@code block}, which names {@code view}, an unresolved subquery. */
     void expandView(SelectBlock block, StoredView view) {
         Node table = block.table();
         String name = view.getName();
-        if (++expansionCount > MAX_EXPANSION_COUNT) {
+        expandedViews.add(view);
+        if (expandedViews.size() > MAX_EXPANSION_COUNT) {
             throw new ArimadbException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "view \"%s\" refers to itself, or the statement uses views more than %d times"
@@ -54,12 +92,18 @@ final class ViewExpansion {
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "view \"%s\" cannot call a function that starts a search or changes anything".formatted(name));
         }
+        findTimeZone(view)
+                .ifPresent(
+                        zone -> ViewLiterals.markLiterals(subquery, zone, LocalDate.ofEpochDay(view.getCreationDay())));
+        String expansionNumber = Integer.toString(expandedViews.size());
         subquery.findAll(node -> node.hasLocation() || node.hasType("BASE_TABLE") || node.hasClass("FUNCTION"))
-                .forEach(node -> node.setField(EXPANSION_NUMBER, Integer.toString(expansionCount)));
+                .forEach(node -> node.setField(EXPANSION_NUMBER, expansionNumber));
         if (hasDistinctNames(view)) {
             ViewConditions.copyConditions(block, view, getBody(getBody(subquery).getNode("from_table")));
         }
-        table.replaceWith(subquery.setField("column_name_alias", table.getTexts("column_name_alias")));
+        table.replaceWith(
+                subquery.setField(FromTranslator.VISIBLE_COLUMNS, table.getTexts(FromTranslator.VISIBLE_COLUMNS))
+                        .setField("column_name_alias", table.getTexts("column_name_alias")));
     }
 
     private static Node getBody(Node subquery) {
@@ -74,7 +118,7 @@ final class ViewExpansion {
                 == view.getColumnsCount();
     }
 
-    /** Selects the columns by name, so that one that a table gains later does not shift them. Repeated names leave only the positions. */
+    /** Selects the columns by name, since a table of the query may have been replaced. Repeated names leave only the positions. */
     private static String formatQuery(StoredView view) {
         List<String> names =
                 Lists.transform(view.getColumnsList(), column -> SqlQuoting.quoteIdentifier(column.getName()));

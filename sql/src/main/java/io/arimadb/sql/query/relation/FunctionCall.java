@@ -5,6 +5,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.option.OptionTypes;
 import io.arimadb.rpc.proto.CatalogCommand;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,8 +15,13 @@ import java.util.Optional;
  * One call of a {@link SqlFunction}.
  *
  * @param arguments the non-null arguments by parameter name, each cast to its parameter's type
+ * @param timeZone that in which the arguments are read: the session's, or in a view that of its CREATE VIEW
  */
-public record FunctionCall(StatementScope scope, Map<String, Object> arguments) {
+public record FunctionCall(StatementScope scope, Map<String, Object> arguments, ZoneId timeZone) {
+    public FunctionCall(StatementScope scope, Map<String, Object> arguments) {
+        this(scope, arguments, scope.getContext().getTimeZone());
+    }
+
     /** Returns the argument of a required parameter. */
     public <T> T getArgument(String name, Class<T> type) {
         return findArgument(name, type).orElseThrow();

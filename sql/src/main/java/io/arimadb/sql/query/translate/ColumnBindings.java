@@ -1,6 +1,5 @@
 package io.arimadb.sql.query.translate;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.expression.bound.BoundExpression;
@@ -45,15 +44,13 @@ public final class ColumnBindings {
 
     /** Returns the names that the FROM item {@code table} gives to {@code columns}. */
     public static ColumnBindings forItem(Environment environment, Node table, List<NamedExpression> columns) {
-        List<Query.Column> renamed = QueryTranslator.renameColumns(
-                        new Query(
-                                "",
-                                Lists.transform(columns, column -> createColumn(column.name(), column.expression()))),
-                        table.getTexts("column_name_alias"))
-                .columns();
         return new ColumnBindings(
                 environment,
-                new Namespace(table.hasValue("alias") ? Map.of(table.getText("alias"), renamed) : Map.of(), renamed));
+                FromTranslator.nameColumns(
+                        table,
+                        columns.stream()
+                                .map(column -> createColumn(column.name(), column.expression()))
+                                .toList()));
     }
 
     /** Returns the names and types of the result of {@code query}, or throws if it refers to an enclosing query. */

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Ascii;
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -38,6 +39,9 @@ public final class FromTranslator {
 
     /** A field of a source's table reference: whether its scan returns exact numerics as text. */
     public static final String HAS_DECIMAL_TEXTS = "has_decimal_texts";
+
+    /** A field of a FROM item in a view: the names of the columns that the view sees, if the item now has others. */
+    public static final String VISIBLE_COLUMNS = "visible_columns";
 
     private static final String IS_JOIN_INPUT = "is_join_input";
 
@@ -103,7 +107,24 @@ public final class FromTranslator {
         return relationAliases.getLast();
     }
 
+    /** Returns the names that the FROM item {@code table} gives to the {@code columns} of its relation. */
+    static Namespace nameColumns(Node table, List<Query.Column> columns) {
+        List<Query.Column> visibleColumns = table.hasValue(VISIBLE_COLUMNS)
+                ? table.getTexts(VISIBLE_COLUMNS).stream()
+                        .map(Maps.uniqueIndex(columns, Query.Column::name)::get)
+                        .toList()
+                : columns;
+        List<Query.Column> renamed = QueryTranslator.renameColumns(
+                        new Query("", visibleColumns), table.getTexts("column_name_alias"))
+                .columns();
+        return new Namespace(table.hasValue("alias") ? Map.of(table.getText("alias"), renamed) : Map.of(), renamed);
+    }
+
     private Item bindRelation(Node table, String sql, Query query) {
+        if (table.hasValue(VISIBLE_COLUMNS)) {
+            Item whole = bindRelation(Node.create(), sql, query);
+            return new Item(whole.sql(), nameColumns(table, whole.names().columns()), /* isJoin= */ false);
+        }
         String alias = addRelationAlias();
         List<Query.Column> renamed = QueryTranslator.renameColumns(query, table.getTexts("column_name_alias"))
                 .columns();

@@ -6,6 +6,7 @@ import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.query.syntax.Node;
+import io.arimadb.sql.query.syntax.ViewLiterals;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -31,15 +32,33 @@ public final class Literals {
         return switch (literal.getText("kind")) {
             case "NULL_LITERAL" -> Expr.NULL;
             case "BOOLEAN" -> parseLiteral(text, SqlType.of(PgType.BOOL));
-            case "STRING" -> createString(text);
+            case "STRING" -> createString(text, literal);
             case "INTEGER", "NUMERIC" -> createNumber(text);
             default -> throw Errors.createUnsupportedError("this kind of literal");
         };
     }
 
     static Expr createString(String text) {
+        return createString(text, Node.create());
+    }
+
+    /** {@code text} is that of {@code literal}, or of an element of it. */
+    private static Expr createString(String text, Node literal) {
         return Expr.createUntyped(
-                new BoundExpression.Constant(text, SqlType.of(PgType.UNKNOWN)), text, type -> parseLiteral(text, type));
+                new BoundExpression.Constant(text, SqlType.of(PgType.UNKNOWN)),
+                text,
+                type -> type.isArray()
+                        ? parseArray(text, type, literal)
+                        : parseLiteral(ViewLiterals.convertText(literal, text, type.pgType()), type));
+    }
+
+    private static Expr parseArray(String text, SqlType type, Node literal) {
+        List<Expr> elements = ((List<?>) PgType.TEXT_ARRAY.parseText(text, ZoneOffset.UTC))
+                .stream()
+                        .map(element -> element == null ? Expr.NULL : createString((String) element, literal))
+                        .toList();
+        return Expr.createTyped(
+                "[" + Expr.joinSql(Coercions.castAll(elements, type.getElementType()), ", ") + "]", type);
     }
 
     static Expr createNumber(String text) {
@@ -100,14 +119,6 @@ public final class Literals {
         }
         if (type.isTimeText()) {
             return TimeTexts.normalizeValue(createString(text), type);
-        }
-        if (type.isArray()) {
-            List<Expr> elements = ((List<?>) PgType.TEXT_ARRAY.parseText(text, ZoneOffset.UTC))
-                    .stream()
-                            .map(element -> element == null ? Expr.NULL : createString((String) element))
-                            .toList();
-            return Expr.createTyped(
-                    "[" + Expr.joinSql(Coercions.castAll(elements, type.getElementType()), ", ") + "]", type);
         }
         Object value = type.pgType().parseText(text, ZoneOffset.UTC);
         return switch (type.pgType()) {

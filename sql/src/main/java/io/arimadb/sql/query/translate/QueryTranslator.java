@@ -103,8 +103,8 @@ public final class QueryTranslator {
                 names.size() <= columns.size(),
                 "%d column names are given for %d columns".formatted(names.size(), columns.size()));
         for (int index = 0; index < names.size(); index++) {
-            columns.set(
-                    index, new Query.Column(names.get(index), columns.get(index).value()));
+            Query.Column column = columns.get(index);
+            columns.set(index, new Query.Column(names.get(index), column.value(), column.correlatedValue()));
         }
         return new Query(query.sql(), columns);
     }
