@@ -13,7 +13,6 @@ import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.Tombstone;
 import io.arimadb.storage.Tombstones;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -132,7 +131,7 @@ record RemovalRecorder(CatalogState previous, StateBuilder next, CatalogRecord r
         if (visibleKeys.isEmpty()) {
             return 0;
         }
-        List<KeyRange> uncountedRanges = listUncountedRanges(table, deletes).stream()
+        List<KeyRange> uncountedRanges = findUncountedKeys(table, deletes.getFirst(), visibleKeys).ranges().stream()
                 .flatMap(range -> visibleKeys.intersect(range).stream())
                 .toList();
         return deletes.stream()
@@ -141,25 +140,19 @@ record RemovalRecorder(CatalogState previous, StateBuilder next, CatalogRecord r
                 + estimateRemovedRows(table, uncountedRanges);
     }
 
-    /** A DELETE outside a transaction block has no snapshot version, and so also removes the rows that were committed after its count. */
-    private static List<KeyRange> listUncountedRanges(TableSnapshot table, List<TableStatement> deletes) {
-        List<KeyRange> ranges = new ArrayList<>(listRemovedRanges(
-                deletes.stream().filter(delete -> !delete.hasRemovedRows()).toList()));
-        List<TableStatement> unchecked = deletes.stream()
-                .filter(delete -> delete.hasRemovedRows()
-                        && delete.getSnapshotVersion() == 0
-                        && delete.getTableId() == table.id())
-                .toList();
-        if (!unchecked.isEmpty()) {
-            KeyRangeSet keys = new KeyRangeSet(listRemovedRanges(unchecked));
-            table.getRangesChangedSince(
-                            unchecked.getFirst().getRemovedRows().getCountedVersion(),
-                            TableStatements.findTimes(
-                                    keys.ranges(), table.schema().getKeyCodec()))
-                    .ranges()
-                    .forEach(range -> ranges.addAll(keys.intersect(range)));
+    /**
+     * The deletes of an earlier release have no count. A DELETE outside a transaction block has no snapshot version, and so also removes the
+     * rows that were committed after its count.
+     */
+    private static KeyRangeSet findUncountedKeys(TableSnapshot table, TableStatement firstDelete, KeyRangeSet keys) {
+        if (!firstDelete.hasRemovedRows()) {
+            return KeyRangeSet.ALL;
         }
-        return ranges;
+        return firstDelete.getSnapshotVersion() > 0 || firstDelete.getTableId() != table.id()
+                ? KeyRangeSet.EMPTY
+                : table.getRangesChangedSince(
+                        firstDelete.getRemovedRows().getCountedVersion(),
+                        TableStatements.findTimes(keys.ranges(), table.schema().getKeyCodec()));
     }
 
     private static List<KeyRange> listRemovedRanges(Collection<TableStatement> statements) {

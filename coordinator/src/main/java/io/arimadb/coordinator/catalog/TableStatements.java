@@ -151,7 +151,7 @@ public final class TableStatements {
         return statement.build();
     }
 
-    /** Records in a delete that it removes {@code rowCount} rows from the state in which its table has {@code countedVersion}. */
+    /** Records in the first delete of a DELETE, UPDATE or upsert that they remove {@code rowCount} rows from the state in which its table has {@code countedVersion}. */
     public static TableStatement withRemovedRows(TableStatement delete, long rowCount, long countedVersion) {
         return delete.toBuilder()
                 .setRemovedRows(TableStatement.RemovedRows.newBuilder()

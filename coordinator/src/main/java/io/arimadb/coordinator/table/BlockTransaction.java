@@ -98,10 +98,10 @@ final class BlockTransaction implements Transaction {
     }
 
     @Override
-    public synchronized void createTable(String tableName, TableSchema schema) {
+    public synchronized void createTable(String tableName, TableSchema schema, long searchIdentity) {
         // Rows for a concurrently dropped table of this name must conflict, and its schema must not outlive it.
         buffers.findRows(tableName).ifPresent(PendingRows::flush);
-        addCheckedStatement(TableStatements.createTable(tableName, schema));
+        addCheckedStatement(TableStatements.createTable(tableName, schema, searchIdentity));
         buffers.removeTable(tableName);
     }
 
@@ -239,11 +239,12 @@ final class BlockTransaction implements Transaction {
         CatalogState state = readCheckedSnapshot(pending.getTable());
         try (SnapshotView view = reader.createView(previewKeys(state, keys))) {
             long storedRowCount = DeletionCounter.countRows(view.openReader(tableName, keys));
-            addRemoval(
+            addDeletes(
                     state,
                     pending.getTable(),
                     keys,
-                    Lists.transform(keys.ranges(), range -> TableStatements.deleteRange(pending.getTable(), range)));
+                    Lists.transform(keys.ranges(), range -> TableStatements.deleteRange(pending.getTable(), range)),
+                    storedRowCount);
             return storedRowCount + pending.deleteBufferedRows(keys);
         }
     }
@@ -421,7 +422,8 @@ final class BlockTransaction implements Transaction {
     public synchronized void createRestoredTable(TableSnapshot emptyTable) {
         buffers.flushAll();
         buffers.removeAllTables();
-        statements.add(TableStatements.createTable(emptyTable.name(), emptyTable.schema()));
+        statements.add(TableStatements.createTable(
+                emptyTable.name(), emptyTable.schema(), emptyTable.identity().searchIdentity()));
         PendingRows pending = buffers.openRows(emptyTable);
         pending.markChecked(Privilege.INSERT);
         pending.disableKeyChecks();
@@ -582,6 +584,17 @@ final class BlockTransaction implements Transaction {
         return reader.readState(selector);
     }
 
+    /** The first of {@code deletes} records the {@code rowCount} of all, for the table's restore point. */
+    private void addDeletes(
+            CatalogState state, TableSnapshot table, KeyRangeSet keys, List<TableStatement> deletes, long rowCount) {
+        long countedVersion = table.id() == TableSnapshot.UNCOMMITTED_ID
+                ? 0
+                : state.getTable(table.name(), table.id()).version();
+        List<TableStatement> counted = new ArrayList<>(deletes);
+        counted.set(0, TableStatements.withRemovedRows(counted.getFirst(), rowCount, countedVersion));
+        addRemoval(state, table, keys, counted);
+    }
+
     private void addRemoval(CatalogState state, TableSnapshot table, KeyRangeSet keys, List<TableStatement> added) {
         memory.reserveStatements(statements, added);
         removals.addRemoval(state, table, keys, statements.size(), statements.size() + added.size());
@@ -686,8 +699,12 @@ final class BlockTransaction implements Transaction {
                     List<WrittenBlock> keptBlocks = edit.getRewriter().finishBlocks();
                     KeyRangeSet deletedKeys = edit.getRewriter().getDeletedKeys();
                     if (!deletedKeys.isEmpty()) {
-                        addRemoval(
-                                state, table, deletedKeys, List.of(TableStatements.deleteRanges(table, deletedKeys)));
+                        addDeletes(
+                                state,
+                                table,
+                                deletedKeys,
+                                List.of(TableStatements.deleteRanges(table, deletedKeys)),
+                                edit.getRemovedRowCount());
                     }
                     if (!keptBlocks.isEmpty()) {
                         statements.add(TableStatements.appendRewrittenBlocks(table, keptBlocks));

@@ -29,6 +29,7 @@ final class TableEdit implements AutoCloseable {
     private final RowSpool newRows;
     private boolean hasUncheckedKeys;
     private long changedRowCount;
+    private long removedRowCount;
 
     /** Takes ownership of {@code view}. */
     TableEdit(WriteContext context, SnapshotView view, KeyEncoder encoder) {
@@ -54,6 +55,24 @@ final class TableEdit implements AutoCloseable {
 
     void countChangedRows(long rowCount) {
         changedRowCount += rowCount;
+    }
+
+    /** Returns the stored rows that the statement deletes or replaces. */
+    long getRemovedRowCount() {
+        return removedRowCount;
+    }
+
+    /** Counts stored rows that the statement deletes or updates, as changed and as removed. */
+    void countRemovedRows(long rowCount) {
+        countChangedRows(rowCount);
+        removedRowCount += rowCount;
+    }
+
+    /** Deletes the rows with {@code keys}, which ascend and are distinct, in favor of new rows that count as the change. */
+    void replaceKeys(long[] keys) {
+        KeyCounts counts = probeKeys(keys);
+        rewriter.deleteRuns(counts.findRuns(_ -> true));
+        removedRowCount += Arrays.stream(counts.matchCounts()).sum();
     }
 
     /** {@code keys} are ascending and distinct. */
@@ -107,7 +126,7 @@ final class TableEdit implements AutoCloseable {
         KeyCodec codec = table.schema().getKeyCodec();
         KeyRangeSet wholePartitions = codec.findWholePartitions(times);
         if (!wholePartitions.isEmpty()) {
-            countChangedRows(DeletionCounter.countRows(view.openReader(table, wholePartitions)));
+            countRemovedRows(DeletionCounter.countRows(view.openReader(table, wholePartitions)));
             wholePartitions.ranges().forEach(rewriter::deleteRange);
         }
         List<ColumnFilter> filters = List.of(ColumnFilter.ofTimes(table.schema().timeColumnIndex(), times));
@@ -115,7 +134,7 @@ final class TableEdit implements AutoCloseable {
             for (KeyRange range : wholePartitions.subtractFrom(cover)) {
                 context.readKeys(view.openReader(table, KeyRangeSet.of(range)), filters, keys -> {
                     rewriter.deleteRuns(probeKeys(removeRepeatedKeys(keys)).findRuns(_ -> true));
-                    countChangedRows(keys.length);
+                    countRemovedRows(keys.length);
                 });
             }
         }

@@ -34,7 +34,12 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Transaction extends AutoCloseable {
     /** Creates a table that the transaction's user owns, or throws {@code DUPLICATE_TABLE}. */
-    void createTable(String tableName, TableSchema schema);
+    default void createTable(String tableName, TableSchema schema) {
+        createTable(tableName, schema, 0);
+    }
+
+    /** Creates a table that holds a fit id; see {@link io.arimadb.coordinator.catalog.TableIdentity#searchIdentity}. */
+    void createTable(String tableName, TableSchema schema, long searchIdentity);
 
     void dropTable(String tableName);
 

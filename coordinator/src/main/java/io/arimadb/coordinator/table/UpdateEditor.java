@@ -90,7 +90,7 @@ final class UpdateEditor extends SpooledEditor {
                 "table %s lacks a selected row",
                 edit.getTable());
         edit.getRewriter().deleteRuns(counts.findRuns(_ -> true));
-        edit.countChangedRows(changedRows.cardinality());
+        edit.countRemovedRows(changedRows.cardinality());
         if (addsRows) {
             RowBatch changed = rows.selectRows(changedRows.stream().toArray());
             edit.addNewRows(changed.sliceColumns(1 + oldColumnCount, rows.getColumnCount()), changed.getColumn(0));

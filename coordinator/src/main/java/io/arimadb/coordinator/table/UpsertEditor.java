@@ -111,7 +111,7 @@ public final class UpsertEditor extends SpooledEditor {
         } else if (action != null && action.replacesWholeRows()) {
             context.readKeys(proposed, List.of(), keys -> {
                 checkDistinct(keys);
-                edit.getRewriter().deleteRuns(edit.probeKeys(keys).findRuns(_ -> true));
+                edit.replaceKeys(keys);
             });
             edit.addNewBlocks(blocks);
         } else {
@@ -160,7 +160,7 @@ public final class UpsertEditor extends SpooledEditor {
         updates.rowIndexes().forEach(index -> updatedRows.set(conflictingRows[index]));
         edit.getRewriter().deleteRuns(counts.findRuns(updatedRows::get));
         edit.addNewRows(updates.rows(), proposed.getColumn(0).selectRows(Ints.toArray(updates.rowIndexes())));
-        edit.countChangedRows(updates.rowIndexes().size());
+        edit.countRemovedRows(updates.rowIndexes().size());
     }
 
     private RowBatch readExistingRows(

@@ -63,6 +63,37 @@ class UndoFunctionsTest extends SqlTestBase {
     }
 
     @Test
+    void pointsOfATableOfManySeriesHaveTheRowCountsOfTheirStatements() throws SQLException {
+        execute("DROP TABLE t; CREATE TABLE t (id integer, ts timestamp, kwh float8, PRIMARY KEY (id, ts))");
+        execute("SELECT arimadb_purge_table('t')");
+        execute("""
+                INSERT INTO t SELECT id, timestamp '2024-03-01' + day * interval '1 day', 1
+                FROM generate_series(0, 19) a(id), generate_series(0, 59) b(day)""");
+
+        execute("UPDATE t SET kwh = 0 WHERE id >= 10");
+        execute("""
+                INSERT INTO t VALUES (1, '2024-03-02', 2), (1, '2024-03-03', 2), (1, '2025-01-01', 2)
+                ON CONFLICT (id, ts) DO UPDATE SET kwh = excluded.kwh""");
+        execute("""
+                INSERT INTO t SELECT id, ts + interval '55 days', 3 FROM t WHERE id = 2
+                ON CONFLICT (id, ts) DO UPDATE SET kwh = excluded.kwh""");
+        execute("BEGIN; DELETE FROM t WHERE id = 3; SAVEPOINT s; DELETE FROM t WHERE id = 4; ROLLBACK TO s; COMMIT");
+        execute("DELETE FROM t WHERE ts < '2024-03-03'");
+
+        assertThat(listRemovedRowCounts()).containsExactly("600", "2", "5", "60", "38");
+    }
+
+    @Test
+    void deleteWithoutRowsLeavesNoPoint() throws SQLException {
+        execute("DELETE FROM t WHERE ts BETWEEN 100 AND 199");
+        execute("DELETE FROM t WHERE ts BETWEEN 100 AND 199");
+        execute("INSERT INTO t VALUES (1000, 0), (2000, 0)");
+        execute("DELETE FROM t WHERE ts BETWEEN 1100 AND 1199");
+
+        assertThat(listRemovedRowCounts()).containsExactly("100");
+    }
+
+    @Test
     void lookupTableIsRestoredAndPurgedWhileItExists() throws SQLException {
         execute("DROP TABLE t; CREATE TABLE t (id text PRIMARY KEY, feeder text); INSERT INTO t VALUES ('a', 'north')");
         execute("DELETE FROM t");
@@ -117,6 +148,11 @@ class UndoFunctionsTest extends SqlTestBase {
         } finally {
             execute("DROP USER undo_user");
         }
+    }
+
+    private List<String> listRemovedRowCounts() throws SQLException {
+        return queryRows(
+                "SELECT estimated_removed_row_count FROM arimadb_restore_points WHERE table_name = 't' ORDER BY removed_at");
     }
 
     private String countRestoredRows(String asOfSql) throws SQLException {
