@@ -23,8 +23,8 @@ import java.util.function.Function;
  */
 record ScanCondition(ColumnCondition condition, List<Constant> constants) {
     /**
-     * Returns {@code term} if it compares one of {@code columns} with constants, in one of {@code forms}. The translator reports
-     * the errors of any other term.
+     * Returns {@code term} if it compares one of {@code columns} with constants, in one of {@code forms}, and may be applied before the
+     * joins of {@code block}. The translator reports the errors of any other term.
      *
      * @param parsesStrings whether a constant of a string type is read as a literal of the column's type
      */
@@ -41,6 +41,10 @@ record ScanCondition(ColumnCondition condition, List<Constant> constants) {
             return createParameter(operands.size() - 1, PgType.UNKNOWN);
         });
         if (untyped.isEmpty() || !forms.contains(untyped.get().getForm())) {
+            return Optional.empty();
+        }
+        // An outer join pads the rows whose partners the scan has removed, so the term must reject those too.
+        if (!block.isSingleTable() && untyped.get().matchesNull()) {
             return Optional.empty();
         }
         List<Constant> constants = new ArrayList<>();
