@@ -1,5 +1,6 @@
 package io.arimadb.coordinator.fragment;
 
+import com.google.common.util.concurrent.ListenableFuture;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.expression.SqlLimits;
@@ -13,7 +14,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Has tasks write blocks of a table, and passes on the first complete result of each. Those of other attempts are never committed. */
+/**
+ * Has tasks write blocks of a table, and passes on the first complete result of each. Those of other attempts are never committed.
+ * Only the thread that runs the fragment changes the transaction.
+ */
 final class BlockOutputs implements FragmentOutput {
     private static final int INITIAL_TARGET_COUNT = 4;
     private static final int TARGET_GROWTH_FACTOR = 8;
@@ -21,6 +25,7 @@ final class BlockOutputs implements FragmentOutput {
 
     private final TableAppender table;
     private final Consumer<FragmentTaskResult> consumer;
+    private final WaitingThread statementThread = new WaitingThread();
     private final BitSet doneTasks = new BitSet();
     private final Map<Integer, Integer> targetCountsByTask = new ConcurrentHashMap<>();
     private final Map<Integer, SeriesOrdinals> seriesByTask = new ConcurrentHashMap<>();
@@ -54,7 +59,16 @@ final class BlockOutputs implements FragmentOutput {
     }
 
     @Override
+    public void awaitJob(ListenableFuture<?> job) {
+        statementThread.awaitJob(job);
+    }
+
+    @Override
     public void acceptResult(int taskIndex, int workerId, FragmentTaskResult result) {
+        statementThread.runAction(() -> applyResult(taskIndex, result));
+    }
+
+    private void applyResult(int taskIndex, FragmentTaskResult result) {
         if (result.getNeedsMoreTargets()) {
             int count = requireNonNull(targetCountsByTask.get(taskIndex));
             SqlLimits.checkLimit(

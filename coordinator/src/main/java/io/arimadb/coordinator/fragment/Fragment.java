@@ -34,9 +34,9 @@ final class Fragment {
     void runTasks() {
         runWithRecovery(input::recoverOutputs, () -> {
             try {
-                statement
+                output.awaitJob(statement
                         .getScheduler()
-                        .runJob(new FragmentJob(statement, template, input, output), FragmentJob.RETRY_POLICY);
+                        .startJob(new FragmentJob(statement, template, input, output), FragmentJob.RETRY_POLICY));
             } catch (ArimadbException e) {
                 throw e.isRetryable() && !(e instanceof UnreadableSpoolException) ? input.explainFailure(e) : e;
             }

@@ -1,5 +1,7 @@
 package io.arimadb.coordinator.fragment;
 
+import io.arimadb.common.Blocking;
+import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.rpc.proto.FragmentTask;
 import io.arimadb.rpc.proto.FragmentTaskResult;
 
@@ -9,6 +11,11 @@ interface FragmentOutput {
 
     /** Describes the output of one attempt. It may block, and is called from any thread. */
     void describeOutput(int taskIndex, FragmentTask.Builder task);
+
+    /** Waits for the {@code job} that gives the results, and cancels it if the thread is interrupted. */
+    default void awaitJob(ListenableFuture<?> job) {
+        Blocking.awaitOrCancel(job);
+    }
 
     /** Takes a result for a task that has none. */
     void acceptResult(int taskIndex, int workerId, FragmentTaskResult result);
