@@ -1,8 +1,8 @@
 package io.arimadb.coordinator.fragment;
 
-import com.google.common.util.concurrent.ListenableFuture;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.ListenableFuture;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.rpc.proto.BlockOutput;
 import io.arimadb.rpc.proto.FragmentTask;

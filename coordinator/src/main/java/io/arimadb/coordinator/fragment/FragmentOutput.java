@@ -1,7 +1,7 @@
 package io.arimadb.coordinator.fragment;
 
-import io.arimadb.common.Blocking;
 import com.google.common.util.concurrent.ListenableFuture;
+import io.arimadb.common.Blocking;
 import io.arimadb.rpc.proto.FragmentTask;
 import io.arimadb.rpc.proto.FragmentTaskResult;
 

@@ -152,6 +152,33 @@ class DifferentialWriteTest {
         }
     }
 
+    /** The scan takes over an order by time. The newest rows are in the first block, and the oldest in the second. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT meter, ts::date, kwh FROM fixes ORDER BY fixes.ts %s",
+                "SELECT meter, ts::date, kwh FROM fixes WHERE kwh * 2 > 1 ORDER BY fixes.ts %s",
+                "SELECT meter, ts::date, kwh FROM (SELECT * FROM fixes ORDER BY ts %s) AS s",
+                "SELECT * FROM (SELECT meter, ts::date, kwh FROM (SELECT * FROM fixes ORDER BY ts %s) AS s) AS t WHERE kwh > 0",
+                "WITH s AS (SELECT * FROM fixes ORDER BY ts %s) SELECT meter, ts::date, kwh FROM s"
+            })
+    void doNothingKeepsTheFirstRowInTimeOrder(String query) throws SQLException {
+        servers.executeOnBoth("CREATE TABLE written (%s); CREATE TABLE fixes (meter text, ts timestamp, kwh float8)"
+                .formatted(KEYED_TABLE));
+        for (String hours : List.of("12, 23", "0, 11")) {
+            servers.executeOnBoth(
+                    "INSERT INTO fixes SELECT 'm', timestamp '2024-01-01' + (24 * d + h) * interval '1 hour', h FROM generate_series(0, 2) d, generate_series(%s) h"
+                            .formatted(hours));
+        }
+        servers.executeOnEach("SET min_fragment_rows = 0", "");
+        for (String direction : List.of("ASC", "DESC")) {
+            assertIdentical(servers.compareUpdate(
+                    "INSERT INTO written %s ON CONFLICT DO NOTHING".formatted(query.formatted(direction))));
+            assertIdentical(servers.compareQuery(ALL_ROWS));
+            servers.executeOnBoth("TRUNCATE written");
+        }
+    }
+
     private static void assertIdentical(ServerPair.Comparison comparison) {
         assertThat(comparison.isIdentical()).withFailMessage("%s", comparison).isTrue();
     }

@@ -67,8 +67,9 @@ class OuterJoinTest {
     static void dropTables() throws SQLException {
         if (servers != null) {
             for (String type : List.of("int", "text")) {
-                servers.executeOnBoth("DROP VIEW joined_#_view; DROP TABLE joined_#_series, joined_#_lookup, joined_#_times"
-                        .replace("#", type));
+                servers.executeOnBoth(
+                        "DROP VIEW joined_#_view; DROP TABLE joined_#_series, joined_#_lookup, joined_#_times"
+                                .replace("#", type));
             }
             servers.close();
         }
@@ -87,7 +88,9 @@ class OuterJoinTest {
             comparisons.add(servers.compareQuery(query.replaceAll("joined_\\w+", "(SELECT * FROM $0 OFFSET 0)")));
         }
 
-        assertThat(comparisons).filteredOn(comparison -> !comparison.isIdentical()).isEmpty();
+        assertThat(comparisons)
+                .filteredOn(comparison -> !comparison.isIdentical())
+                .isEmpty();
         assertThat(comparisons).allMatch(comparison -> comparison.expected().isSuccess());
         assertThat(comparisons)
                 .filteredOn(comparison -> !comparison.expected().rows().isEmpty())
@@ -102,7 +105,9 @@ class OuterJoinTest {
                 (SELECT m.id FROM joined_int_lookup AS m LEFT JOIN joined_int_series AS r ON r.id = m.id WHERE r.id IS NULL)""");
         servers.executeOnBoth("ROLLBACK");
 
-        assertThat(deletion.actual().rows()).isEqualTo(deletion.expected().rows()).containsExactly(List.of(2));
+        assertThat(deletion.actual().rows())
+                .isEqualTo(deletion.expected().rows())
+                .containsExactly(List.of(2));
     }
 
     private static String createQuery(Random random, String idType) {
@@ -114,15 +119,18 @@ class OuterJoinTest {
             String relation = "joined_%s_%s AS %s".formatted(idType, chooseElement(random, RELATIONS), alias);
             String condition = mergesIds
                     ? "USING (id)"
-                    : chooseElement(random, List.of("ON a.id = #.id", "ON a.id = #.id AND a.ts + 1 = #.ts", "ON a.ts = #.ts"));
+                    : chooseElement(
+                            random, List.of("ON a.id = #.id", "ON a.id = #.id AND a.ts + 1 = #.ts", "ON a.ts = #.ts"));
             from.append(
                     from.isEmpty()
                             ? relation
-                            : " %s %s %s".formatted(chooseElement(random, JOINS), relation, condition.replace("#", alias)));
+                            : " %s %s %s"
+                                    .formatted(chooseElement(random, JOINS), relation, condition.replace("#", alias)));
             keys.addAll(List.of(alias + ".id", alias + ".id", alias + ".ts"));
         }
         String columns = String.join(
-                ", ", aliases.stream().map("%1$s.id, %1$s.ts, %1$s.n"::formatted).toList());
+                ", ",
+                aliases.stream().map("%1$s.id, %1$s.ts, %1$s.n"::formatted).toList());
         String where = createCondition(random, chooseElement(random, keys));
         if (random.nextInt(3) == 0) {
             where += (random.nextBoolean() ? " AND " : " OR ") + createCondition(random, chooseElement(random, keys));

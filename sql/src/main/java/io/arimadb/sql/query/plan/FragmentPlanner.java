@@ -89,6 +89,7 @@ final class FragmentPlanner {
                                 .allMatch(result -> WorkerRelation.toVectorForm(result.expression())
                                         .isPresent()))
                         .map(results -> select.orElseThrow().getRelation().createSource(results, compiler))
+                        .map(source -> select.orElseThrow().isOrdered() ? source.withDroppedOrder() : source)
                         .filter(FragmentSource::fitsInTask)
                         .orElse(null);
             }

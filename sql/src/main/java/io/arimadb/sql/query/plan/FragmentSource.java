@@ -36,12 +36,14 @@ import org.jspecify.annotations.Nullable;
  * The rows that the workers compute from a table.
  *
  * @param results expressions of the output of {@code operators}
+ * @param hasDroppedOrder whether the query gives these rows an order, which workers do not keep
  */
 record FragmentSource(
         TableSource scan,
         List<Operator> operators,
         List<Broadcast.Compiled> broadcasts,
-        List<ColumnBindings.NamedExpression> results)
+        List<ColumnBindings.NamedExpression> results,
+        boolean hasDroppedOrder)
         implements Source {
     /** An exact numeric is scanned as text. */
     @Override
@@ -75,6 +77,10 @@ record FragmentSource(
                             .map(Optional::get)
                             .onClose(reader::close));
                 });
+    }
+
+    FragmentSource withDroppedOrder() {
+        return new FragmentSource(scan, operators, broadcasts, results, /* hasDroppedOrder= */ true);
     }
 
     /** Returns whether only the rows can show that the workers are able to run this source. */
@@ -138,7 +144,7 @@ record FragmentSource(
                     new BoundExpression.InputColumn(
                             columns.size(), values.get(columns.size()).type())));
         }
-        return new FragmentSource(scan, extended, broadcasts, columns);
+        return new FragmentSource(scan, extended, broadcasts, columns, hasDroppedOrder);
     }
 
     private List<BoundExpression> listStoredValues(ColumnSelection selection) {
@@ -160,6 +166,10 @@ record FragmentSource(
     /** Has the workers append the results to a table, and returns their count. Returns empty, without writing, if they cannot. */
     OptionalLong insertRows(
             String tableName, ColumnSelection selection, @Nullable UpsertEditor upsert, Execution execution) {
+        // Only the order tells which row of a key is the first.
+        if (hasDroppedOrder && upsert != null && upsert.needsDistinctKeys()) {
+            return OptionalLong.empty();
+        }
         Optional<Pipeline> pipeline = findInsertion(selection).map(found -> bindPipeline(found, execution));
         Optional<PipelineRun> run = pipeline.flatMap(_ -> execution.startPipeline(this));
         if (run.isEmpty()) {

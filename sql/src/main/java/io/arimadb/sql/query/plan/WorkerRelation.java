@@ -134,6 +134,7 @@ final class WorkerRelation {
                 broadcasts.stream()
                         .map(broadcast -> broadcast.compile(compiler))
                         .toList(),
-                results);
+                results,
+                hasDroppedOrder);
     }
 }
