@@ -24,6 +24,12 @@ public final class SeriesDictionary {
     public static final int NOT_FOUND = -1;
     public static final int MAX_ID_BYTES = 255;
 
+    /** Bounds the memory of a merge, and of anything else that copies one segment. */
+    public static final long MAX_SEGMENT_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
+    /** The most that an id takes besides its bytes. */
+    public static final int MAX_OVERHEAD_BYTES_PER_ID = 20;
+
     /** Bounds the time of a merge, which runs on the thread that applies the catalog's log. */
     private static final int MAX_MERGED_ID_COUNT = 1 << 20;
 
@@ -34,6 +40,11 @@ public final class SeriesDictionary {
 
     private SeriesDictionary(List<Segment> segments) {
         this.segments = ImmutableList.copyOf(segments);
+    }
+
+    /** {@code segments} must have consecutive ordinals from 0, and distinct ids. */
+    public static SeriesDictionary ofSegments(List<Segment> segments) {
+        return new SeriesDictionary(segments);
     }
 
     /** Returns bytes whose unsigned order is that of the ids: numeric for a Long, and by code point for a String. */
@@ -99,20 +110,26 @@ public final class SeriesDictionary {
         List<Segment> merged = new ArrayList<>(segments);
         int firstOrdinal = size();
         int endOrdinal = size() + addedIds.size();
+        long byteCount = addedIds.stream()
+                .mapToLong(id -> id.length + MAX_OVERHEAD_BYTES_PER_ID)
+                .sum();
         while (!merged.isEmpty()
                 && merged.getLast().size() < 2 * (endOrdinal - firstOrdinal)
-                && endOrdinal - merged.getLast().firstOrdinal <= MAX_MERGED_ID_COUNT) {
+                && endOrdinal - merged.getLast().firstOrdinal <= MAX_MERGED_ID_COUNT
+                && byteCount + merged.getLast().getHeapBytes() <= MAX_SEGMENT_BYTES) {
+            byteCount += merged.getLast().getHeapBytes();
             firstOrdinal = merged.removeLast().firstOrdinal;
         }
         merged.add(new Segment(firstOrdinal, segments.subList(merged.size(), segments.size()), addedIds));
         return new SeriesDictionary(merged);
     }
 
+    public List<Segment> getSegments() {
+        return segments;
+    }
+
     public long getHeapBytes() {
-        return segments.stream()
-                .mapToLong(segment ->
-                        segment.bytes.length + (long) Integer.BYTES * (segment.offsets.length + segment.slots.length))
-                .sum();
+        return segments.stream().mapToLong(Segment::getHeapBytes).sum();
     }
 
     @Override
@@ -138,8 +155,8 @@ public final class SeriesDictionary {
         return segments.get(index);
     }
 
-    /** The ids of consecutive ordinals, with an open-addressing hash table. */
-    private static final class Segment {
+    /** The ids of consecutive ordinals, with an open-addressing hash table. It equals only itself. */
+    public static final class Segment {
         final int firstOrdinal;
         final byte[] bytes;
         /** The start of each id in {@code bytes}, followed by their length. */
@@ -169,8 +186,20 @@ public final class SeriesDictionary {
             return offsets.length - 1;
         }
 
-        int getEndOrdinal() {
+        public static Segment of(int firstOrdinal, List<byte[]> encodedIds) {
+            return new Segment(firstOrdinal, List.of(), encodedIds);
+        }
+
+        public int getFirstOrdinal() {
+            return firstOrdinal;
+        }
+
+        public int getEndOrdinal() {
             return firstOrdinal + size();
+        }
+
+        public long getHeapBytes() {
+            return bytes.length + (long) Integer.BYTES * (offsets.length + slots.length);
         }
 
         byte[] copyId(int ordinal) {

@@ -60,6 +60,23 @@ public final class Tombstones {
         return retained.size() == size() ? this : new Tombstones(retained);
     }
 
+    /** Returns the tombstones that equal none of {@code other}, in key order. */
+    public List<Tombstone> listMissingFrom(Tombstones other) {
+        List<Tombstone> missing = new ArrayList<>();
+        int otherIndex = 0;
+        for (Tombstone tombstone : tombstones) {
+            while (otherIndex < other.size()
+                    && other.tombstones.get(otherIndex).range().firstKey()
+                            < tombstone.range().firstKey()) {
+                otherIndex++;
+            }
+            if (otherIndex == other.size() || !other.tombstones.get(otherIndex).equals(tombstone)) {
+                missing.add(tombstone);
+            }
+        }
+        return missing;
+    }
+
     /** Returns disjoint tombstones in key order. */
     public List<Tombstone> asList() {
         return tombstones;

@@ -17,7 +17,7 @@ public record CatalogBackup(CatalogState state) {
     }
 
     public static StoredTable exportTable(TableSnapshot table) {
-        return TableCodec.encodeDefinition(table, 0).build();
+        return TableCodec.encodeDefinition(table);
     }
 
     /** A running fit is exported as failed at {@code timeMicros}: it needs an older snapshot than the backup holds. */

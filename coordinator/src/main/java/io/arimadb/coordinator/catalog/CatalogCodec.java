@@ -1,22 +1,79 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.StoredCatalog;
-import io.arimadb.rpc.proto.StoredTable;
 import io.arimadb.rpc.proto.StoredWorker;
 import io.arimadb.storage.BlockId;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.pcollections.TreePMap;
 
 /** Converts a whole catalog state to and from the content of a snapshot file. */
 public final class CatalogCodec {
     private CatalogCodec() {}
 
+    /** Returns the merge of all parts. */
     public static StoredCatalog encodeState(CatalogState state) {
+        StoredCatalog.Builder message = StoredCatalog.newBuilder();
+        encodeParts(state, message::mergeFrom);
+        return message.build();
+    }
+
+    /** Passes partial messages to {@code sink}, none of which copies more than a small fraction of the heap. */
+    public static void encodeParts(CatalogState state, Consumer<StoredCatalog> sink) {
+        encodeParts(state, CatalogMessages.MAX_COPIED_ID_COUNT, sink);
+    }
+
+    static void encodeParts(CatalogState state, int maxPartSize, Consumer<StoredCatalog> sink) {
+        sink.accept(encodeHeader(state));
+        new StoredTables.Encoder(state, maxPartSize, sink).encodeTables();
+        for (List<BlockId> blockIds : Iterables.partition(state.getAllReplicas().keySet(), maxPartSize)) {
+            sink.accept(StoredCatalog.newBuilder()
+                    .addAllBlockLocations(Lists.transform(blockIds, blockId -> encodeLocation(state, blockId)))
+                    .build());
+        }
+        state.getSearches()
+                .forEach(search -> sink.accept(StoredCatalog.newBuilder()
+                        .addSearches(encodeSearch(search))
+                        .build()));
+    }
+
+    /** Builds a state from the parts of a snapshot, and keeps none of the large ones. */
+    public static final class Decoder {
+        private final StateBuilder state = new StateBuilder();
+        private final StoredTables.Decoder tables = new StoredTables.Decoder(state);
+        private final StoredCatalog.Builder header = StoredCatalog.newBuilder();
+
+        public void decodePart(StoredCatalog part) {
+            header.mergeFrom(selectHeader(part));
+            tables.decodePart(part);
+            part.getBlockLocationsList().forEach(location -> state.blocks = addLocation(state.blocks, location));
+            part.getSearchesList().forEach(search -> state.searches = state.searches.addSearch(decodeSearch(search)));
+        }
+
+        public CatalogState buildState() {
+            decodeHeader(header.build(), state);
+            return new CatalogState(state);
+        }
+    }
+
+    /** Returns {@code part} without its tables, restore points, blocks and searches. */
+    public static StoredCatalog selectHeader(StoredCatalog part) {
+        StoredCatalog.Builder header = part.toBuilder()
+                .clearSeriesSegments()
+                .clearTables()
+                .clearBlockLocations()
+                .clearSearches();
+        return (part.hasUndo() ? header.setUndo(part.getUndo().toBuilder().clearPoints()) : header).build();
+    }
+
+    private static StoredCatalog encodeHeader(CatalogState state) {
         StoredCatalog.Builder message = encodeUsersAndIds(state)
                 .setLogIndex(state.logIndex)
                 .setLineage(state.lineage.toMessage())
@@ -42,18 +99,16 @@ public final class CatalogCodec {
                     .setIsCompaction(transaction.isCompaction())
                     .addAllPinnedTableIds(transaction.pinnedTableIds());
         }
-        TableCodec tableCodec = new TableCodec();
-        state.getPinnedSnapshots()
-                .forEach((searchId, table) ->
-                        message.addTables(tableCodec.encodeTable(table).setSearchId(searchId)));
-        state.getTables().forEach(table -> message.addTables(tableCodec.encodeTable(table)));
-        state.getAllReplicas().keySet().forEach(blockId -> message.addBlockLocations(encodeLocation(state, blockId)));
-        state.getSearches().forEach(search -> message.addSearches(encodeSearch(search)));
         return message.build();
     }
 
     public static CatalogState decodeState(StoredCatalog message) {
-        StateBuilder state = new StateBuilder();
+        Decoder decoder = new Decoder();
+        decoder.decodePart(message);
+        return decoder.buildState();
+    }
+
+    private static void decodeHeader(StoredCatalog message, StateBuilder state) {
         state.logIndex = message.getLogIndex();
         state.lineage = Lineage.decodeLineage(message.getLineage());
         state.versions = VersionRegistry.fromMessage(message.getVersions());
@@ -63,8 +118,10 @@ public final class CatalogCodec {
         state.transactions = new TransactionRegistry(TreePMap.empty(), message.getLastTransactionId());
         state.groups = GroupAssignment.fromMessage(message.getReplicaGroups());
         state.lastTableId = message.getLastTableId();
-        state.undo = message.hasUndo() ? UndoRegistry.fromMessage(message.getUndo()) : UndoRegistry.EMPTY;
-        state.searches = SearchRegistry.createEmpty(message.getLastSearchId(), message.getLastFitId());
+        state.undo = message.hasUndo() ? state.undo.withFieldsOf(message.getUndo()) : UndoRegistry.EMPTY;
+        state.searches = state.searches.skipIds(
+                Math.max(0, message.getLastSearchId() - state.searches.lastSearchId()),
+                Math.max(0, message.getLastFitId() - state.searches.lastFitId()));
         state.searchRetentionMicros = message.getSearchRetentionMicros();
         state.sessions = TreePMap.from(Maps.transformValues(message.getSessionsMap(), CatalogCodec::decodeSession));
         for (CatalogCommand.ChangeUser user : message.getUsersList()) {
@@ -83,12 +140,9 @@ public final class CatalogCodec {
                     TreePMap.from(Maps.uniqueIndex(open.getStagedOutcomesList(), FitOutcome::getFitId)),
                     open.getIsCompaction()));
         }
-        message.getBlockLocationsList().forEach(location -> state.blocks = addLocation(state.blocks, location));
-        message.getSearchesList().forEach(search -> state.searches = state.searches.addSearch(decodeSearch(search)));
-        addTables(state, message.getTablesList());
+
         message.getViewsList().forEach(state::putView);
         state.modelNames = ModelNames.fromMessages(message.getModelNamesList());
-        return new CatalogState(state);
     }
 
     /** Encodes the part of the state that a backup's header has too. */
@@ -186,17 +240,5 @@ public final class CatalogCodec {
                 message.getSubmittedMicros(),
                 TreePMap.from(Maps.uniqueIndex(message.getOutcomesList(), FitOutcome::getFitId)),
                 message.hasRegressorTable() ? new TableCodec().decodeTable(message.getRegressorTable()) : null);
-    }
-
-    private static void addTables(StateBuilder state, List<StoredTable> messages) {
-        TableCodec tableCodec = new TableCodec();
-        for (StoredTable message : messages) {
-            TableSnapshot table = tableCodec.decodeTable(message);
-            if (message.getSearchId() == 0) {
-                state.putTable(table);
-            } else {
-                state.searches = state.searches.pinSnapshot(message.getSearchId(), table);
-            }
-        }
     }
 }

@@ -1,8 +1,11 @@
 package io.arimadb.coordinator.catalog;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.UnsignedBytes;
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.SeriesIds;
@@ -18,19 +21,22 @@ import io.arimadb.storage.PrimaryKey;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
 import io.arimadb.storage.TimeResolution;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedSet;
 import org.pcollections.TreePSet;
 
 /** Converts between catalog values and their stored messages. */
 public final class CatalogMessages {
-    private static final int MAX_DECODED_ID_COUNT = 1 << 18;
+    /** This many ids of any length fit in a segment of a dictionary. */
+    static final int MAX_COPIED_ID_COUNT = (int) Math.min(
+            1 << 18,
+            SeriesDictionary.MAX_SEGMENT_BYTES
+                    / (SeriesDictionary.MAX_ID_BYTES + SeriesDictionary.MAX_OVERHEAD_BYTES_PER_ID));
 
     private CatalogMessages() {}
 
@@ -57,28 +63,39 @@ public final class CatalogMessages {
     }
 
     public static SeriesIds toSeriesIds(Stream<byte[]> encodedIds) {
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        ByteString.Output output = ByteString.newOutput();
         encodedIds.forEachOrdered(id -> {
             output.write(UnsignedBytes.checkedCast(id.length));
-            output.writeBytes(id);
+            output.write(id, 0, id.length);
         });
-        return SeriesIds.newBuilder()
-                .setIds(UnsafeByteOperations.unsafeWrap(output.toByteArray()))
-                .build();
+        return SeriesIds.newBuilder().setIds(output.toByteString()).build();
     }
 
     /** Returns {@code series} with the ids of {@code message}. Only a part of them is on the heap as arrays at a time. */
     public static SeriesDictionary addSeries(SeriesDictionary series, SeriesIds message) {
         SeriesDictionary extended = series;
-        for (ByteBuffer input = message.getIds().asReadOnlyByteBuffer(); input.hasRemaining(); ) {
-            List<byte[]> ids = new ArrayList<>();
-            while (input.hasRemaining() && ids.size() < MAX_DECODED_ID_COUNT) {
-                ids.add(new byte[Byte.toUnsignedInt(input.get())]);
-                input.get(ids.getLast());
-            }
-            extended = extended.plus(ids);
+        for (Iterator<byte[]> input = iterateIds(message); input.hasNext(); ) {
+            extended = extended.plus(ImmutableList.copyOf(Iterators.limit(input, MAX_COPIED_ID_COUNT)));
         }
         return extended;
+    }
+
+    /** Returns the results of {@link SeriesDictionary#encodeId}. */
+    static Iterator<byte[]> iterateIds(SeriesIds message) {
+        ByteString ids = message.getIds();
+        return new AbstractIterator<>() {
+            private int offset;
+
+            @Override
+            protected byte @Nullable [] computeNext() {
+                if (offset == ids.size()) {
+                    return endOfData();
+                }
+                int startOffset = offset + 1;
+                offset = startOffset + Byte.toUnsignedInt(ids.byteAt(offset));
+                return ids.substring(startOffset, offset).toByteArray();
+            }
+        };
     }
 
     static StoredWorker toMessage(WorkerEntry worker) {

@@ -1,19 +1,19 @@
 package io.arimadb.coordinator.catalog;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
+import io.arimadb.rpc.proto.SeriesIds;
 import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.rpc.proto.TableStatement;
+import io.arimadb.rpc.proto.UndoCommand;
+import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TableSchema;
-import io.arimadb.storage.Tombstones;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Refuses new tables and searches once the catalog would take too much of the heap. The check precedes the log, so every log
@@ -27,10 +27,6 @@ public final class CatalogSize {
     private static final long BYTES_PER_COLUMN = 96;
     private static final long BYTES_PER_BLOCK = 300;
     private static final long BYTES_PER_CHANGE = 100;
-    /** For the ids of series, at a length of 8 bytes. */
-    private static final long HEAP_BYTES_PER_ID_BYTE = 3;
-
-    private static final long BYTES_PER_REFERENCE = 4;
     private static final long BYTES_PER_SEARCH = 2048;
     /** The order, and the objects of the outcome. */
     private static final long BYTES_PER_FIT = 300;
@@ -51,31 +47,109 @@ public final class CatalogSize {
 
     /** Throws {@code LIMIT_EXCEEDED} if {@code command} adds tables, series or a search for which {@code state} has no room. */
     void checkCommand(CatalogState state, CatalogCommand command) {
-        long addedBytes = command.getCommitTransaction().getStatementsList().stream()
-                .filter(TableStatement::hasCreate)
-                .mapToLong(statement -> estimateSchemaBytes(CatalogMessages.toSchema(statement.getCreate())))
-                .sum();
-        addedBytes += HEAP_BYTES_PER_ID_BYTE
-                * Stream.concat(
-                                Stream.of(command.getAddSeries()),
-                                command.getCommitTransaction().getStatementsList().stream())
-                        .mapToLong(
-                                statement -> statement.getAddSeries().getIds().size())
-                        .sum();
-        addedBytes += command.getCommitTransaction().getStatementsList().stream()
-                .filter(statement -> statement.hasCreateView() || statement.hasReplaceView())
-                .mapToLong(statement -> estimateViewBytes(
-                        statement.hasCreateView() ? statement.getCreateView() : statement.getReplaceView()))
-                .sum();
-        SearchDefinition search = command.getSubmitSearch();
-        if (command.hasSubmitSearch()
-                && state.findSearchOfRequest(UserIdentity.ofOwner(search), search.getRequestId())
-                        .isEmpty()) {
-            addedBytes += BYTES_PER_SEARCH + search.getOrdersCount() * (BYTES_PER_FIT + BYTES_PER_FUTURE_OUTCOME);
-        }
+        long addedBytes = estimateCommandBytes(state, command);
         if (addedBytes > 0) {
             checkAddition(state, addedBytes);
         }
+    }
+
+    /** Returns the bytes of the tables, views and series that {@code commit} creates. Its changes to existing tables are never refused. */
+    static long estimateCommitBytes(CatalogCommand.CommitTransaction commit) {
+        return commit.getStatementsList().stream()
+                .mapToLong(CatalogSize::estimateStatementBytes)
+                .sum();
+    }
+
+    /** Has no default case, so that a new command does not compile until it has a size. */
+    private static long estimateCommandBytes(CatalogState state, CatalogCommand command) {
+        return switch (command.getKindCase()) {
+            case COMMIT_TRANSACTION -> estimateCommitBytes(command.getCommitTransaction());
+            case ADD_SERIES -> estimateStatementBytes(command.getAddSeries());
+            case STAGE_RESTORE -> command.getStageRestore().getAddedHeapBytes();
+            case SUBMIT_SEARCH -> estimateSubmissionBytes(state, command.getSubmitSearch());
+            case UNDO -> estimateUndoBytes(state, command.getUndo());
+            // These were counted when they were staged or submitted.
+            case COMMIT_STAGED, COMMIT_RESTORE, FINISH_FITS -> 0;
+            // A full catalog still needs writes, maintenance and deletions.
+            case BEGIN_TRANSACTION,
+                    ABORT_TRANSACTION,
+                    ADD_UNCOMMITTED_BLOCKS,
+                    CHANGE_REPLICAS,
+                    REPLACE_BLOCKS,
+                    RELEASE_BLOCKS,
+                    CANCEL_SEARCH,
+                    DELETE_SEARCH,
+                    SEARCH_CLEANUP -> 0;
+            // Model names have a limit of their own, and the others are an administrator's or a node's.
+            case MODEL_NAME,
+                    CREATE_USER,
+                    ALTER_USER,
+                    DROP_USER,
+                    CREATE_CLUSTER,
+                    START_SESSION,
+                    RAISE_CLUSTER_VERSION,
+                    CHANGE_COORDINATORS,
+                    REGISTER_WORKER,
+                    SET_WORKER_STATE,
+                    REPORT_WORKER_VERSIONS,
+                    DECOMMISSION_WORKER,
+                    REMOVE_WORKER,
+                    ASSIGN_GROUPS,
+                    KIND_NOT_SET -> 0;
+        };
+    }
+
+    private static long estimateStatementBytes(TableStatement statement) {
+        return switch (statement.getKindCase()) {
+            case CREATE -> estimateSchemaBytes(CatalogMessages.toSchema(statement.getCreate()));
+            case ADD_SERIES -> estimateSeriesBytes(statement.getAddSeries());
+            case CREATE_VIEW -> estimateViewBytes(statement.getCreateView());
+            case REPLACE_VIEW -> estimateViewBytes(statement.getReplaceView());
+            case APPEND ->
+                statement.getTableId() == TableSnapshot.UNCOMMITTED_ID
+                        ? BYTES_PER_BLOCK * statement.getAppend().getBlocksCount()
+                        : 0;
+            case DELETE, TRUNCATE, DROP, DROP_VIEW, RENAME_TO, GRANT, REVOKE, KIND_NOT_SET -> 0;
+        };
+    }
+
+    private static long estimateUndoBytes(CatalogState state, UndoCommand command) {
+        return switch (command.getKindCase()) {
+            case RESTORE_TABLE ->
+                UndoExecutor.findPoint(state, command)
+                        .map(point -> estimateTableBytes(
+                                point.table().withId(TableSnapshot.UNCOMMITTED_ID), createFootprint(state)))
+                        .orElse(0L);
+            case SET_RETENTION_MICROS, PURGE_TABLE, DISCARD, KIND_NOT_SET -> 0;
+        };
+    }
+
+    private static long estimateSubmissionBytes(CatalogState state, SearchDefinition search) {
+        return state.findSearchOfRequest(UserIdentity.ofOwner(search), search.getRequestId())
+                        .isPresent()
+                ? 0
+                : BYTES_PER_SEARCH + search.getOrdersCount() * (BYTES_PER_FIT + BYTES_PER_FUTURE_OUTCOME);
+    }
+
+    private static long estimateSeriesBytes(SeriesIds ids) {
+        return Streams.stream(CatalogMessages.iterateIds(ids))
+                .mapToLong(id -> id.length + SeriesDictionary.MAX_OVERHEAD_BYTES_PER_ID)
+                .sum();
+    }
+
+    /** Omits what {@code table} shares with the snapshots of {@code footprint}. */
+    private static long estimateTableBytes(TableSnapshot table, TableFootprint footprint) {
+        return estimateSchemaBytes(table.schema())
+                + BYTES_PER_BLOCK * table.getBlocks().size()
+                + BYTES_PER_CHANGE * table.changeLog().entries().size()
+                + footprint.measureTable(table);
+    }
+
+    private static TableFootprint createFootprint(CatalogState state) {
+        TableFootprint footprint = new TableFootprint(state.getClusterVersion());
+        state.getTables().forEach(footprint::addTable);
+        state.getPinnedSnapshots().values().forEach(footprint::addTable);
+        return footprint;
     }
 
     /**
@@ -95,23 +169,15 @@ public final class CatalogSize {
         CatalogSize size = new CatalogSize(maxBytes);
         size.updateEstimate(state);
         long freeBytes = Math.max(0, maxBytes - size.estimatedBytes) / 2;
-        Set<Object> countedParts = Sets.newIdentityHashSet();
-        state.getTables().forEach(table -> countedParts.addAll(List.of(table.tombstones(), table.series())));
+        TableFootprint footprint = createFootprint(state);
         List<RestorePoint> excessPoints = new ArrayList<>();
         for (RestorePoint point : points) {
-            TableSnapshot table = point.table();
-            long byteCount = (countedParts.contains(table.tombstones())
-                            ? 0
-                            : Tombstones.BYTES_PER_TOMBSTONE
-                                    * table.tombstones().size())
-                    + (countedParts.contains(table.series())
-                            ? 0
-                            : table.series().getHeapBytes());
+            long byteCount = footprint.measureTable(point.table());
             if (byteCount > freeBytes) {
                 excessPoints.add(point);
             } else {
                 freeBytes -= byteCount;
-                countedParts.addAll(List.of(table.tombstones(), table.series()));
+                footprint.addTable(point.table());
             }
         }
         return excessPoints;
@@ -138,22 +204,22 @@ public final class CatalogSize {
         estimatedIndex = state.getLogIndex();
         estimatedBytes = 0;
         elementCount = 0;
+        TableFootprint footprint = new TableFootprint(state.getClusterVersion());
         for (TableSnapshot table : state.getTables()) {
-            estimatedBytes += estimateSchemaBytes(table.schema())
-                    + table.series().getHeapBytes()
-                    + BYTES_PER_BLOCK * table.getBlocks().size()
-                    + BYTES_PER_CHANGE * table.changeLog().entries().size()
-                    + Tombstones.BYTES_PER_TOMBSTONE * table.tombstones().size();
+            estimatedBytes += estimateTableBytes(table, footprint);
+            footprint.addTable(table);
             elementCount += table.schema().columns().size();
+        }
+        for (TableSnapshot pinned : state.getPinnedSnapshots().values()) {
+            estimatedBytes += footprint.measureTable(pinned);
+            footprint.addTable(pinned);
         }
         estimatedBytes += state.getViews().stream()
                 .mapToLong(CatalogSize::estimateViewBytes)
                 .sum();
-        // Each version with a deletion has its own list of the tombstones, which a queued search keeps.
-        Set<Tombstones> pinnedLists = Sets.newIdentityHashSet();
-        state.getPinnedSnapshots().values().forEach(table -> pinnedLists.add(table.tombstones()));
-        estimatedBytes += BYTES_PER_REFERENCE
-                * pinnedLists.stream().mapToLong(Tombstones::size).sum();
+        estimatedBytes += state.getOpenTransactions().stream()
+                .mapToLong(transaction -> transaction.stagedRestore().size())
+                .sum();
         for (Search search : state.getSearches()) {
             estimatedBytes += BYTES_PER_SEARCH
                     + BYTES_PER_FIT * search.getFitCount()

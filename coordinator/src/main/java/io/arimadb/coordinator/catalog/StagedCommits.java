@@ -23,6 +23,7 @@ public final class StagedCommits {
             catalog.execute(CatalogCommand.newBuilder()
                     .setStageRestore(CatalogCommand.StageRestore.newBuilder()
                             .setTransactionId(staged.getCommit().getTransactionId())
+                            .setAddedHeapBytes(offset == 0 ? CatalogSize.estimateCommitBytes(staged.getCommit()) : 0)
                             .setFragment(content.substring(
                                     offset, Math.min(content.size(), offset + CatalogRestore.FRAGMENT_BYTES))))
                     .build());

@@ -1,6 +1,7 @@
 package io.arimadb.coordinator.catalog;
 
-import com.google.common.collect.ImmutableSet;
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -13,10 +14,12 @@ import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TimeRange;
 import io.arimadb.storage.Tombstone;
 import io.arimadb.storage.Tombstones;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.pcollections.PSortedMap;
 
 /**
@@ -27,49 +30,111 @@ public final class TableCodec {
     private final Map<Long, TableSnapshot> predecessorsByTableId = new HashMap<>();
 
     public StoredTable.Builder encodeTable(TableSnapshot table) {
-        TableSnapshot predecessor = predecessorsByTableId.put(table.id(), table);
-        Set<BlockId> knownIds =
-                predecessor == null ? Set.of() : predecessor.blocksById().keySet();
-        // A table of many series merges its old changes, so a later snapshot cannot inherit them.
-        long knownVersion = predecessor == null || table.schema().hasSeriesColumn() ? 0 : predecessor.version();
-        StoredTable.Builder message = encodeDefinition(table, knownVersion);
-        table.getBlocks().stream()
-                .filter(block -> !knownIds.contains(block.id()))
-                .map(TableCodec::encodeBlock)
-                .forEach(message::addAddedBlocks);
-        Sets.difference(knownIds, table.blocksById().keySet())
-                .forEach(blockId -> message.addRemovedBlockIds(BlockMessages.toMessage(blockId)));
-        encodeTombstones(
-                predecessor == null ? Tombstones.EMPTY : predecessor.tombstones(), table.tombstones(), message);
-        int knownSeriesCount = predecessor == null ? 0 : predecessor.series().size();
-        if (table.series().size() < knownSeriesCount) {
-            message.setReplacesSeries(true);
-            knownSeriesCount = 0;
-        }
-        if (table.series().size() > knownSeriesCount) {
-            message.setAddedSeries(CatalogMessages.toMessage(
-                    table.series(), knownSeriesCount, table.series().size()));
-        }
-        return message;
+        List<StoredTable.Builder> parts = new ArrayList<>();
+        encodeParts(table, Integer.MAX_VALUE, parts::add);
+        return parts.getFirst();
     }
 
-    /** Encodes everything but the manifest and the changes up to {@code knownVersion}. */
-    static StoredTable.Builder encodeDefinition(TableSnapshot table, long knownVersion) {
-        StoredTable.Builder message = StoredTable.newBuilder();
-        if (!table.identity().equals(TableIdentity.NONE)) {
-            message.setIdentity(table.identity().toMessage());
+    /**
+     * Encodes {@code table} as consecutive deltas, of which the last completes it. Each has at most {@code maxPartSize} blocks and tombstones,
+     * and as many series.
+     */
+    void encodeParts(TableSnapshot table, int maxPartSize, Consumer<StoredTable.Builder> sink) {
+        boolean isFirst = !predecessorsByTableId.containsKey(table.id());
+        TableSnapshot known = requireNonNullElseGet(
+                predecessorsByTableId.put(table.id(), table),
+                () -> TableSnapshot.createEmpty(table.id(), table.name(), table.owner(), table.schema()));
+        PartWriter parts = new PartWriter(table, maxPartSize, sink);
+        Sets.difference(known.blocksById().keySet(), table.blocksById().keySet())
+                .forEach(blockId -> parts.reserveElement().addRemovedBlockIds(BlockMessages.toMessage(blockId)));
+        table.getBlocks().stream()
+                .filter(block -> !known.blocksById().containsKey(block.id()))
+                .forEach(block -> parts.reserveElement().addAddedBlocks(encodeBlock(block)));
+        known.tombstones()
+                .listMissingFrom(table.tombstones())
+                .forEach(tombstone -> parts.reserveElement()
+                        .addRemovedTombstoneKeys(tombstone.range().firstKey()));
+        table.tombstones()
+                .listMissingFrom(known.tombstones())
+                .forEach(tombstone ->
+                        parts.reserveElement().addTombstones(encodeRange(tombstone.range(), tombstone.commitOrder())));
+        parts.addSeries(known.series().size());
+        // A table of many series merges its old changes, so a later snapshot cannot inherit them.
+        long knownVersion = isFirst || table.schema().hasSeriesColumn() ? 0 : known.version();
+        sink.accept(parts.current.mergeFrom(encodeChanges(table, knownVersion).build()));
+    }
+
+    /** Passes a delta on when it is full. */
+    private static final class PartWriter {
+        private final TableSnapshot table;
+        private final int maxPartSize;
+        private final Consumer<StoredTable.Builder> sink;
+        private StoredTable.Builder current;
+        private int elementCount;
+
+        PartWriter(TableSnapshot table, int maxPartSize, Consumer<StoredTable.Builder> sink) {
+            this.table = table;
+            this.maxPartSize = maxPartSize;
+            this.sink = sink;
+            current = encodeProperties(table).setInheritsTombstones(true);
         }
-        return message.setChangeLogBaseVersion(table.changeLog().baseVersion())
-                .addAllAddedChanges(table.changeLog().entries().stream()
-                        .filter(change -> change.version() > knownVersion)
-                        .map(TableCodec::encodeChange)
-                        .toList())
+
+        /** Returns a delta with room for one block or tombstone. */
+        StoredTable.Builder reserveElement() {
+            if (elementCount == maxPartSize) {
+                startPart();
+            }
+            elementCount++;
+            return current;
+        }
+
+        void addSeries(int knownCount) {
+            int seriesCount = table.series().size();
+            current.setReplacesSeries(seriesCount < knownCount);
+            for (int ordinal = seriesCount < knownCount ? 0 : knownCount; ordinal < seriesCount; ) {
+                if (current.hasAddedSeries()) {
+                    startPart();
+                }
+                int endOrdinal = ordinal + Math.min(maxPartSize, seriesCount - ordinal);
+                current.setAddedSeries(CatalogMessages.toMessage(table.series(), ordinal, endOrdinal));
+                ordinal = endOrdinal;
+            }
+        }
+
+        private void startPart() {
+            sink.accept(current);
+            current = encodeProperties(table).setInheritsTombstones(true);
+            elementCount = 0;
+        }
+    }
+
+    /** Encodes everything but the manifest and the series. */
+    static StoredTable encodeDefinition(TableSnapshot table) {
+        return encodeProperties(table)
+                .mergeFrom(encodeChanges(table, 0).build())
+                .build();
+    }
+
+    private static StoredTable.Builder encodeProperties(TableSnapshot table) {
+        StoredTable.Builder message = StoredTable.newBuilder()
                 .setId(table.id())
                 .setName(table.name())
                 .setOwner(table.owner())
                 .setSchema(CatalogMessages.toMessage(table.schema()))
                 .setVersion(table.version())
                 .addAllGrants(CatalogMessages.toMessages(table.grants()));
+        return table.identity().equals(TableIdentity.NONE)
+                ? message
+                : message.setIdentity(table.identity().toMessage());
+    }
+
+    private static StoredTable.Builder encodeChanges(TableSnapshot table, long knownVersion) {
+        return StoredTable.newBuilder()
+                .setChangeLogBaseVersion(table.changeLog().baseVersion())
+                .addAllAddedChanges(table.changeLog().entries().stream()
+                        .filter(change -> change.version() > knownVersion)
+                        .map(TableCodec::encodeChange)
+                        .toList());
     }
 
     public TableSnapshot decodeTable(StoredTable message) {
@@ -127,20 +192,6 @@ public final class TableCodec {
                         ? message
                         : message.setTimes(BlockMessages.toTimeMessage(change.times())))
                 .build();
-    }
-
-    private static void encodeTombstones(Tombstones known, Tombstones current, StoredTable.Builder message) {
-        message.setInheritsTombstones(true);
-        if (!known.equals(current)) {
-            Set<Tombstone> knownSet = ImmutableSet.copyOf(known.asList());
-            Set<Tombstone> currentSet = ImmutableSet.copyOf(current.asList());
-            Sets.difference(currentSet, knownSet)
-                    .forEach(tombstone ->
-                            message.addTombstones(encodeRange(tombstone.range(), tombstone.commitOrder())));
-            Sets.difference(knownSet, currentSet)
-                    .forEach(tombstone ->
-                            message.addRemovedTombstoneKeys(tombstone.range().firstKey()));
-        }
     }
 
     private static StoredTable.Block encodeBlock(BlockEntry block) {

@@ -19,6 +19,17 @@ import java.util.stream.Stream;
 
 /** Applies the {@link UndoCommand} of {@code record}. */
 record UndoExecutor(CatalogState previous, StateBuilder next, UndoCommand command, CatalogRecord record) {
+    /** Returns the point that the restore of {@code command} would use in {@code state}, or nothing if it would be refused. */
+    static Optional<RestorePoint> findPoint(CatalogState state, UndoCommand command) {
+        try {
+            return Optional.of(
+                    new UndoExecutor(state, new StateBuilder(state), command, CatalogRecord.getDefaultInstance())
+                            .choosePoint(command.getRestoreTable()));
+        } catch (ArimadbException _) {
+            return Optional.empty();
+        }
+    }
+
     /** Returns the result that {@link UndoCommands} describes. */
     long executeCommand() {
         return switch (command.getKindCase()) {
@@ -59,7 +70,7 @@ record UndoExecutor(CatalogState previous, StateBuilder next, UndoCommand comman
     }
 
     /** Without {@code as_of}, a point of a table's earlier name counts only if the name has no point of its own. */
-    RestorePoint choosePoint(UndoCommand.RestoreTable restore) {
+    private RestorePoint choosePoint(UndoCommand.RestoreTable restore) {
         String name = restore.getTableName();
         Predicate<RestorePoint> hasName = matchName(name);
         Predicate<RestorePoint> isOfHolder =

@@ -124,50 +124,26 @@ public record UndoRegistry(
         return withPoints(tableId, getPoints(tableId).minus(version));
     }
 
+    /** Encodes everything but the points. */
     StoredUndo toMessage() {
         StoredUndo.Builder message = StoredUndo.newBuilder()
                 .setRetentionMicros(retentionMicros)
                 .putAllSinceMicrosByTableId(sinceMicrosByTableId)
                 .setStartMicros(startMicros);
-        if (!names.equals(NameHistory.EMPTY)) {
-            message.setNames(names.toMessage());
-        }
-        TableCodec tableCodec = new TableCodec();
-        streamPoints()
-                .forEach(point -> message.addPointsBuilder()
-                        .setTable(tableCodec.encodeTable(point.table()))
-                        .setOwnerId(point.owner().id())
-                        .setOperation(point.operation().name())
-                        .setSinceMicros(point.sinceMicros())
-                        .setRenamedMicros(point.renamedMicros())
-                        .setRemovedMicros(point.removedMicros())
-                        .setRemovedRowCount(point.removedRowCount()));
-        return message.build();
+        return (names.equals(NameHistory.EMPTY) ? message : message.setNames(names.toMessage())).build();
     }
 
-    static UndoRegistry fromMessage(StoredUndo message) {
-        UndoRegistry registry = new UndoRegistry(
+    /** Returns the points of this registry with the other fields of {@code message}. */
+    UndoRegistry withFieldsOf(StoredUndo message) {
+        return new UndoRegistry(
                 message.getRetentionMicros(),
-                TreePMap.empty(),
+                pointsByTableId,
                 TreePMap.from(message.getSinceMicrosByTableIdMap()),
                 message.getStartMicros(),
                 NameHistory.fromMessage(message.getNames()));
-        TableCodec tableCodec = new TableCodec();
-        for (StoredUndo.Point point : message.getPointsList()) {
-            TableSnapshot table = tableCodec.decodeTable(point.getTable());
-            registry = registry.putPoint(new RestorePoint(
-                    table,
-                    new UserIdentity(table.owner(), point.getOwnerId()),
-                    RestorePoint.Operation.valueOf(point.getOperation()),
-                    point.getSinceMicros(),
-                    point.getRenamedMicros(),
-                    point.getRemovedMicros(),
-                    point.getRemovedRowCount()));
-        }
-        return registry;
     }
 
-    private UndoRegistry putPoint(RestorePoint point) {
+    UndoRegistry putPoint(RestorePoint point) {
         TableSnapshot table = point.table();
         return withPoints(table.id(), getPoints(table.id()).plus(table.version(), point));
     }

@@ -14,6 +14,7 @@ import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.model.forecast.ForecastStep;
 import io.arimadb.model.forecast.VarianceMode;
 import io.arimadb.rpc.search.FitValues;
 import io.arimadb.sql.query.relation.FunctionAccess;
@@ -81,13 +82,21 @@ final class MadlibFunctions {
             }
             Optional.ofNullable(fit.getWarning()).ifPresent(scope.getContext()::sendWarning);
 
+            long searchIdentity = scope.getCoordinator()
+                    .getCatalog()
+                    .getLocalState()
+                    .getSearch(searchId)
+                    .definition()
+                    .getIdentity();
             writeFitTable(
                     transaction,
+                    searchIdentity,
                     modelTable,
                     MadlibColumns.createModelColumns(fit.result().model().getSpec()),
                     fit);
             writeFitTable(
                     transaction,
+                    searchIdentity,
                     summaryTable,
                     MadlibColumns.createSummaryColumns(
                             fit.request(), MadlibArguments.getIdentifier(call, "timestamp_column"), fit.submittedAt()),
@@ -120,8 +129,9 @@ final class MadlibFunctions {
                 ForecastFunctions.DEFAULT_LEVEL,
                 true,
                 VarianceMode.POOLED);
-        writeTable(
-                scope.getTransaction(), outputTable, MadlibColumns.FORECAST_COLUMNS, "steps_ahead", forecast.steps());
+        RowType<ForecastStep> columns = MadlibColumns.FORECAST_COLUMNS;
+        scope.getTransaction().createTable(outputTable, TableSchema.of(columns.toTableColumns(), "steps_ahead"));
+        scope.getTransaction().append(outputTable, columns.toBatch(forecast.steps()));
         return VOID_RESULT;
     }
 
@@ -148,18 +158,10 @@ final class MadlibFunctions {
     }
 
     private static void writeFitTable(
-            Transaction transaction, String tableName, RowType<FitValues> columns, FitRow fit) {
-        writeTable(
-                transaction,
-                tableName,
-                columns.withColumn(TableColumns.HIDDEN_KEY, PgType.INT8, _ -> fit.fitId()),
-                TableColumns.HIDDEN_KEY,
-                List.of(fit));
-    }
-
-    private static <T> void writeTable(
-            Transaction transaction, String tableName, RowType<T> rowType, String timeColumn, List<T> rows) {
-        transaction.createTable(tableName, TableSchema.of(rowType.toTableColumns(), timeColumn));
-        transaction.append(tableName, rowType.toBatch(rows));
+            Transaction transaction, long searchIdentity, String tableName, RowType<FitValues> columns, FitRow fit) {
+        RowType<FitValues> rowType = columns.withColumn(TableColumns.HIDDEN_KEY, PgType.INT8, _ -> fit.fitId());
+        transaction.createTable(
+                tableName, TableSchema.of(rowType.toTableColumns(), TableColumns.HIDDEN_KEY), searchIdentity);
+        transaction.append(tableName, rowType.toBatch(List.of(fit)));
     }
 }

@@ -3,12 +3,28 @@ package io.arimadb.sql.function;
 import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.table.Transaction;
+import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
+import io.arimadb.sql.query.relation.TableColumns;
+import io.arimadb.storage.Column;
+import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.RowBatch;
+import io.arimadb.storage.TableSchema;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 class MadlibFunctionsTest extends SqlTestBase {
     @BeforeEach
@@ -60,6 +76,50 @@ class MadlibFunctionsTest extends SqlTestBase {
         assertThat(queryRows("SELECT steps_ahead, forecast_value FROM u_forecast ORDER BY 1"))
                 .isEqualTo(queryRows(
                         "SELECT step, forecast FROM arima_forecast(" + fitId + ", 3, from_newest_rows => true)"));
+    }
+
+    @Test
+    void restoredModelTableKeepsTheIdentityOfItsSearch() throws SQLException, IOException {
+        execute("SELECT madlib.arima_train('t', 'u', 'ts', 'value', NULL, FALSE, ARRAY[0,1,0])");
+        ByteArrayOutputStream backup = new ByteArrayOutputStream();
+        CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+        copies.copyOut("BACKUP TABLE u TO STDOUT", backup);
+        execute("DROP TABLE u");
+
+        copies.copyIn("RESTORE TABLES FROM STDIN", new ByteArrayInputStream(backup.toByteArray()));
+
+        execute("SELECT madlib.arima_forecast('u', 'u_forecast', 1)");
+        CatalogState state =
+                EmbeddedCluster.getShared().getCoordinator().getCatalog().read();
+        assertThat(state.getSearches().stream().filter(state.getTable("u").identity()::canReferTo))
+                .hasSize(1);
+    }
+
+    /** A table from a backup of an earlier release has no identity. */
+    @ParameterizedTest
+    @CsvSource({"'(0,1,0)', 2, {}", "'(1,1,0)', 0, {0.25}", "'(0,1,1)', 0, {}"})
+    void modelTableOfAnotherClusterIsRefused(String order, long searchIdentity, String arParameters)
+            throws SQLException {
+        String fitId = queryRows("SELECT fit_id FROM arima_fit('t', 'value', '%s')".formatted(order))
+                .getFirst();
+        TableSchema schema = new TableSchema(
+                List.of(
+                        new Column("ar_params", ColumnType.TEXT),
+                        new Column(TableColumns.HIDDEN_KEY, ColumnType.BIGINT)),
+                1);
+        RowBatch.Builder row = RowBatch.builder(schema.getColumnTypes());
+        row.appendText(0, arParameters);
+        row.appendLong(1, Long.parseLong(fitId));
+        row.endRow();
+        try (Transaction transaction =
+                EmbeddedCluster.getShared().getCoordinator().getTables().begin(UserIdentity.FIRST_ADMINISTRATOR)) {
+            transaction.createTable("u", schema, searchIdentity);
+            transaction.append("u", row.build());
+            transaction.commit();
+        }
+
+        assertSqlError("55000", () -> execute("SELECT madlib.arima_forecast('u', 'u_forecast', 1)"))
+                .hasMessageContaining("restored from another cluster");
     }
 
     @Test

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Futures;
 import io.arimadb.common.Blocking;
-import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CatalogStateMachine;
 import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
@@ -272,7 +271,7 @@ final class RaftStateMachine extends BaseStateMachine {
             TermIndex lastEntry = SnapshotFiles.getLastEntry(file);
             latestSnapshot =
                     new SingleFileSnapshotInfo(new FileInfo(file, SnapshotFiles.repairDigest(file)), lastEntry);
-            CatalogState state = CatalogCodec.decodeState(SnapshotFiles.FORMAT.readMessage(file));
+            CatalogState state = SnapshotFiles.readState(file);
             unconfirmedChanges.addChange(null, state);
             setState(state, lastEntry);
         }
@@ -288,7 +287,7 @@ final class RaftStateMachine extends BaseStateMachine {
     private static boolean isUnreadable(FileInfo snapshot, Set<SuspectFile> suspectFiles) throws IOException {
         return snapshot.getPath().toFile().length() != snapshot.getFileSize()
                 || (suspectFiles.contains(SuspectFile.SNAPSHOT)
-                        && SnapshotFiles.FORMAT.findMessage(snapshot.getPath()).isEmpty());
+                        && SnapshotFiles.findHeader(snapshot.getPath()).isEmpty());
     }
 
     private PendingSnapshot writeSnapshot(AppliedState source) throws IOException {

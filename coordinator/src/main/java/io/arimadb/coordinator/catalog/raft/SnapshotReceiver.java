@@ -102,8 +102,7 @@ final class SnapshotReceiver {
 
     private void installSnapshot(RaftServer.Division division, TermIndex lastEntry) throws IOException {
         Path file = files.getReceivedSnapshotFile();
-        Lineage lineage =
-                Lineage.decodeLineage(SnapshotFiles.FORMAT.readMessage(file).getLineage());
+        Lineage lineage = Lineage.decodeLineage(SnapshotFiles.readHeader(file).getLineage());
         rollbackGuard.checkSnapshot(division, lastEntry, lineage);
         MessageFile.syncPath(file);
         SnapshotFiles.WrittenSnapshot snapshot = SnapshotFiles.WrittenSnapshot.of(file);

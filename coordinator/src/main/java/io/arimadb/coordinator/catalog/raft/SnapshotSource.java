@@ -1,10 +1,9 @@
 package io.arimadb.coordinator.catalog.raft;
 
+import com.google.common.io.CountingOutputStream;
 import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.raft.log.SnapshotFiles;
-import io.arimadb.rpc.MessageFile;
-import io.arimadb.rpc.proto.StoredCatalog;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -24,12 +23,12 @@ record SnapshotSource(TermIndex lastEntry, long byteCount, CheckedConsumer<Outpu
         return new SnapshotSource(lastEntry, file.getFileSize(), output -> Files.copy(file.getPath(), output));
     }
 
-    static SnapshotSource ofState(TermIndex lastEntry, CatalogState state) {
-        StoredCatalog message = CatalogCodec.encodeState(state);
-        return new SnapshotSource(
-                lastEntry,
-                MessageFile.getFileSize(message),
-                output -> SnapshotFiles.getWriteFormat(state).writeContent(output, message));
+    static SnapshotSource ofState(TermIndex lastEntry, CatalogState state) throws IOException {
+        CheckedConsumer<OutputStream, IOException> writer = output ->
+                SnapshotFiles.getWriteFormat(state).writeContent(output, sink -> CatalogCodec.encodeParts(state, sink));
+        CountingOutputStream counter = new CountingOutputStream(OutputStream.nullOutputStream());
+        writer.accept(counter);
+        return new SnapshotSource(lastEntry, counter.getCount(), writer);
     }
 
     /** Returns the reply to the last part, or the first refusal. */

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
@@ -33,6 +34,24 @@ public final class SnapshotFiles {
     /** Returns the format of the cluster version of {@code state}, which every coordinator reads. */
     public static MessageFile<StoredCatalog> getWriteFormat(CatalogState state) {
         return FORMAT.withVersion(state.getClusterVersion().getCatalogFormat());
+    }
+
+    public static CatalogState readState(Path snapshot) throws IOException {
+        CatalogCodec.Decoder decoder = new CatalogCodec.Decoder();
+        FORMAT.readParts(snapshot, decoder::decodePart);
+        return decoder.buildState();
+    }
+
+    /** Verifies the whole file, and returns the fields of {@link CatalogCodec#selectHeader}. */
+    public static StoredCatalog readHeader(Path snapshot) throws IOException {
+        StoredCatalog.Builder header = StoredCatalog.newBuilder();
+        FORMAT.readParts(snapshot, part -> header.mergeFrom(CatalogCodec.selectHeader(part)));
+        return header.build();
+    }
+
+    /** Returns nothing if the file is missing or corrupt. */
+    public static Optional<StoredCatalog> findHeader(Path snapshot) throws IOException {
+        return MessageFile.findIntact(() -> readHeader(snapshot));
     }
 
     /** Returns the latest first. */
@@ -68,7 +87,7 @@ public final class SnapshotFiles {
     public static WrittenSnapshot writeSnapshot(CatalogFiles files, CatalogState state) throws IOException {
         Path file = files.createTemporarySnapshotPath();
         try {
-            getWriteFormat(state).writeMessage(file, CatalogCodec.encodeState(state));
+            getWriteFormat(state).writeParts(file, sink -> CatalogCodec.encodeParts(state, sink));
             return WrittenSnapshot.of(file);
         } catch (IOException e) {
             Files.deleteIfExists(file);

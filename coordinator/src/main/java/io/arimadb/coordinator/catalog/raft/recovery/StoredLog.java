@@ -1,7 +1,6 @@
 package io.arimadb.coordinator.catalog.raft.recovery;
 
 import com.google.common.collect.Iterables;
-import io.arimadb.coordinator.catalog.CatalogCodec;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.coordinator.catalog.raft.log.CatalogFiles;
@@ -50,7 +49,7 @@ public final class StoredLog {
         this.files = files;
         List<Path> snapshots = SnapshotFiles.listSnapshots(files);
         for (Path file : snapshots) {
-            Optional<StoredCatalog> snapshot = SnapshotFiles.FORMAT.findMessage(file);
+            Optional<StoredCatalog> snapshot = SnapshotFiles.findHeader(file);
             if (snapshot.isPresent()) {
                 snapshotCoordinators = CoordinatorSet.fromMessage(snapshot.get().getCoordinators());
                 snapshotFile = file;
@@ -186,9 +185,7 @@ public final class StoredLog {
     }
 
     private CatalogState readSnapshot() throws IOException {
-        return snapshotFile == null
-                ? CatalogState.EMPTY
-                : CatalogCodec.decodeState(SnapshotFiles.FORMAT.readMessage(snapshotFile));
+        return snapshotFile == null ? CatalogState.EMPTY : SnapshotFiles.readState(snapshotFile);
     }
 
     private List<SegmentFile.Name> listSegments() throws IOException {
