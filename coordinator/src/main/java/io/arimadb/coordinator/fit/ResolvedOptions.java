@@ -1,5 +1,8 @@
 package io.arimadb.coordinator.fit;
 
+import java.time.ZoneOffset;
+import io.arimadb.model.grid.GridOptions;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Search;
@@ -31,6 +34,18 @@ final class ResolvedOptions {
         completeLegacyFits = completeFits.stream()
                 .filter(fit -> !isResolved || (!fit.hasSums() && fit.getDrawVersion() != GapSampler.VERSION))
                 .toList();
+    }
+
+    /**
+     * Returns what the fit with {@code fitId} and {@code order} reads of the search's {@code series}. Releases up to 0.5.2 guessed the zone and more grids,
+     * so their searches fail where a new one in UTC would.
+     */
+    SeriesDescriptor resolveSeries(SeriesDescriptor series, long fitId, Order order) {
+        GridOptions grid = series.grid();
+        boolean isLegacy = grid.zone() == null && search.definition().getEstimatorVersion() == 0;
+        return series.withGrid(isLegacy ? new GridOptions(ZoneOffset.UTC, false, null, null, true, grid.version()) : grid)
+                .withOnGap(getOnGap(fitId))
+                .resolveFor(order);
     }
 
     OnGap getOnGap(long fitId) {

@@ -36,7 +36,7 @@ final class RunningFit {
         return fitIds.stream()
                 .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId)), options))
                 .collect(Collectors.groupingBy(
-                        fit -> series.withOnGap(options.getOnGap(fit.fitId)).resolveFor(fit.order)));
+                        fit -> options.resolveSeries(series, fit.fitId, fit.order)));
     }
 
     long getFitId() {

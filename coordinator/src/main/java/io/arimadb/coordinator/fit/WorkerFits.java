@@ -87,8 +87,7 @@ final class WorkerFits extends FitExecution {
         return new SearchSpec(
                 orders,
                 IntStream.range(0, orders.size())
-                        .mapToObj(index -> series.withOnGap(options.getOnGap(search.firstFitId() + index))
-                                .resolveFor(orders.get(index))
+                        .mapToObj(index -> options.resolveSeries(series, search.firstFitId() + index, orders.get(index))
                                 .toRowOptions())
                         .toList(),
                 request.fitOptions(),
