@@ -81,21 +81,21 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
             long fittedRowCount,
             OptionalLong rangeEndKey,
             VarianceMode varianceMode) {
-        return run(model, series, series, Transform.NONE, fittedRowCount, rangeEndKey, varianceMode);
+        return run(model, series, Transform.NONE, fittedRowCount, rangeEndKey, varianceMode);
     }
 
     /**
-     * As above for a model of {@code series}, which is {@code transform} of {@code readings} less the known effect of regressors. The
+     * As above for a model of {@code series}, which is {@code transform} of its readings less the known effect of regressors. The
      * errors are those of the readings.
      */
     public BacktestResult run(
             FittedModel model,
             TimedSeries series,
-            TimedSeries readings,
             Transform transform,
             long fittedRowCount,
             OptionalLong rangeEndKey,
             VarianceMode varianceMode) {
+        TimedSeries readings = series.getReadings();
         int period = resolveNaivePeriod(model.order());
         Arguments.checkRowCount("the naive forecast", fittedRowCount, period);
         GridReader reader = new GridReader(series, fittedRowCount);
@@ -158,7 +158,7 @@ public record Backtest(int stepCount, int originCount, double level, int naivePe
                             transform.invert(forecasts[step] + effect),
                             naive.predictValue(step),
                             Math.abs(forecasts[step] - actual[step]) <= halfWidth);
-                    residuals.addResidual(actual[step], filter.consumeValue(actual[step]));
+                    residuals.addResidual(actualReadings[step], filter.consumeValue(actual[step]));
                 }
                 naive.consumeValues(actualReadings);
             }

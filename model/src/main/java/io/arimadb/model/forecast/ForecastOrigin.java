@@ -9,11 +9,11 @@ record ForecastOrigin(SegmentFilter filter, ResidualWindow residuals) {
     static ForecastOrigin read(FittedModel model, TimedSeries series, long rowCount) {
         ForecastState.checkRowCount(model, rowCount);
         if (Forecaster.needsFilter(model, series, rowCount)) {
-            return RecentReadings.readForModel(series, rowCount, model).filterValues(model);
+            return RecentReadings.filterRows(model, series, rows -> RecentReadings.readForModel(rows, rowCount, model));
         }
         ForecastState state = ForecastState.read(model, series.getValues(), rowCount);
         return new ForecastOrigin(
                 SegmentFilter.resume(ModelEquation.of(model), state),
-                TailResiduals.readWindow(model, series.getValues(), rowCount, state.lastResiduals()));
+                TailResiduals.readWindow(model, series, rowCount, state.lastResiduals()));
     }
 }

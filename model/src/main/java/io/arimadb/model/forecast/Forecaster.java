@@ -50,7 +50,7 @@ public final class Forecaster {
             ForecastState state = ForecastState.read(model, series.getValues(), rowCount);
             return new PooledForecast(
                     forecast(model, state, stepCount, level),
-                    TailResiduals.readWindow(model, series.getValues(), rowCount, state.lastResiduals())
+                    TailResiduals.readWindow(model, series, rowCount, state.lastResiduals())
                             .estimateVariance(stepCount));
         }
         ForecastOrigin origin = ForecastOrigin.read(model, series, rowCount);
@@ -66,7 +66,7 @@ public final class Forecaster {
         if (method == FitOptions.Method.CSS && !needsFilter(model, series, values.getRowCount())) {
             return new EndState(
                     null,
-                    TailResiduals.readWindow(model, values, values.getRowCount(), model.lastResiduals())
+                    TailResiduals.readWindow(model, series, values.getRowCount(), model.lastResiduals())
                             .estimateVariance(MAX_STEP_COUNT));
         }
         return values.callWithMemory(
@@ -76,7 +76,7 @@ public final class Forecaster {
     private static EndState filterToEnd(FittedModel model, TimedSeries series) {
         int stepCount =
                 Math.max(MIN_STORED_STEP_COUNT, 2 * ModelEquation.of(model).getStateLength());
-        ForecastOrigin origin = RecentReadings.readEnd(series, model).filterValues(model);
+        ForecastOrigin origin = RecentReadings.filterRows(model, series, rows -> RecentReadings.readEnd(rows, model));
         return new EndState(
                 origin.filter().getState(stepCount).trimVariances(getPeriod(model)),
                 origin.residuals().estimateVariance(MAX_STEP_COUNT));

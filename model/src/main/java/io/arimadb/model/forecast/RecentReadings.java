@@ -1,5 +1,6 @@
 package io.arimadb.model.forecast;
 
+import java.util.function.Function;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GapLayout;
@@ -116,8 +117,13 @@ record RecentReadings(double[] values, boolean startsSeries) {
         return ModelEquation.of(model).computeWarmUpLength() + ResidualWindow.getCapacity(model);
     }
 
-    /** Returns a filter that is positioned after these readings, and their last residuals. */
-    ForecastOrigin filterValues(FittedModel model) {
+    /** Returns a filter that is positioned after the rows that {@code reader} gives of {@code series}, and their last residuals. */
+    static ForecastOrigin filterRows(FittedModel model, TimedSeries series, Function<TimedSeries, RecentReadings> reader) {
+        RecentReadings rows = reader.apply(series);
+        return rows.filterValues(model, series.getReadings().equals(series) ? rows.values : reader.apply(series.getReadings()).values);
+    }
+
+    private ForecastOrigin filterValues(FittedModel model, double[] readings) {
         ModelEquation equation = ModelEquation.of(model);
         boolean dependsOnStart = startsSeries || equation.computeWarmUpLength() == ModelEquation.MAX_WARM_UP_LENGTH;
         SegmentFilter filter = new SegmentFilter(equation, dependsOnStart, Double.NaN);
@@ -126,12 +132,12 @@ record RecentReadings(double[] values, boolean startsSeries) {
                 GapRule.of(model.order()),
                 findLastReadings(capacity + model.order().getConditioningRowCount()));
         int row = filter.skipRows(values, firstRow, findLastReadings(capacity));
-        ResidualWindow residuals = new ResidualWindow(model, values, row);
+        ResidualWindow residuals = new ResidualWindow(model, readings, row);
         long operationCount =
                 equation.computeDecay(values.length - row) < MAX_DECAY ? OPERATION_COUNT : GapResiduals.OPERATION_COUNT;
         for (; row < values.length; row++) {
             filter.limitWork(operationCount, values.length - row);
-            residuals.addResidual(values[row], filter.consumeValue(values[row]));
+            residuals.addResidual(readings[row], filter.consumeValue(values[row]));
         }
         return new ForecastOrigin(filter, residuals);
     }

@@ -65,8 +65,8 @@ final class ResidualWindow {
     private double lastValue = Double.NaN;
     private long equalValueCount;
 
-    /** The first residual will be that of {@code values[startRow]}. The earlier values show whether the meter is stuck already. */
-    ResidualWindow(FittedModel model, double[] values, int startRow) {
+    /** The first residual will be that of {@code readings[startRow]}. The earlier readings show whether the meter is stuck already. */
+    ResidualWindow(FittedModel model, double[] readings, int startRow) {
         pooledDeviation = Math.sqrt(model.getResidualVariance());
         minLength = getMinLength(model);
         residuals = new double[getCapacity(model)];
@@ -75,7 +75,7 @@ final class ResidualWindow {
         seasonalTransient = SeasonalTransient.of(model);
         impulseResponse = ModelEquation.of(model).computeImpulseResponse(residuals.length / MIN_DISJOINT_ORIGIN_COUNT);
         for (int row = 0; row < startRow; row++) {
-            countEqualValue(values[row]);
+            countEqualValue(readings[row]);
         }
     }
 
@@ -85,9 +85,9 @@ final class ResidualWindow {
         return minLength * Math.max(1, Integer.highestOneBit(MAX_DOUBLED_LENGTH / minLength));
     }
 
-    /** A missing reading, whose {@code value} and {@code residual} are NaN, only advances the phase. So does a stuck one. */
-    void addResidual(double value, double residual) {
-        countEqualValue(value);
+    /** A missing {@code reading}, which is NaN like its {@code residual}, only advances the phase. So does a stuck one. */
+    void addResidual(double reading, double residual) {
+        countEqualValue(reading);
         if (!Double.isNaN(residual) && equalValueCount <= Math.max(MAX_EQUAL_VALUE_COUNT, period)) {
             int index = (int) (residualCount++ % residuals.length);
             residuals[index] = residual / pooledDeviation;

@@ -1,5 +1,6 @@
 package io.arimadb.model.forecast;
 
+import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
@@ -34,16 +35,10 @@ final class TailResiduals {
 
     /** @param lastResiduals the last {@link Order#getMaLag} residuals before {@code endRowIndex} */
     static ResidualWindow readWindow(
-            FittedModel model, ChunkedSeries series, long endRowIndex, double[] lastResiduals) {
+            FittedModel model, TimedSeries series, long endRowIndex, double[] lastResiduals) {
         int count = (int) Math.min(getRowCount(model), endRowIndex);
-        double[] values = series.memoize(
-                new CacheKey(endRowIndex, count), double[].class, () -> series.readValues(endRowIndex - count, count));
-        return computeWindow(model, new RecentReadings(values, count == endRowIndex), lastResiduals);
-    }
-
-    private static ResidualWindow computeWindow(FittedModel model, RecentReadings readings, double[] lastResiduals) {
-        int length = readings.values().length;
-        double[] values = Arrays.copyOfRange(readings.values(), Math.max(0, length - getRowCount(model)), length);
+        double[] values = readRows(series.getValues(), endRowIndex, count);
+        double[] readings = series.getReadings().equals(series) ? values : readRows(series.getReadings().getValues(), endRowIndex, count);
         int conditioningCount = model.order().getConditioningRowCount();
         KalmanFilter filter = KalmanFilter.startConditional(ModelEquation.of(model), values);
         double[] residuals = new double[values.length - conditioningCount];
@@ -51,14 +46,19 @@ final class TailResiduals {
             residuals[i] = filter.consumeValue(values[conditioningCount + i]);
         }
         int warmUpLength = Math.max(0, residuals.length - ResidualWindow.getCapacity(model));
-        if (!readings.startsSeries() || values.length < length) {
+        if (count < endRowIndex) {
             subtractSlowModes(residuals, warmUpLength, expandSlowFactors(model, warmUpLength), lastResiduals);
         }
-        ResidualWindow window = new ResidualWindow(model, values, conditioningCount + warmUpLength);
+        ResidualWindow window = new ResidualWindow(model, readings, conditioningCount + warmUpLength);
         for (int i = warmUpLength; i < residuals.length; i++) {
-            window.addResidual(values[conditioningCount + i], residuals[i]);
+            window.addResidual(readings[conditioningCount + i], residuals[i]);
         }
         return window;
+    }
+
+    private static double[] readRows(ChunkedSeries series, long endRowIndex, int count) {
+        return series.memoize(
+                new CacheKey(endRowIndex, count), double[].class, () -> series.readValues(endRowIndex - count, count));
     }
 
     private static int getRowCount(FittedModel model) {

@@ -14,6 +14,11 @@ public interface TimedSeries {
     /** Returns the values with a NaN for each missing reading, as {@code GapFill.createMarking} defines them. */
     ChunkedSeries markGaps(int period);
 
+    /** Returns what the meter has read at the same times, which differs from this series if that is the errors of a regression. */
+    default TimedSeries getReadings() {
+        return this;
+    }
+
     default boolean hasGaps() {
         return getPlan().statistics().missingCount() > 0;
     }

@@ -34,7 +34,6 @@ public interface RegressionSource extends TimedSeries {
         return backtest.run(
                 model,
                 TimedErrors.of(this, regression, model),
-                TimedErrors.ofReadings(this, regression),
                 regression.spec().transform(),
                 fittedRowCount,
                 OptionalLong.of(rangeEndKey),

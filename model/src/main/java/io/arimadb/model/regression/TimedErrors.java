@@ -1,5 +1,6 @@
 package io.arimadb.model.regression;
 
+import org.jspecify.annotations.Nullable;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Transform;
 import io.arimadb.model.plan.SeriesPlan;
@@ -7,15 +8,25 @@ import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.function.Function;
 
-/** The errors of a regression with their times, for forecasts and diagnostics. {@code converter} takes any view of {@code source}. */
-public record TimedErrors(TimedSeries source, Function<ChunkedSeries, ErrorSeries> converter) implements TimedSeries {
+/**
+ * The errors of a regression with their times, for forecasts and diagnostics.
+ *
+ * @param converter takes any view of {@code source}
+ * @param readings null if these errors stand for them
+ */
+public record TimedErrors(TimedSeries source, Function<ChunkedSeries, ErrorSeries> converter, @Nullable TimedSeries readings) implements TimedSeries {
     /** Returns the series that the ARIMA part of {@code model} describes. {@code regression} has the rows of {@code source}. */
     public static TimedErrors of(TimedSeries source, RegressionSeries regression, FittedModel model) {
-        return new TimedErrors(source, rows -> regression.withRows(rows).getErrors(model));
+        return new TimedErrors(source, rows -> regression.withRows(rows).getErrors(model), ofReadings(source, regression));
+    }
+
+    /** Returns these errors as estimator version 2 sees them, which finds a stuck meter by equal errors. */
+    public TimedErrors withoutReadings() {
+        return new TimedErrors(source, converter, null);
     }
 
     /** Returns the readings of {@code source}, without its other columns. */
-    public static TimedErrors ofReadings(TimedSeries source, RegressionSeries regression) {
+    private static TimedErrors ofReadings(TimedSeries source, RegressionSeries regression) {
         Design design = regression.design();
         RegressionErrors readings = new RegressionErrors(
                 new Design(
@@ -28,7 +39,12 @@ public record TimedErrors(TimedSeries source, Function<ChunkedSeries, ErrorSerie
                         0),
                 new double[0],
                 null);
-        return new TimedErrors(source, rows -> new ErrorSeries(regression.withRows(rows), readings, false));
+        return new TimedErrors(source, rows -> new ErrorSeries(regression.withRows(rows), readings, false), null);
+    }
+
+    @Override
+    public TimedSeries getReadings() {
+        return readings == null ? this : readings;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.arimadb.model.search;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.FitListener;
@@ -75,8 +76,13 @@ public final class OrderFitter {
                         canDraw,
                         () -> result.withEndState(Forecaster.computeEndState(
                                 result.getForecastModel(),
-                                regression == null ? readings : TimedErrors.of(readings, regression, result.model()),
+                                regression == null ? readings : getErrors(readings, regression, result.model()),
                                 options.method()))));
+    }
+
+    private TimedErrors getErrors(TimedSeries readings, RegressionSeries regression, FittedModel model) {
+        TimedErrors errors = TimedErrors.of(readings, regression, model);
+        return options.version().isAtLeast(EstimatorVersion.THIRD) ? errors : errors.withoutReadings();
     }
 
     private static FitResult callWithAdvice(boolean canDraw, Supplier<FitResult> step) {

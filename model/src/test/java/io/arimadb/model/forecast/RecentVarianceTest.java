@@ -1,5 +1,6 @@
 package io.arimadb.model.forecast;
 
+import io.arimadb.model.readings.TestReadings;
 import static io.arimadb.model.FitAssertions.fitSequential;
 import static io.arimadb.model.TestSeries.applyFactor;
 import static io.arimadb.model.TestSeries.simulateAr1;
@@ -248,7 +249,7 @@ class RecentVarianceTest {
         IntStream.range(0, tail.length).forEach(i -> expected.addResidual(values[50_000 + i], tail[i]));
         double[] lastResiduals = residuals.readValues(values.length - order.getMaLag(), order.getMaLag());
 
-        RecentVariance variance = TailResiduals.readWindow(model, series, values.length, lastResiduals)
+        RecentVariance variance = TailResiduals.readWindow(model, TestReadings.toTimedSeries(values, 4), values.length, lastResiduals)
                 .estimateVariance(500);
 
         assertThat(variance.isPooled()).isFalse();
