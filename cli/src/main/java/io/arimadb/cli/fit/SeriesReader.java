@@ -10,6 +10,7 @@ import io.arimadb.coordinator.layout.RegressorTables;
 import io.arimadb.coordinator.layout.SeriesSelection;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.type.DateTimes;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.regression.RegressionColumns;
 import io.arimadb.model.regression.RegressionInputs;
@@ -60,9 +61,13 @@ final class SeriesReader {
         }
         String tableName = requireNonNullElse(spec.tableName(), request.tableName());
         TableSchema tableSchema = client.getSchema(tableName);
-        String filter = spec.tableName() == null && schema.hasSeriesColumn()
-                ? formatSeriesFilter(schema, request.series().selection())
-                : "";
+        EstimatorVersion version = request.estimatorVersion();
+        String filter = "";
+        if (spec.tableName() == null && schema.hasSeriesColumn()) {
+            filter = formatSeriesFilter(schema, request.series().selection());
+        } else if (spec.tableName() == null && version.isAtLeast(EstimatorVersion.THIRD)) {
+            filter = " WHERE %s IS NOT NULL".formatted(quoteIdentifier(request.valueColumn()));
+        }
         ColumnType timeType = schema.getTimeColumn().type();
         RegressorTables.checkSchema(tableName, tableSchema, spec.columnNames(), timeType);
         List<Readings> columns = new ArrayList<>();
@@ -87,12 +92,14 @@ final class SeriesReader {
                 RegressorTables.createTable(
                         tableName,
                         tableSchema,
-                        keys,
-                        columns.stream()
-                                .map(column -> RegressionColumns.matchValues(column, keys))
-                                .toList(),
+                        new RegressorTables.Rows(
+                                keys,
+                                columns.stream()
+                                        .map(column -> RegressionColumns.matchValues(column, keys))
+                                        .toList()),
                         timeType,
-                        request.series().getZone(timeType)));
+                        request.series().getZone(timeType),
+                        version));
     }
 
     static SortedColumn readSortedColumn(Client client, String tableName, TableSchema schema, String columnName)

@@ -1,17 +1,17 @@
 package io.arimadb.coordinator.fit;
 
-import java.time.ZoneOffset;
-import io.arimadb.model.grid.GridOptions;
-import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.model.Order;
 import io.arimadb.model.draw.GapSampler;
+import io.arimadb.model.grid.GridOptions;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredFit;
 import io.arimadb.rpc.search.StoredFits;
+import java.time.ZoneOffset;
 import java.util.List;
 
 /**
@@ -43,7 +43,8 @@ final class ResolvedOptions {
     SeriesDescriptor resolveSeries(SeriesDescriptor series, long fitId, Order order) {
         GridOptions grid = series.grid();
         boolean isLegacy = grid.zone() == null && search.definition().getEstimatorVersion() == 0;
-        return series.withGrid(isLegacy ? new GridOptions(ZoneOffset.UTC, false, null, null, true, grid.version()) : grid)
+        return series.withGrid(
+                        isLegacy ? new GridOptions(ZoneOffset.UTC, false, null, null, true, grid.version()) : grid)
                 .withOnGap(getOnGap(fitId))
                 .resolveFor(order);
     }

@@ -35,8 +35,7 @@ final class RunningFit {
         ResolvedOptions options = new ResolvedOptions(search);
         return fitIds.stream()
                 .map(fitId -> new RunningFit(fitId, Order.parse(search.getOrder(fitId)), options))
-                .collect(Collectors.groupingBy(
-                        fit -> options.resolveSeries(series, fit.fitId, fit.order)));
+                .collect(Collectors.groupingBy(fit -> options.resolveSeries(series, fit.fitId, fit.order)));
     }
 
     long getFitId() {

@@ -12,6 +12,7 @@ import io.arimadb.coordinator.table.BlockClient;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.SnapshotScan;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.regression.RegressorTable;
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
@@ -35,6 +36,9 @@ public final class RegressorTables {
     private static final int COPY_COUNT = 4;
 
     private static final long SCAN_BYTES = 4 << 20;
+
+    /** Rows in the order of their {@code keys}, with NaN for NULL. */
+    public record Rows(long[] keys, List<double[]> columns) {}
 
     private RegressorTables() {}
 
@@ -93,8 +97,16 @@ public final class RegressorTables {
             List<String> columnNames,
             ColumnType seriesTimeType,
             ZoneId zone,
+            EstimatorVersion version,
             Function<ScanRequest, RowCursor> scanner) {
         checkSchema(tableName, schema, columnNames, seriesTimeType);
+        return createTable(
+                tableName, schema, readRows(tableName, schema, columnNames, scanner), seriesTimeType, zone, version);
+    }
+
+    /** Reads {@code columnNames} of the rows that {@code scanner} gives. */
+    public static Rows readRows(
+            String tableName, TableSchema schema, List<String> columnNames, Function<ScanRequest, RowCursor> scanner) {
         List<Integer> indexes = new ArrayList<>(findColumnIndexes(tableName, schema, columnNames));
         indexes.add(schema.timeColumnIndex());
         RowBatch.Builder builder = RowBatch.builder(Lists.transform(indexes, schema.getColumnTypes()::get));
@@ -113,22 +125,23 @@ public final class RegressorTables {
                         .toArray())
                 .toList();
         long[] keys = Arrays.copyOf(rows.getColumn(columnNames.size()).getLongs(), rows.getRowCount());
-        return createTable(tableName, schema, keys, columns, seriesTimeType, zone);
+        return new Rows(keys, columns);
     }
 
-    /** As {@link #readTable} for rows that have been read. {@code keys} ascend. */
+    /** As {@link #readTable} for rows that have been read. */
     public static RegressorTable createTable(
             String tableName,
             TableSchema schema,
-            long[] keys,
-            List<double[]> columns,
+            Rows rows,
             ColumnType seriesTimeType,
-            ZoneId zone) {
+            ZoneId zone,
+            EstimatorVersion version) {
         RegressorTable table = RegressorTable.create(
                 tableName,
-                keys,
-                columns,
-                SeriesSchemas.describeColumns(schema, schema.timeColumnIndex()).withZone(zone));
+                rows.keys,
+                rows.columns,
+                SeriesSchemas.describeColumns(schema, schema.timeColumnIndex()).withZone(zone),
+                version);
         return schema.getTimeColumn().type() == ColumnType.DATE && seriesTimeType != ColumnType.DATE
                 ? table.convertTimes(day -> ChronoUnit.MICROS.between(
                         Instant.EPOCH,
@@ -165,6 +178,7 @@ public final class RegressorTables {
                                 requireNonNull(series.regression()).columnNames(),
                                 timeType,
                                 series.getZone(timeType),
+                                series.grid().version(),
                                 scan -> new SnapshotScan(cluster.catalog(), client, table, scan)));
     }
 }

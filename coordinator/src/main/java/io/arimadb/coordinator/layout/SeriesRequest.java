@@ -5,6 +5,7 @@ import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.chunk.ChunkColumns;
 import io.arimadb.coordinator.chunk.SeriesPhase;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.plan.MergedRows;
 import io.arimadb.model.readings.SeriesMode;
@@ -71,6 +72,11 @@ public record SeriesRequest(
                         : RegressorColumns.newBuilder()
                                 .addAllIndexes(Lists.transform(
                                         regression.listSourceColumnNames(), snapshot.schema()::getColumnIndex))
+                                .setOmitsNullRows(
+                                        !regression.listSourceColumnNames().isEmpty()
+                                                // In a table with a primary key, no such row has the time of a reading.
+                                                && snapshot.schema().primaryKey() == null
+                                                && key.grid().version().isAtLeast(EstimatorVersion.THIRD))
                                 .build());
     }
 

@@ -1,23 +1,23 @@
 package io.arimadb.coordinator.fit;
 
-import java.util.stream.LongStream;
-import java.util.function.LongFunction;
-import io.arimadb.model.readings.TimeGrid;
-import io.arimadb.model.readings.SeriesColumns;
-import io.arimadb.model.readings.Readings;
-import io.arimadb.model.plan.PlannedReadings;
-import io.arimadb.model.Order;
-import io.arimadb.coordinator.layout.SeriesDescriptor;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.coordinator.catalog.Search;
+import io.arimadb.coordinator.layout.SeriesDescriptor;
+import io.arimadb.model.Order;
 import io.arimadb.model.draw.GapSampler;
+import io.arimadb.model.plan.PlannedReadings;
+import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.SeriesColumns;
+import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.rpc.proto.FitOutcome;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredFit;
 import io.arimadb.rpc.proto.TimeGridMessage;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.pcollections.TreePMap;
 
@@ -73,11 +73,17 @@ class ResolvedOptionsTest {
     /** Release 0.5.2 inferred Berlin's zone from its summer midnights. */
     @Test
     void refusesRowsWhoseZoneAnEarlierReleaseGuessed() {
-        SeriesDescriptor series = resumeAfter(FIT).resolveSeries(SeriesDescriptor.of("t", "value"), 2, Order.of(2, 0, 0));
+        SeriesDescriptor series =
+                resumeAfter(FIT).resolveSeries(SeriesDescriptor.of("t", "value"), 2, Order.of(2, 0, 0));
         long day = TimeGrid.MICROS_PER_DAY;
         SeriesColumns columns = new SeriesColumns(SeriesColumns.KeyType.TIMESTAMPTZ, Long::toString, List.of());
         LongFunction<PlannedReadings> planner = hour -> PlannedReadings.create(
-                new Readings(LongStream.range(19_820, 19_920).map(index -> index * day + hour * day / 24).toArray(), new double[100], 100),
+                new Readings(
+                        LongStream.range(19_820, 19_920)
+                                .map(index -> index * day + hour * day / 24)
+                                .toArray(),
+                        new double[100],
+                        100),
                 series.toRowOptions(),
                 columns);
 

@@ -1,6 +1,5 @@
 package io.arimadb.model.forecast;
 
-import java.util.function.Function;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.gaps.GapFill;
 import io.arimadb.model.gaps.GapLayout;
@@ -12,6 +11,7 @@ import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
+import java.util.function.Function;
 
 /**
  * The last readings before a forecast origin, on the time grid.
@@ -118,9 +118,11 @@ record RecentReadings(double[] values, boolean startsSeries) {
     }
 
     /** Returns a filter that is positioned after the rows that {@code reader} gives of {@code series}, and their last residuals. */
-    static ForecastOrigin filterRows(FittedModel model, TimedSeries series, Function<TimedSeries, RecentReadings> reader) {
+    static ForecastOrigin filterRows(
+            FittedModel model, TimedSeries series, Function<TimedSeries, RecentReadings> reader) {
         RecentReadings rows = reader.apply(series);
-        return rows.filterValues(model, series.getReadings().equals(series) ? rows.values : reader.apply(series.getReadings()).values);
+        return rows.filterValues(
+                model, series.getReadings().equals(series) ? rows.values : reader.apply(series.getReadings()).values);
     }
 
     private ForecastOrigin filterValues(FittedModel model, double[] readings) {

@@ -1,9 +1,9 @@
 package io.arimadb.model.forecast;
 
-import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
+import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.StatisticKey;
 import java.util.Arrays;
@@ -34,11 +34,12 @@ final class TailResiduals {
     private TailResiduals() {}
 
     /** @param lastResiduals the last {@link Order#getMaLag} residuals before {@code endRowIndex} */
-    static ResidualWindow readWindow(
-            FittedModel model, TimedSeries series, long endRowIndex, double[] lastResiduals) {
+    static ResidualWindow readWindow(FittedModel model, TimedSeries series, long endRowIndex, double[] lastResiduals) {
         int count = (int) Math.min(getRowCount(model), endRowIndex);
         double[] values = readRows(series.getValues(), endRowIndex, count);
-        double[] readings = series.getReadings().equals(series) ? values : readRows(series.getReadings().getValues(), endRowIndex, count);
+        double[] readings = series.getReadings().equals(series)
+                ? values
+                : readRows(series.getReadings().getValues(), endRowIndex, count);
         int conditioningCount = model.order().getConditioningRowCount();
         KalmanFilter filter = KalmanFilter.startConditional(ModelEquation.of(model), values);
         double[] residuals = new double[values.length - conditioningCount];

@@ -9,9 +9,9 @@ import io.arimadb.model.readings.TimeGrid;
  * @param nearTimeCount those that have a near row
  * @param totalDeviation the sum of the rows' distances from the grid, each limited to a tenth of the interval
  */
-record GridScore(
+public record GridScore(
         TimeGrid grid, int rowCount, int nearRowCount, int timeCount, int nearTimeCount, double totalDeviation) {
-    static final int TOLERANCE_DIVISOR = 10;
+    public static final int TOLERANCE_DIVISOR = 10;
 
     static GridScore compute(TimeGrid grid, long[] keys) {
         return compute(grid, keys, grid.getNominalStep() / TOLERANCE_DIVISOR);

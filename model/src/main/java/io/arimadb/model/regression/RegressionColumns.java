@@ -15,7 +15,7 @@ public final class RegressionColumns {
      * a time with several.
      *
      * @param keys the ascending key of each row
-     * @param storedColumns the values of each regressor that are not NULL; read one at a time
+     * @param storedColumns the values of each regressor that are not NULL, from the rows that have a reading; read one at a time
      */
     public static SeriesRows addColumns(SeriesRows rows, long[] keys, List<Readings> storedColumns) {
         List<double[]> columns = new ArrayList<>(List.of(
@@ -46,8 +46,8 @@ public final class RegressionColumns {
         return values;
     }
 
-    /** Does not depend on the order of {@code values}, and keeps the bits of equal ones. */
-    private static double computeMean(double[] values) {
+    /** Does not depend on the order of {@code values}, and keeps the bits of equal ones. NaN if there are none. */
+    static double computeMean(double[] values) {
         Arrays.sort(values);
         return values.length > 0 && values[0] == values[values.length - 1]
                 ? values[0]

@@ -36,7 +36,14 @@ public record RegressionSeries(ChunkedSeries rows, RegressionSpec spec, Design d
     public static RegressionSeries of(
             ChunkedSeries rows, SeriesPlan plan, RegressionSpec spec, @Nullable RegressorTable table) {
         return new RegressionSeries(
-                rows, spec, Design.of(spec, table, plan.grid(), plan.columns().zone()), plan.columns());
+                rows,
+                spec,
+                Design.of(
+                        spec,
+                        table == null ? null : table.alignToReadings(plan),
+                        plan.grid(),
+                        plan.columns().zone()),
+                plan.columns());
     }
 
     public RegressionSeries withRows(ChunkedSeries value) {

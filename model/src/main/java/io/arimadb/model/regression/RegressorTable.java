@@ -5,10 +5,12 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.grid.GridInference;
 import io.arimadb.model.grid.GridOptions;
 import io.arimadb.model.grid.KeySample;
 import io.arimadb.model.likelihood.VectorLoops;
+import io.arimadb.model.plan.SeriesPlan;
 import io.arimadb.model.readings.OnDuplicate;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.readings.ReadingStatistics;
@@ -24,7 +26,7 @@ import java.util.stream.IntStream;
 /**
  * Regressors that are step functions of the time. The array is never changed.
  *
- * @param cells for each row in time order: its time, the first time to which it no longer applies, and {@code columnCount} values, NaN
+ * @param cells for each row in time order: the first time to which it applies, the first to which it no longer applies, and {@code columnCount} values, NaN
  *     for NULL
  */
 public record RegressorTable(int columnCount, double[] cells) {
@@ -45,6 +47,12 @@ public record RegressorTable(int columnCount, double[] cells) {
         }
     }
 
+    /** Has the rules of the latest version. */
+    public static RegressorTable create(
+            String tableName, long[] keys, List<double[]> columns, SeriesColumns timeColumn) {
+        return create(tableName, keys, columns, timeColumn, EstimatorVersion.LATEST);
+    }
+
     /**
      * Creates a table whose rows apply for one interval of the time grid that they have, or else only at their own times.
      *
@@ -53,7 +61,7 @@ public record RegressorTable(int columnCount, double[] cells) {
      * @param timeColumn describes the keys, with the zone of the fit
      */
     public static RegressorTable create(
-            String tableName, long[] keys, List<double[]> columns, SeriesColumns timeColumn) {
+            String tableName, long[] keys, List<double[]> columns, SeriesColumns timeColumn, EstimatorVersion version) {
         ReadingStatistics statistics =
                 new Readings(keys, new double[keys.length], keys.length).describe(OnDuplicate.ERROR);
         if (statistics.duplicates().count() > 0) {
@@ -68,21 +76,69 @@ public record RegressorTable(int columnCount, double[] cells) {
                         statistics,
                         KeySample.Reader.ofKeys(keys),
                         timeColumn,
-                        new GridOptions(timeColumn.zone(), true, null, null, false),
+                        new GridOptions(timeColumn.zone(), true, null, null, false, version),
                         OnGap.IGNORE)
                 .inferGrid(null);
-        boolean isRegular = grid.kind() != TimeGrid.Kind.NONE && keys.length > 1;
+        if (grid.kind() == TimeGrid.Kind.NONE || keys.length < 2) {
+            return of(RegressorIntervals.ofTimes(keys), columns);
+        }
+        return of(
+                version.isAtLeast(EstimatorVersion.THIRD)
+                        ? RegressorIntervals.ofGridTimes(keys, grid)
+                        : RegressorIntervals.ofStoredTimes(keys, grid),
+                columns);
+    }
+
+    static RegressorTable of(RegressorIntervals intervals, List<double[]> columns) {
         int width = columns.size() + BOUND_COUNT;
-        double[] cells = new double[keys.length * width];
-        for (int row = 0; row < keys.length; row++) {
-            cells[row * width] = Design.toTime(keys[row]);
-            cells[row * width + 1] =
-                    isRegular ? (double) grid.getKeyAfter(keys[row], 1) : Math.nextUp(cells[row * width]);
+        double[] cells = new double[intervals.starts().length * width];
+        for (int row = 0; row < intervals.starts().length; row++) {
+            cells[row * width] = intervals.starts()[row];
+            cells[row * width + 1] = intervals.ends()[row];
             for (int column = 0; column < columns.size(); column++) {
                 cells[row * width + BOUND_COUNT + column] = columns.get(column)[row];
             }
         }
         return new RegressorTable(columns.size(), cells);
+    }
+
+    /** Returns a table that gives the stored time of each reading of {@code plan} the row that applies at its grid time. */
+    RegressorTable alignToReadings(SeriesPlan plan) {
+        boolean isConsecutive = plan.onGap() == OnGap.CONSECUTIVE;
+        boolean isAligned = !isConsecutive && plan.statistics().offGridRows().count() == 0 && !appliesAtOwnTimes();
+        return isAligned || !plan.version().isAtLeast(EstimatorVersion.THIRD)
+                ? this
+                : alignRows(plan.grid(), !isConsecutive);
+    }
+
+    /** Returns a table that gives the ascending {@code times} of {@code grid} the rows that readings at those times get. */
+    public RegressorTable selectGridTimes(TimeGrid grid, long[] times) {
+        double step = (double) grid.getNominalStep();
+        return appliesAtOwnTimes()
+                ? slice((double) times[0] - step, (double) times[times.length - 1] + step)
+                        .alignRows(grid, true)
+                : this;
+    }
+
+    private boolean appliesAtOwnTimes() {
+        return cells.length > 0 && cells[1] == Math.nextUp(cells[0]);
+    }
+
+    private RegressorTable alignRows(TimeGrid grid, boolean movesAllRows) {
+        if (grid.kind() == TimeGrid.Kind.NONE) {
+            return this;
+        }
+        GridAlignment alignment = new GridAlignment(grid, movesAllRows);
+        double[] starts = copyColumn(-BOUND_COUNT);
+        RegressorIntervals intervals = appliesAtOwnTimes()
+                ? alignment.alignTimes(starts)
+                : alignment.alignIntervals(new RegressorIntervals(starts, copyColumn(1 - BOUND_COUNT)));
+        double[] aligned = cells.clone();
+        for (int row = 0; row < starts.length; row++) {
+            aligned[row * getWidth()] = intervals.starts()[row];
+            aligned[row * getWidth() + 1] = intervals.ends()[row];
+        }
+        return new RegressorTable(columnCount, aligned);
     }
 
     /** Returns this table with {@code converter}, which must be increasing, applied to its times. */

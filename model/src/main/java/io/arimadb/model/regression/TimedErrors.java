@@ -1,12 +1,12 @@
 package io.arimadb.model.regression;
 
-import org.jspecify.annotations.Nullable;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Transform;
 import io.arimadb.model.plan.SeriesPlan;
 import io.arimadb.model.plan.TimedSeries;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The errors of a regression with their times, for forecasts and diagnostics.
@@ -14,10 +14,14 @@ import java.util.function.Function;
  * @param converter takes any view of {@code source}
  * @param readings null if these errors stand for them
  */
-public record TimedErrors(TimedSeries source, Function<ChunkedSeries, ErrorSeries> converter, @Nullable TimedSeries readings) implements TimedSeries {
+public record TimedErrors(
+        TimedSeries source,
+        Function<ChunkedSeries, ErrorSeries> converter,
+        @Nullable TimedSeries readings) implements TimedSeries {
     /** Returns the series that the ARIMA part of {@code model} describes. {@code regression} has the rows of {@code source}. */
     public static TimedErrors of(TimedSeries source, RegressionSeries regression, FittedModel model) {
-        return new TimedErrors(source, rows -> regression.withRows(rows).getErrors(model), ofReadings(source, regression));
+        return new TimedErrors(
+                source, rows -> regression.withRows(rows).getErrors(model), ofReadings(source, regression));
     }
 
     /** Returns these errors as estimator version 2 sees them, which finds a stuck meter by equal errors. */

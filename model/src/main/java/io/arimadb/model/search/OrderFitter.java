@@ -1,8 +1,8 @@
 package io.arimadb.model.search;
 
-import io.arimadb.model.EstimatorVersion;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FittedModel;

@@ -1,6 +1,5 @@
 package io.arimadb.model.forecast;
 
-import io.arimadb.model.readings.TestReadings;
 import static io.arimadb.model.FitAssertions.fitSequential;
 import static io.arimadb.model.TestSeries.applyFactor;
 import static io.arimadb.model.TestSeries.simulateAr1;
@@ -17,6 +16,7 @@ import io.arimadb.model.Order;
 import io.arimadb.model.generator.SeriesGenerator;
 import io.arimadb.model.generator.SeriesSpec;
 import io.arimadb.model.plan.TimedSeries;
+import io.arimadb.model.readings.TestReadings;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.summary.Residuals;
 import java.util.Arrays;
@@ -249,7 +249,8 @@ class RecentVarianceTest {
         IntStream.range(0, tail.length).forEach(i -> expected.addResidual(values[50_000 + i], tail[i]));
         double[] lastResiduals = residuals.readValues(values.length - order.getMaLag(), order.getMaLag());
 
-        RecentVariance variance = TailResiduals.readWindow(model, TestReadings.toTimedSeries(values, 4), values.length, lastResiduals)
+        RecentVariance variance = TailResiduals.readWindow(
+                        model, TestReadings.toTimedSeries(values, 4), values.length, lastResiduals)
                 .estimateVariance(500);
 
         assertThat(variance.isPooled()).isFalse();

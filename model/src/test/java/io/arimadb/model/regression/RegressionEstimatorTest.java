@@ -347,9 +347,8 @@ class RegressionEstimatorTest {
                 .datesUntil(LocalDate.of(2015, 1, 1))
                 .mapToLong(date -> date.atTime(6, 0).atZone(zone).toEpochSecond() * 1_000_000)
                 .toArray();
-        RegressionSpec spec = new RegressionSpec(Transform.NONE, List.of(), null, fourier, RegressionSpec.Method.JOINT);
 
-        assertThat(RegressionForecast.predictEffects(spec, design, new double[] {1, 0}, keys, "", Long::toString))
+        assertThat(RegressionForecast.predictEffects(design, new double[] {1, 0}, keys))
                 .containsOnly(1);
     }
 

@@ -30,7 +30,9 @@ final class EstimateRows {
     private final double quantile;
     private final Transform transform;
     private final TimeConverter converter;
-    private final @Nullable RegressorEffects effects;
+    private final SearchRequest request;
+    private final ColumnType timeType;
+    private final @Nullable RegressorReader regressors;
 
     /** @param score the prediction error of an anomaly, in standard errors */
     record Row(long key, TimeConverter converter, double reading, ForecastStep estimate, double score) {}
@@ -43,8 +45,12 @@ final class EstimateRows {
         RegressionSpec regression = request.regression();
         transform = regression == null ? Transform.NONE : regression.transform();
         converter = new TimeConverter(timeType, scope.getContext().getTimeZone());
-        effects =
-                kind == Kind.FILL && regression != null ? new RegressorEffects(scope, tables, request, timeType) : null;
+        this.request = request;
+        this.timeType = timeType;
+        regressors = kind == Kind.FILL && regression != null ? new RegressorReader(scope, tables, null) : null;
+        if (regressors != null) {
+            regressors.prepareTable(request, timeType);
+        }
         scope.reserveBytes(
                 "a page of estimates", (long) EstimatePage.BYTES_PER_ESTIMATE * ReadingEstimates.PAGE_LENGTH);
     }
@@ -66,10 +72,17 @@ final class EstimateRows {
     /** Computes the pages as their rows are read. */
     Iterator<Row> iterateRows(Estimates estimates, @Nullable Object seriesId, Supplier<FittedModel> model) {
         return Iterators.concat(Iterators.transform(estimates.iteratePages(), page -> {
-            double[] pageEffects = effects == null || page.keys().length == 0
+            double[] pageEffects = regressors == null || page.keys().length == 0
                     ? new double[page.keys().length]
-                    : effects.computeEffects(
-                            model.get().regression().coefficients(), estimates.grid(), seriesId, page.keys());
+                    : regressors.computeEffects(
+                            new RegressorReader.Series(
+                                    request,
+                                    seriesId,
+                                    timeType,
+                                    estimates.grid(),
+                                    model.get().regression().coefficients()),
+                            page.keys(),
+                            RegressionForecast.MissingListener.NONE);
             return IntStream.range(0, pageEffects.length)
                     .mapToObj(index -> createRow(page, index, pageEffects[index]))
                     .iterator();

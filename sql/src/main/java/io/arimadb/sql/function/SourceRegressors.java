@@ -6,16 +6,15 @@ import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.TableDescription;
-import io.arimadb.storage.KeyCodec;
-import io.arimadb.storage.KeyRange;
-import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.sql.query.plan.KeySelection;
+import io.arimadb.storage.RankRange;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TimeRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Scans a few times of one series, for the regressors that are stored beside its values. */
+/** Scans some times of one series, for its own regressors. */
 final class SourceRegressors {
     private static final RowCursor EMPTY_CURSOR = new RowCursor() {
         @Override
@@ -35,7 +34,7 @@ final class SourceRegressors {
     }
 
     /**
-     * Runs {@code scan} on the rows at {@code times} only.
+     * Scans at most {@code limit} of the rows at {@code times}, in any order.
      *
      * @param seriesId selects the series of a table that is keyed by series. If null, that table must have at most one
      */
@@ -44,28 +43,32 @@ final class SourceRegressors {
             TableDescription table,
             @Nullable Object seriesId,
             List<TimeRange> times,
-            ScanRequest scan) {
-        KeyRangeSet keys = table.schema().hasSeriesColumn()
-                ? selectSeriesKeys(tables.getSeries(table.name()), table, seriesId, times)
-                : KeyCodec.IDENTITY.encodeRanges(times);
-        return keys.isEmpty()
+            List<Integer> columnIndexes,
+            long limit) {
+        KeySelection selection = table.schema().hasSeriesColumn()
+                ? selectSeries(tables, table, seriesId, times)
+                : KeySelection.selectTimes(table.schema(), times);
+        return selection.keys().isEmpty()
                 ? EMPTY_CURSOR
                 : tables.scanRows(new ScanRequest(
-                        table.name(), scan.columnIndexes(), keys, List.of(), scan.order(), scan.limit()));
+                        table.name(),
+                        columnIndexes,
+                        selection.keys(),
+                        selection.filters(),
+                        ScanRequest.RowOrder.UNORDERED,
+                        limit));
     }
 
-    private static KeyRangeSet selectSeriesKeys(
-            SeriesDictionary series, TableDescription table, @Nullable Object seriesId, List<TimeRange> times) {
+    private static KeySelection selectSeries(
+            ReadView tables, TableDescription table, @Nullable Object seriesId, List<TimeRange> times) {
+        SeriesDictionary series = tables.getSeries(table.name());
         if (seriesId == null) {
             SeriesSelection.NONE.checkSeriesCount(table.name(), series.size());
         }
         int ordinal = seriesId == null ? 0 : SeriesSelection.findOrdinal(series, table.schema(), seriesId.toString());
-        if (ordinal == SeriesDictionary.NOT_FOUND) {
-            return KeyRangeSet.EMPTY;
-        }
-        KeyCodec codec = table.schema().getKeyCodec();
-        return new KeyRangeSet(times.stream()
-                .flatMap(range -> codec.encodeSeries(ordinal, ordinal, range, KeyRange.ALL).stream())
-                .toList());
+        return KeySelection.selectSeries(
+                tables.findUnconfirmedTable(table.name()).orElseThrow(),
+                ordinal == SeriesDictionary.NOT_FOUND ? List.of() : List.of(new RankRange(ordinal, ordinal)),
+                times);
     }
 }

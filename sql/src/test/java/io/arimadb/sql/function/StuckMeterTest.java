@@ -27,17 +27,22 @@ class StuckMeterTest extends KeyedTableTestBase {
                 "arima_forecast(%s, 1".formatted(fitModel(FOURIER)),
                 "arima_forecast(%s, 1, from_newest_rows => true".formatted(earlierId),
                 "arima_forecast_each('models', 1, from_newest_rows => true")) {
-            assertThat(queryRows("SELECT recent.std_error / pooled.std_error > 0.6 FROM %1$s) recent, %1$s, variance => 'pooled') pooled".formatted(call)))
+            assertThat(queryRows(
+                            "SELECT recent.std_error / pooled.std_error > 0.6 FROM %1$s) recent, %1$s, variance => 'pooled') pooled"
+                                    .formatted(call)))
                     .as(call)
                     .containsExactly("t");
         }
 
         // The meter recovers, and the backtest's last origin is its last stuck reading.
-        execute("INSERT INTO t SELECT 'meter', timestamp '2024-01-01' + i * interval '1 hour', 10 + sin(i * i) FROM generate_series(1020, 1055) i");
-        assertThat(queryRows("SELECT coverage > 0.98 FROM arima_backtest(%s, 36, 10)".formatted(earlierId))).containsExactly("t");
+        execute(
+                "INSERT INTO t SELECT 'meter', timestamp '2024-01-01' + i * interval '1 hour', 10 + sin(i * i) FROM generate_series(1020, 1055) i");
+        assertThat(queryRows("SELECT coverage > 0.98 FROM arima_backtest(%s, 36, 10)".formatted(earlierId)))
+                .containsExactly("t");
     }
 
     private String fitModel(String options) throws SQLException {
-        return queryRows("SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)'%s)".formatted(options)).getFirst();
+        return queryRows("SELECT fit_id FROM arima_fit('t', 'value', '(1,0,0)'%s)".formatted(options))
+                .getFirst();
     }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 public final class SliceDecoder {
     private final PageCodec pageCodec = new PageCodec();
     private final KeyValueBuffer pairs = new KeyValueBuffer();
+    private final double[] maskValues = new double[PageCodec.PAGE_ROW_COUNT];
 
     public SliceDecoder() {
         pairs.reserve(PageCodec.PAGE_ROW_COUNT);
@@ -23,8 +24,17 @@ public final class SliceDecoder {
     /** Returns the pairs of the next slice of one numeric column, in key order. The next call overwrites them. */
     public KeyValueBuffer decodeSlice(ByteReader input) {
         decodeKeys(input);
-        ColumnType type = input.readUnsignedByte() == 1 ? ColumnType.DOUBLE_PRECISION : ColumnType.BIGINT;
-        pageCodec.decodeNumbers(input, type, pairs.size(), pairs.getValues());
+        decodeNumbers(input, pairs.getValues());
+        return pairs;
+    }
+
+    /** As {@link #decodeSlice} for the first of two numeric columns. A value becomes NULL where the second column is NULL. */
+    public KeyValueBuffer decodeMaskedSlice(ByteReader input) {
+        double[] values = decodeSlice(input).getValues();
+        decodeNumbers(input, maskValues);
+        for (int index = 0; index < pairs.size(); index++) {
+            values[index] = KeyValueBuffer.isNull(maskValues[index]) ? KeyValueBuffer.NULL_VALUE : values[index];
+        }
         return pairs;
     }
 
@@ -43,6 +53,11 @@ public final class SliceDecoder {
 
     long takeDecodedTextBytes() {
         return pageCodec.takeDecodedTextBytes();
+    }
+
+    private void decodeNumbers(ByteReader input, double[] values) {
+        ColumnType type = input.readUnsignedByte() == 1 ? ColumnType.DOUBLE_PRECISION : ColumnType.BIGINT;
+        pageCodec.decodeNumbers(input, type, pairs.size(), values);
     }
 
     private void decodeKeys(ByteReader input) {

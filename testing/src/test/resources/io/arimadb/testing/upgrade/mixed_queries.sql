@@ -37,6 +37,13 @@ SELECT series_id, step, forecast FROM arima_forecast_each('new_models', steps =>
 SELECT series_count, failed_series_count FROM arima_fit_each('meters', 'value', '(1,0,1)', output_table => 'new_regressions', regressors => ARRAY['temperature'], regressor_table => 'meter_weather')
 SELECT series_id, :model FROM new_regressions ORDER BY series_id, order_number
 SELECT step, forecast FROM arima_forecast((SELECT min(fit_id) FROM arima_fits WHERE source_table = 'seasonal'), 3, from_newest_rows => true)
+CREATE TABLE new_dirty AS SELECT timestamp '2024-01-01' + i * interval '1 hour' - (i % 3 + 1) * interval '1 second' AS ts, CASE WHEN i < 1200 THEN 3 * sin(i * i) + sin(1.7 * i * i) ELSE 0 END AS value, sin(i * i) AS x FROM generate_series(1, 1500) i
+CREATE TABLE new_hours AS SELECT timestamp '2024-01-01' + i * interval '1 hour' AS ts, sin(i * i) AS x FROM generate_series(0, 1510) i
+INSERT INTO new_dirty SELECT ts, NULL, x + 1 FROM new_dirty WHERE x > 0
+SELECT :model FROM arima_fit('new_dirty', 'value', '(1,0,0)', regressors => ARRAY['x'])
+SELECT :model FROM arima_fit('new_dirty', 'value', '(1,0,0)', regressors => ARRAY['x'], regressor_table => 'new_hours', time_origin => '2024-01-01')
+SELECT :model FROM arima_fit('new_dirty', 'value', '(1,0,0)', time_interval => '1 hour, Monday to Friday', time_origin => '2024-01-01', time_to => '2024-02-10 12:00')
+SELECT f.* FROM arima_forecast((SELECT fit_id FROM arima_fit('new_dirty', 'value', '(1,0,0)', fourier => '24:1')), 2) f
 SELECT table_name FROM arimadb_restore_table('dropped', output_table => 'new_restored')
 SELECT * FROM new_restored ORDER BY ts
-DROP TABLE new_restored, new_plain, new_gaps, new_short, new_meters, new_models, new_regressions
+DROP TABLE new_dirty, new_hours, new_restored, new_plain, new_gaps, new_short, new_meters, new_models, new_regressions

@@ -116,7 +116,8 @@ public final class ChunkService extends ChunkServiceGrpc.ChunkServiceImplBase {
         this.readingsReader = new ReadingsReader(exchange);
         DerivedChunks builder = new DerivedChunks(
                 store, readingsReader, executor, new ChunkBuilder(store, exchange, overlayCache)::buildChunks);
-        this.loader = new ChunkLoader(store, new RegressionChunks(store, builder::buildChunks, executor)::buildChunks);
+        this.loader = new ChunkLoader(
+                store, new RegressionChunks(store, readingsReader, builder::buildChunks, executor)::buildChunks);
         this.rangeSorter = new RangeSorter(exchange, blockSink);
     }
 

@@ -150,7 +150,7 @@ record DerivedChunks(
         return new KeyRangeSet(SeriesRanges.listRanges(Lists.transform(builds, Build::derivation)));
     }
 
-    private static RowSource createSource(BuildChunksRequest request, Tombstones tombstones, KeyRangeSet keys) {
+    static RowSource createSource(BuildChunksRequest request, Tombstones tombstones, KeyRangeSet keys) {
         return RowSource.newBuilder()
                 .setQueueKey(request.getQueueKey())
                 .addAllSources(request.getSourcesList())

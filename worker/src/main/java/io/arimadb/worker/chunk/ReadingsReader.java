@@ -12,9 +12,12 @@ import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.KeyValueBuffer;
 import io.arimadb.storage.KeyValueSorter;
+import io.arimadb.storage.block.SliceDecoder;
+import io.arimadb.storage.codec.ByteReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** Reads one numeric column of whole series, from this worker's blocks and its peers', without building a chunk. Thread-safe. */
 public final class ReadingsReader {
@@ -52,8 +55,33 @@ public final class ReadingsReader {
      */
     public Result readSeries(
             RowSource source, KeyRangeSet keys, KeyCodec codec, int columnIndex, Map<Integer, Long> expectedRowCounts) {
+        return readSlices(source, keys, codec, List.of(columnIndex), SliceDecoder::decodeSlice, expectedRowCounts);
+    }
+
+    /**
+     * As {@link #readSeries} for a table of one series, without the rows whose {@code valueColumnIndex} is NULL. Separate reads of the two columns could
+     * not be joined, since the rows of a repeated time have no order.
+     */
+    public Result readRegressor(
+            RowSource source, KeyRangeSet keys, int columnIndex, int valueColumnIndex, long expectedRowCount) {
+        return readSlices(
+                source,
+                keys,
+                KeyCodec.IDENTITY,
+                List.of(columnIndex, valueColumnIndex),
+                SliceDecoder::decodeMaskedSlice,
+                Map.of(0, expectedRowCount));
+    }
+
+    private Result readSlices(
+            RowSource source,
+            KeyRangeSet keys,
+            KeyCodec codec,
+            List<Integer> columnIndexes,
+            BiFunction<SliceDecoder, ByteReader, KeyValueBuffer> decoder,
+            Map<Integer, Long> expectedRowCounts) {
         FetchRowsRequest template = createTemplate(source)
-                .addColumnIndexes(columnIndex)
+                .addAllColumnIndexes(columnIndexes)
                 .addAllRanges(Lists.transform(keys.ranges(), BlockMessages::toMessage))
                 .build();
         return exchange.callWithSlices(
@@ -62,7 +90,7 @@ public final class ReadingsReader {
                 source.getWorkerId(),
                 _ -> {},
                 ranges -> exchange.executor()
-                        .call(source.getQueueKey(), () -> decodeSeries(ranges, codec, expectedRowCounts)));
+                        .call(source.getQueueKey(), () -> decodeSeries(ranges, codec, decoder, expectedRowCounts)));
     }
 
     static FetchRowsRequest.Builder createTemplate(RowSource source) {
@@ -70,7 +98,10 @@ public final class ReadingsReader {
     }
 
     private static Result decodeSeries(
-            List<RangeExchange.Slices> ranges, KeyCodec codec, Map<Integer, Long> expectedRowCounts) {
+            List<RangeExchange.Slices> ranges,
+            KeyCodec codec,
+            BiFunction<SliceDecoder, ByteReader, KeyValueBuffer> decoder,
+            Map<Integer, Long> expectedRowCounts) {
         Map<Integer, KeyValueBuffer> buffers = new HashMap<>();
         expectedRowCounts.forEach((ordinal, rowCount) ->
                 buffers.computeIfAbsent(ordinal, _ -> new KeyValueBuffer()).reserve(Math.toIntExact(rowCount)));
@@ -78,7 +109,7 @@ public final class ReadingsReader {
             for (RangeExchange.Slices slices : ranges) {
                 slices.readParts(
                         scratch.output(),
-                        input -> distributeSlice(scratch.decoder().decodeSlice(input), codec, buffers));
+                        input -> distributeSlice(decoder.apply(scratch.decoder(), input), codec, buffers));
             }
         }
         KeyValueSorter sorter = new KeyValueSorter();

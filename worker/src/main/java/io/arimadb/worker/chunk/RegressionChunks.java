@@ -8,12 +8,15 @@ import io.arimadb.common.TaskGroup;
 import io.arimadb.common.WorkingMemory;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.regression.Design;
+import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.BuildChunksRequest;
 import io.arimadb.rpc.proto.BuildChunksResponse;
 import io.arimadb.rpc.proto.ChunkId;
 import io.arimadb.rpc.proto.ChunkView;
 import io.arimadb.rpc.proto.PlannedChunk;
 import io.arimadb.rpc.proto.RegressorColumns;
+import io.arimadb.rpc.proto.RowSource;
+import io.arimadb.storage.KeyRangeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -26,13 +29,18 @@ final class RegressionChunks {
     private static final int WORKING_COLUMN_COUNT = 4;
 
     private final ChunkStore store;
+    private final ReadingsReader reader;
     private final Function<BuildChunksRequest, BuildChunksResponse> builder;
     private final FairExecutor executor;
 
     /** @param builder builds chunks of one column */
     RegressionChunks(
-            ChunkStore store, Function<BuildChunksRequest, BuildChunksResponse> builder, FairExecutor executor) {
+            ChunkStore store,
+            ReadingsReader reader,
+            Function<BuildChunksRequest, BuildChunksResponse> builder,
+            FairExecutor executor) {
         this.store = store;
+        this.reader = reader;
         this.builder = builder;
         this.executor = executor;
     }
@@ -89,14 +97,24 @@ final class RegressionChunks {
         List<ChunkStore.Window> pins = new ArrayList<>();
         try {
             long byteCount = 0;
+            boolean omitsRows = false;
             for (ChunkId partId : partIds) {
                 pins.add(store.openWindow(
                         List.of(ChunkStore.toWholeView(partId)), _ -> (long) Double.BYTES * chunk.getStoredRowCount()));
-                byteCount += builder.apply(request.toBuilder()
-                                .clearChunks()
-                                .addChunks(chunk.toBuilder().setId(partId))
-                                .build())
-                        .getFetchedByteCounts(0);
+                PlannedChunk part = chunk.toBuilder().setId(partId).build();
+                byteCount += omitsRows
+                        ? buildMaskedPart(request, part, id.getColumnIndex())
+                        : builder.apply(request.toBuilder()
+                                        .clearChunks()
+                                        .addChunks(part)
+                                        .build())
+                                .getFetchedByteCounts(0);
+                // The first part has the values that are not NULL.
+                omitsRows = partMarker.getOmitsNullRows()
+                        && readPart(
+                                        partIds.getFirst(),
+                                        values -> values.getValues().getRowCount())
+                                < chunk.getStoredRowCount();
             }
             List<Readings> storedColumns = Lists.transform(
                     partIds.subList(1, partIds.size()), partId -> readPart(partId, ChunkContents::toReadings));
@@ -113,6 +131,25 @@ final class RegressionChunks {
         } finally {
             store.dropChunks(partIds);
             pins.forEach(ChunkStore.Window::close);
+        }
+    }
+
+    /** Builds a regressor's part from the rows whose {@code valueColumnIndex} is not NULL, and returns the bytes that came from other workers. */
+    private long buildMaskedPart(BuildChunksRequest request, PlannedChunk part, int valueColumnIndex) {
+        KeyRangeSet keys = KeyRangeSet.of(BlockMessages.fromMessage(part.getId().getInterval()));
+        RowSource source =
+                DerivedChunks.createSource(request, BlockMessages.fromMessage(request.getTombstones()), keys);
+        long byteCount = (ReadingsReader.BYTES_PER_ROW + Double.BYTES) * part.getStoredRowCount();
+        try (var _ = reader.reserveMemory(source, byteCount)) {
+            ReadingsReader.Result rows = reader.readRegressor(
+                    source, keys, part.getId().getColumnIndex(), valueColumnIndex, part.getStoredRowCount());
+            return executor.call(
+                    request.getQueueKey(),
+                    () -> WorkingMemory.PROCESS.callWithBytes(
+                            ChunkContents.HEAP_BYTES_PER_RUN * part.getStoredRowCount(), () -> {
+                                store.addChunk(part.getId(), rows.getReadings(0));
+                                return rows.fetchedByteCount();
+                            }));
         }
     }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.arimadb.common.FairExecutor;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.common.TimeSlicer;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.model.search.ShortSearch;
 import io.arimadb.rpc.RpcCalls;
@@ -108,13 +109,16 @@ public final class SeriesService extends SeriesServiceGrpc.SeriesServiceImplBase
     }
 
     private List<Readings> readColumns(ShortSearchRequest request) {
-        return Stream.concat(
-                        Stream.of(request.getColumns().getValueColumnIndex()),
-                        request.getRegressorColumnIndexesList().stream())
-                .map(index -> reader.readSeries(
-                                request.getRows(), KeyRangeSet.ALL, KeyCodec.IDENTITY, index, Map.of(0, (long)
-                                        request.getMaxRowCount()))
-                        .getReadings(0))
+        int valueIndex = request.getColumns().getValueColumnIndex();
+        long rowCount = request.getMaxRowCount();
+        boolean omitsNullRows = EstimatorVersion.fromMessage(request.getSpec().getEstimatorVersion())
+                .isAtLeast(EstimatorVersion.THIRD);
+        return Stream.concat(Stream.of(valueIndex), request.getRegressorColumnIndexesList().stream())
+                .map(index -> omitsNullRows && index != valueIndex
+                        ? reader.readRegressor(request.getRows(), KeyRangeSet.ALL, index, valueIndex, rowCount)
+                        : reader.readSeries(
+                                request.getRows(), KeyRangeSet.ALL, KeyCodec.IDENTITY, index, Map.of(0, rowCount)))
+                .map(result -> result.getReadings(0))
                 .toList();
     }
 }

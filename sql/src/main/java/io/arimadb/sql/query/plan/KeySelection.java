@@ -18,12 +18,12 @@ import java.util.Optional;
  *
  * @param filters what the rows that have {@code keys} must pass too
  */
-record KeySelection(KeyRangeSet keys, List<ColumnFilter> filters) {
+public record KeySelection(KeyRangeSet keys, List<ColumnFilter> filters) {
     /** Each range goes to the workers as a tombstone. Beyond this many, a scan reads more keys and filters their rows. */
     private static final int MAX_RANGE_COUNT = 1 << 15;
 
     /** Selects the rows of all series that lie in {@code times}. */
-    static KeySelection selectTimes(TableSchema schema, List<TimeRange> times) {
+    public static KeySelection selectTimes(TableSchema schema, List<TimeRange> times) {
         KeyCodec codec = schema.getKeyCodec();
         return new KeySelection(
                 codec.coverTimes(times),
@@ -33,7 +33,7 @@ record KeySelection(KeyRangeSet keys, List<ColumnFilter> filters) {
     }
 
     /** Selects the rows of the series with {@code ordinals}, which are disjoint and ascending, that lie in {@code times}. */
-    static KeySelection selectSeries(TableSnapshot table, List<RankRange> ordinals, List<TimeRange> times) {
+    public static KeySelection selectSeries(TableSnapshot table, List<RankRange> ordinals, List<TimeRange> times) {
         KeyCodec codec = table.schema().getKeyCodec();
         KeySelection allSeries = selectTimes(table.schema(), times);
         Optional<KeyRange> extent = table.getBlocks().stream()
