@@ -9,6 +9,6 @@ A long literal raises its error only when it is evaluated as a `numeric`. Raisin
 
 **Cost.** A dump with quotients of 20 digits needs a column of `double precision`. COPY parses a `numeric` field of over 15 characters twice.
 
-**Not changed.** A stored `numeric` is compared as a double, so it equals a literal of 16 to 20 digits that rounds to it.
+Comparisons were [fixed later](numeric-compared-as-double.md).
 
 Test: `NumericPrecisionTest`.

@@ -199,7 +199,7 @@ public final class ColumnCondition {
             case Bound bound -> {
                 Value value = evaluateOperand(bound.operand(), parameterValues, timeZone);
                 RankSet matches = RankSet.findMatches(
-                        column.type().getResultType(), bound.operator(), value.object(), value.type(), timeZone);
+                        column.type().pgType(), bound.operator(), value.object(), value.type(), timeZone);
                 // Neither a comparison with NULL nor its negation is ever true.
                 yield bound.isNegated() && value.object() != null ? matches.complement() : matches;
             }

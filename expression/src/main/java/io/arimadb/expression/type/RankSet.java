@@ -158,12 +158,16 @@ public final class RankSet {
                 : DateTimes::toLocalDateTime;
         return switch (bound) {
             case Number number
-            when columnType == PgType.FLOAT4 || columnType == PgType.FLOAT8 -> {
-                long boundRank = ColumnFilter.getRank(
-                        number instanceof BigDecimal
-                                ? (Double) Casts.castValue(number, PgType.NUMERIC, PgType.FLOAT8, timeZone)
-                                : number.doubleValue());
-                yield rank -> Long.compare(rank, boundRank);
+            when columnType == PgType.FLOAT4 || columnType == PgType.FLOAT8 || columnType == PgType.NUMERIC -> {
+                double nearest = number instanceof BigDecimal
+                        ? (Double) Casts.castValue(number, PgType.NUMERIC, PgType.FLOAT8, timeZone)
+                        : number.doubleValue();
+                long boundRank = ColumnFilter.getRank(nearest);
+                // A stored numeric stands for the shortest decimal of its double.
+                int nearestOrder = columnType == PgType.NUMERIC && (number instanceof BigDecimal || number instanceof Long)
+                        ? BigDecimal.valueOf(nearest).compareTo(Casts.toBigDecimal(number))
+                        : 0;
+                yield rank -> rank == boundRank ? nearestOrder : Long.compare(rank, boundRank);
             }
             case Double _, Float _
             when !isTemporal -> {

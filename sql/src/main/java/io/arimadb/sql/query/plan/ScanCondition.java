@@ -55,7 +55,11 @@ record ScanCondition(ColumnCondition condition, List<Constant> constants) {
             if (constant.isEmpty()) {
                 return Optional.empty();
             }
-            PgType type = constant.get().type();
+            // The ranks compare a stored numeric with a bigint exactly, without the conversion that the translator would add.
+            PgType type = constant.get().type() == PgType.INT8
+                            && untyped.get().getColumn().type().equals(SqlType.STORED_NUMERIC)
+                    ? PgType.NUMERIC
+                    : constant.get().type();
             parameters.add(createParameter(
                     constants.size(), parsesStrings && SqlType.of(type).isString() ? PgType.UNKNOWN : type));
             constants.add(constant.get());

@@ -28,10 +28,14 @@ final class ArrayComparisons {
             throw new ArimadbException(
                     ErrorCode.DATATYPE_MISMATCH, "ANY and ALL require an array, not type " + array.type());
         }
+        Expr element = Expr.of("", array.type().getElementType());
+        Expr leftValue = StoredNumerics.convertLeftOperand(left, operator, element);
         SqlType type = Coercions.getComparisonType(
-                left, operator, Expr.of("", array.type().getElementType()));
-        Expr operand = Coercions.castForComparison(left, type);
-        Expr elements = CastTranslator.mapElements(array, element -> Coercions.castForComparison(element, type));
+                leftValue, operator, StoredNumerics.convertRightOperand(left, operator, element));
+        Expr operand = Coercions.castForComparison(leftValue, type);
+        Expr elements = CastTranslator.mapElements(
+                array,
+                value -> Coercions.castForComparison(StoredNumerics.convertRightOperand(left, operator, value), type));
         if (SubqueryTranslator.isCorrelated(array.sql(), scope) || BuiltInFunctions.dependsOnRow(children.getLast())) {
             return compareWithElements(operand, operator, elements.sql());
         }

@@ -26,9 +26,11 @@ final class Comparisons {
         if (left.type().equals(SqlType.REGPROC) && right.type().isInteger() && "0".equals(right.literal())) {
             return compareValues(left, operator, Literals.createString("-"));
         }
-        SqlType type = Coercions.getComparisonType(left, operator, right);
-        Expr first = Coercions.castForComparison(left, type);
-        Expr second = Coercions.castForComparison(right, type);
+        Expr leftValue = StoredNumerics.convertLeftOperand(left, operator, right);
+        Expr rightValue = StoredNumerics.convertRightOperand(left, operator, right);
+        SqlType type = Coercions.getComparisonType(leftValue, operator, rightValue);
+        Expr first = Coercions.castForComparison(leftValue, type);
+        Expr second = Coercions.castForComparison(rightValue, type);
         return Expr.of(
                 new BoundExpression.Comparison(
                         first.tree(), ComparisonOperator.findBySymbol(operator).orElseThrow(), second.tree()),
@@ -81,10 +83,23 @@ final class Comparisons {
 
     /** Several constants are converted to one type with the operand. Any other list is a disjunction of equalities. */
     static Expr translateInList(Expr operand, List<Expr> candidates, boolean isConstant) {
+        Optional<Expr> converted = candidates.stream()
+                .filter(candidate -> StoredNumerics.needsConversion(operand, candidate))
+                .findFirst();
+        if (converted.isPresent()
+                && candidates.stream().allMatch(value -> value.type().isInteger() || value.type().isDecimal())) {
+            return translateInList(
+                    StoredNumerics.convertLeftOperand(operand, "=", converted.get()),
+                    candidates.stream()
+                            .map(candidate -> StoredNumerics.convertRightOperand(operand, "=", candidate))
+                            .toList(),
+                    isConstant);
+        }
         Optional<SqlType> common = Coercions.findCommonType(Lists.asList(operand, candidates.toArray(Expr[]::new)));
         if (!isConstant
                 || candidates.size() == 1
                 || common.isEmpty()
+                || converted.isPresent()
                 || !operand.fields().isEmpty()) {
             return combineConditions(
                     candidates.stream()

@@ -1,5 +1,6 @@
 package io.arimadb.sql.query.translate;
 
+import java.util.ArrayList;
 import com.google.common.collect.Streams;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
@@ -95,14 +96,17 @@ final class SubqueryTranslator {
         if (operands.size() > 1 && !operator.equals("=")) {
             throw Errors.createUnsupportedError("a row comparison with ANY or ALL other than IN and NOT IN");
         }
-        List<SqlType> types = Streams.zip(
-                        operands.stream(),
-                        query.getTypes().stream(),
-                        (operand, type) -> Coercions.getComparisonType(operand, operator, Expr.of("", type)))
-                .toList();
-        List<Expr> converted = Streams.zip(operands.stream(), types.stream(), Coercions::castForComparison)
-                .toList();
-        String rowsSql = query.convertColumns((column, index) -> Coercions.castForComparison(column, types.get(index)))
+        List<SqlType> types = new ArrayList<>();
+        List<Expr> converted = new ArrayList<>();
+        for (Expr operand : operands) {
+            Expr column = Expr.of("", query.getTypes().get(types.size()));
+            Expr value = StoredNumerics.convertLeftOperand(operand, operator, column);
+            types.add(Coercions.getComparisonType(
+                    value, operator, StoredNumerics.convertRightOperand(operand, operator, column)));
+            converted.add(Coercions.castForComparison(value, types.getLast()));
+        }
+        String rowsSql = query.convertColumns((column, index) -> Coercions.castForComparison(
+                        StoredNumerics.convertRightOperand(operands.get(index), operator, column), types.get(index)))
                 .sql();
         // For a volatile correlated subquery, DuckDB decides between NULL and false by its rows for all outer rows
         // together. It refuses a correlated subquery of several columns.

@@ -1,0 +1,139 @@
+package io.arimadb.testing.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.arimadb.testing.PostgresServer;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A stored numeric is compared exactly with numbers that round to its double, as in PostgreSQL. */
+@Tag("process")
+class NumericComparisonTest {
+    private static final List<String> OPERATORS = List.of("=", "<>", "<", "<=", ">", ">=");
+
+    /** Some of them round to a power of two, below which the doubles are twice as dense. */
+    private static final List<String> NUMBERS = List.of(
+            "871687120000000011",
+            "871687119999999990",
+            "871687120000000000",
+            "-871687120000000011",
+            "9007199254740993",
+            "0.30000000000000004",
+            "0.30000000000000001",
+            "0.99999999999999999",
+            "1.0000000000000000001",
+            "-1.0000000000000000001");
+
+    private static final String SELECT_IDS = "SELECT ts FROM compared WHERE %s ORDER BY ts";
+
+    private static ServerPair servers;
+
+    @BeforeAll
+    static void createTables() throws SQLException {
+        assumeTrue(PostgresServer.isInstalled());
+        servers = new ServerPair();
+        servers.executeOnBoth("""
+                CREATE TABLE compared (ts bigint, id numeric);
+                INSERT INTO compared VALUES (1, 871687120000000000), (2, 871687120000000100), (3, 871687119999999900), (4, NULL),
+                    (5, -871687120000000000), (6, 9007199254740992), (7, 9007199254740994), (8, 0.3), (9, 0.30000000000000004),
+                    (10, 1), (11, 0.9999999999999999), (12, 1.0000000000000002), (13, -1), (14, 1e300), (15, 'NaN'), (16, 0);
+                CREATE TABLE compared_integers (ts bigint, n bigint);
+                INSERT INTO compared_integers VALUES (1, 871687120000000011), (2, 871687120000000100), (3, 9007199254740993),
+                    (4, 1), (5, NULL), (6, -871687119999999999), (7, 9223372036854775807)""");
+    }
+
+    @AfterAll
+    static void dropTables() throws SQLException {
+        if (servers != null) {
+            servers.executeOnBoth("DROP TABLE compared, compared_integers");
+            servers.close();
+        }
+    }
+
+    /** The scan evaluates a single comparison. DuckDB or a fragment evaluates the others. */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0})
+    void comparesWithLiterals(int minFragmentRows) throws SQLException {
+        List<String> queries = new ArrayList<>();
+        for (int index = 0; index < NUMBERS.size(); index++) {
+            String number = NUMBERS.get(index);
+            List<String> conditions = new ArrayList<>(List.of(
+                    "id IN (#, 0)", "id NOT IN (#, 1e300)", "id IS DISTINCT FROM #", "id = ANY (ARRAY[#, 0])", "id = '#'"));
+            OPERATORS.forEach(operator -> conditions.add("id %s #".formatted(operator)));
+            queries.add(SELECT_IDS.formatted("id %s %s".formatted(OPERATORS.get(index % OPERATORS.size()), number)));
+            queries.add(SELECT_IDS.formatted("id BETWEEN %1$s AND '%1$s'".formatted(number)));
+            queries.add("SELECT ts, %s, # < id, CASE id WHEN # THEN 1 END FROM compared ORDER BY ts"
+                    .formatted(String.join(", ", conditions))
+                    .replace("#", number));
+            queries.add(SELECT_IDS.formatted("id IN (%1$s, 0) OR id > %1$s AND ts < 9".formatted(number)));
+        }
+        assertEqualRows(minFragmentRows, queries);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0})
+    void comparesWithColumns(int minFragmentRows) throws SQLException {
+        List<String> queries = new ArrayList<>(List.of(
+                SELECT_IDS.formatted("id IN (SELECT n FROM compared_integers)"),
+                SELECT_IDS.formatted("(id, ts) IN (SELECT n, ts FROM compared_integers)"),
+                SELECT_IDS.formatted("id = (SELECT n FROM compared_integers WHERE ts = 1)"),
+                SELECT_IDS.formatted("id >= ALL (SELECT n FROM compared_integers WHERE ts IN (1, 3))"),
+                "SELECT ts FROM compared_integers WHERE n IN (SELECT id FROM compared) ORDER BY ts",
+                "SELECT max(id) = 871687120000000011 FROM compared WHERE ts = 1"));
+        for (String operator : OPERATORS) {
+            queries.add("SELECT a.ts, b.ts FROM compared AS a JOIN compared_integers AS b ON id %s n ORDER BY 1, 2"
+                    .formatted(operator));
+        }
+        assertEqualRows(minFragmentRows, queries);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id = ?", "id < ?", "id >= ? OR ts < 0", "id IN (?, 0)"})
+    void comparesWithParameters(String condition) throws SQLException {
+        String sql = "SELECT count(*), sum(ts) FROM compared WHERE " + condition;
+        servers.assertEqualExecutions(
+                sql,
+                Types.NUMERIC,
+                NUMBERS.stream().map(text -> List.<Object>of(new BigDecimal(text))).toList());
+        servers.assertEqualExecutions(
+                sql, Types.BIGINT, List.of(List.of(871687120000000011L), List.of(871687120000000000L)));
+    }
+
+    @Test
+    void comparesWithALongListOfParameters() throws SQLException {
+        List<Object> ids = List.copyOf(LongStream.range(0, 2000)
+                .mapToObj(index -> 871687120000000001L + index)
+                .toList());
+        servers.assertEqualExecutions(
+                "SELECT count(*), sum(ts) FROM compared WHERE id IN (%s)"
+                        .formatted(String.join(", ", Collections.nCopies(ids.size(), "?"))),
+                Types.BIGINT,
+                List.of(ids));
+    }
+
+    @Test
+    void deleteKeepsTheRowThatItsLiteralRoundsTo() {
+        ServerPair.Comparison deletion = servers.compareUpdate("DELETE FROM compared WHERE id = 871687120000000011");
+
+        assertThat(deletion.actual().rows()).isEqualTo(deletion.expected().rows()).containsExactly(List.of(0));
+    }
+
+    private static void assertEqualRows(int minFragmentRows, List<String> queries) throws SQLException {
+        servers.executeOnEach("SET min_fragment_rows = " + minFragmentRows, "");
+        assertThat(queries.stream().map(servers::compareQuery))
+                .filteredOn(comparison -> !comparison.expected().isSuccess() || !comparison.hasEqualRows())
+                .isEmpty();
+    }
+}
