@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -612,7 +613,7 @@ final class BlockTransaction implements Transaction {
         }
     }
 
-    /** Reads the catalog only at the first use of {@code privilege} on the table. */
+    /** Reads the catalog only at the first use of {@code privilege} on the table. Later uses check the local state. */
     private PendingRows getPendingRows(String tableName, Privilege privilege) {
         checkUsable();
         PendingRows pending = buffers.findRows(tableName).orElse(null);
@@ -622,13 +623,23 @@ final class BlockTransaction implements Transaction {
             pending = buffers.openRows(state.getTable(tableName));
             pending.markChecked(privilege);
         }
+        checkLatestState(pending.getTable(), (state, table) -> state.checkPrivilege(user, table, privilege));
         return pending;
     }
 
     private PendingRows getOwnedRows(String tableName) {
         CatalogState state = previewTable(readSnapshot(), tableName);
         state.checkOwner(user, state.getTable(tableName));
+        checkLatestState(state.getTable(tableName), (latest, table) -> latest.checkOwner(user, table));
         return buffers.openRows(state.getTable(tableName));
+    }
+
+    /** Runs {@code check} on the latest committed version of {@code table}, since neither a snapshot nor an earlier write preserves a privilege. */
+    private void checkLatestState(TableSnapshot table, BiConsumer<CatalogState, TableSnapshot> check) {
+        if (table.id() != TableSnapshot.UNCOMMITTED_ID) {
+            CatalogState state = catalog.getLocalState();
+            state.findTable(table.name(), table.id()).ifPresent(latest -> check.accept(state, latest));
+        }
     }
 
     private void checkUsable() {

@@ -58,7 +58,8 @@ final class PendingRows {
 
     PendingRows(WriteBuffers owner, TableSnapshot table) {
         this.owner = owner;
-        series = new SeriesRegistrar(owner.getContext().catalog(), table);
+        series = new SeriesRegistrar(
+                owner.getContext().catalog(), owner.getContext().user(), table);
         checksKeys = table.schema().hasPrimaryKey() && owner.hasKeyChecker();
         reservation = owner.openReservation();
         this.buffer = RowBatch.builder(table.schema().getColumnTypes());

@@ -5,8 +5,11 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.Catalog;
 import io.arimadb.coordinator.catalog.CatalogMessages;
+import io.arimadb.coordinator.catalog.CatalogState;
+import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
+import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.SeriesDictionary;
@@ -26,12 +29,14 @@ final class SeriesRegistrar {
     private static final int OVERHEAD_BYTES_PER_ID = 8;
 
     private final Catalog catalog;
+    private final UserIdentity user;
     private TableSnapshot table;
     /** The series that the transaction's statements give to a table that it creates. */
     private int loggedSeriesCount;
 
-    SeriesRegistrar(Catalog catalog, TableSnapshot table) {
+    SeriesRegistrar(Catalog catalog, UserIdentity user, TableSnapshot table) {
         this.catalog = catalog;
+        this.user = user;
         this.table = table;
         loggedSeriesCount = table.series().size();
     }
@@ -86,10 +91,12 @@ final class SeriesRegistrar {
 
     /** The record adds no row, so the statement's outcome is known even if the record's is not. */
     private void registerIds(List<byte[]> ids) {
+        TableStatement.Builder statement =
+                TableStatements.addSeries(table, CatalogMessages.toSeriesIds(ids.stream())).toBuilder();
+        CatalogState state = catalog.read();
+        state.checkPrivilege(user, state.getTable(table.name(), table.id()), Privilege.INSERT);
         try {
-            catalog.execute(CatalogCommand.newBuilder()
-                    .setAddSeries(TableStatements.addSeries(table, CatalogMessages.toSeriesIds(ids.stream())))
-                    .build());
+            catalog.execute(CatalogCommand.newBuilder().setAddSeries(statement).build());
         } catch (ArimadbException e) {
             throw e.getCode() == ErrorCode.OUTCOME_UNKNOWN
                     ? new ArimadbException(

@@ -164,9 +164,10 @@ public final class RankSet {
                         : number.doubleValue();
                 long boundRank = ColumnFilter.getRank(nearest);
                 // A stored numeric stands for the shortest decimal of its double.
-                int nearestOrder = columnType == PgType.NUMERIC && (number instanceof BigDecimal || number instanceof Long)
-                        ? BigDecimal.valueOf(nearest).compareTo(Casts.toBigDecimal(number))
-                        : 0;
+                int nearestOrder =
+                        columnType == PgType.NUMERIC && (number instanceof BigDecimal || number instanceof Long)
+                                ? BigDecimal.valueOf(nearest).compareTo(Casts.toBigDecimal(number))
+                                : 0;
                 yield rank -> rank == boundRank ? nearestOrder : Long.compare(rank, boundRank);
             }
             case Double _, Float _

@@ -4,8 +4,13 @@ import static io.arimadb.sql.SqlAssertions.assertSqlError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arimadb.coordinator.Coordinator;
+import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.coordinator.table.KeyEncoder;
+import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.sql.EmbeddedCluster;
 import io.arimadb.sql.SqlTestBase;
+import io.arimadb.storage.RowBatch;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -102,6 +107,59 @@ class GrantTest extends SqlTestBase {
         execute("REVOKE %s ON t FROM grant_loader".formatted(privilege));
         assertSqlError(DENIED, loader::commit);
         assertThat(queryRows("SELECT ts FROM t")).containsExactly("1");
+    }
+
+    /** New series are committed at once, whatever becomes of the transaction. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "GRANT INSERT ON u TO grant_loader | BEGIN; INSERT INTO u VALUES (1, 2) | REVOKE ALL ON u FROM grant_loader",
+                "GRANT INSERT ON u TO grant_loader | BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE u | REVOKE ALL ON u FROM grant_loader",
+                "ALTER USER grant_loader SUPERUSER | BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE u | ALTER USER grant_loader NOSUPERUSER"
+            })
+    void revocationRefusesTheNextWriteOfAnOpenTransaction(String grant, String firstStatements, String revocation)
+            throws SQLException {
+        execute("CREATE TABLE u (meter int, ts bigint, PRIMARY KEY (meter, ts)); INSERT INTO u VALUES (1, 1)");
+        execute(grant);
+        execute(loader, firstStatements + "; SAVEPOINT s");
+        execute(revocation);
+
+        for (String statement : List.of("INSERT INTO u VALUES (2, 1)", "INSERT INTO u VALUES (1, 3)", "DROP TABLE u")) {
+            assertSqlError(DENIED, () -> execute(loader, statement));
+            execute(loader, "ROLLBACK TO s");
+        }
+        assertThat(countSeries("u")).isOne();
+    }
+
+    /** The encoder stands for a statement that was checked before the REVOKE, and is still running. */
+    @Test
+    void revocationRefusesTheSeriesOfARunningStatement() throws SQLException {
+        execute("CREATE TABLE u (meter bigint, ts bigint, PRIMARY KEY (meter, ts)); GRANT INSERT ON u TO grant_loader");
+        Coordinator coordinator = EmbeddedCluster.getShared().getCoordinator();
+        UserIdentity user = coordinator
+                .getCatalog()
+                .read()
+                .findUser("grant_loader")
+                .orElseThrow()
+                .identity();
+        try (Transaction transaction = coordinator.getTables().begin(user)) {
+            KeyEncoder encoder = transaction.createKeyEncoder("u");
+            execute("REVOKE INSERT ON u FROM grant_loader");
+
+            assertSqlError(DENIED, () -> encoder.findOrdinals(RowBatch.ofLongs(new long[] {7})));
+        }
+        assertThat(countSeries("u")).isZero();
+    }
+
+    private static int countSeries(String tableName) {
+        return EmbeddedCluster.getShared()
+                .getCoordinator()
+                .getCatalog()
+                .read()
+                .getTable(tableName)
+                .series()
+                .size();
     }
 
     @Test

@@ -70,7 +70,11 @@ class NumericComparisonTest {
         for (int index = 0; index < NUMBERS.size(); index++) {
             String number = NUMBERS.get(index);
             List<String> conditions = new ArrayList<>(List.of(
-                    "id IN (#, 0)", "id NOT IN (#, 1e300)", "id IS DISTINCT FROM #", "id = ANY (ARRAY[#, 0])", "id = '#'"));
+                    "id IN (#, 0)",
+                    "id NOT IN (#, 1e300)",
+                    "id IS DISTINCT FROM #",
+                    "id = ANY (ARRAY[#, 0])",
+                    "id = '#'"));
             OPERATORS.forEach(operator -> conditions.add("id %s #".formatted(operator)));
             queries.add(SELECT_IDS.formatted("id %s %s".formatted(OPERATORS.get(index % OPERATORS.size()), number)));
             queries.add(SELECT_IDS.formatted("id BETWEEN %1$s AND '%1$s'".formatted(number)));
@@ -106,7 +110,9 @@ class NumericComparisonTest {
         servers.assertEqualExecutions(
                 sql,
                 Types.NUMERIC,
-                NUMBERS.stream().map(text -> List.<Object>of(new BigDecimal(text))).toList());
+                NUMBERS.stream()
+                        .map(text -> List.<Object>of(new BigDecimal(text)))
+                        .toList());
         servers.assertEqualExecutions(
                 sql, Types.BIGINT, List.of(List.of(871687120000000011L), List.of(871687120000000000L)));
     }
@@ -127,7 +133,9 @@ class NumericComparisonTest {
     void deleteKeepsTheRowThatItsLiteralRoundsTo() {
         ServerPair.Comparison deletion = servers.compareUpdate("DELETE FROM compared WHERE id = 871687120000000011");
 
-        assertThat(deletion.actual().rows()).isEqualTo(deletion.expected().rows()).containsExactly(List.of(0));
+        assertThat(deletion.actual().rows())
+                .isEqualTo(deletion.expected().rows())
+                .containsExactly(List.of(0));
     }
 
     private static void assertEqualRows(int minFragmentRows, List<String> queries) throws SQLException {

@@ -55,7 +55,8 @@ record ScanCondition(ColumnCondition condition, List<Constant> constants) {
             if (constant.isEmpty()) {
                 return Optional.empty();
             }
-            // The ranks compare a stored numeric with a bigint exactly, without the conversion that the translator would add.
+            // The ranks compare a stored numeric with a bigint exactly, without the conversion that the translator
+            // would add.
             PgType type = constant.get().type() == PgType.INT8
                             && untyped.get().getColumn().type().equals(SqlType.STORED_NUMERIC)
                     ? PgType.NUMERIC

@@ -87,7 +87,9 @@ final class Comparisons {
                 .filter(candidate -> StoredNumerics.needsConversion(operand, candidate))
                 .findFirst();
         if (converted.isPresent()
-                && candidates.stream().allMatch(value -> value.type().isInteger() || value.type().isDecimal())) {
+                && candidates.stream()
+                        .allMatch(value ->
+                                value.type().isInteger() || value.type().isDecimal())) {
             return translateInList(
                     StoredNumerics.convertLeftOperand(operand, "=", converted.get()),
                     candidates.stream()

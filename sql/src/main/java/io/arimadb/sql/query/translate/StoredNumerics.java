@@ -35,7 +35,8 @@ final class StoredNumerics {
     }
 
     static Expr convertRightOperand(Expr left, String operator, Expr right) {
-        return convertOperand(right, ComparisonOperator.findBySymbol(operator).orElseThrow().swapOperands(), left);
+        return convertOperand(
+                right, ComparisonOperator.findBySymbol(operator).orElseThrow().swapOperands(), left);
     }
 
     /** Converts {@code value} for the comparison {@code value operator other}. */
@@ -81,9 +82,15 @@ final class StoredNumerics {
         Expr step = Call.callFunction("*", Call.callFunction("abs", nearest), createDouble(SUCCESSOR_FRACTION));
         Expr converted = switch (operator) {
             case LESS, GREATER_OR_EQUAL ->
-                createCase(Comparisons.compareValues(shortest, ">", exact), Call.callFunction("-", nearest, step), nearest);
+                createCase(
+                        Comparisons.compareValues(shortest, ">", exact),
+                        Call.callFunction("-", nearest, step),
+                        nearest);
             case GREATER, LESS_OR_EQUAL ->
-                createCase(Comparisons.compareValues(shortest, "<", exact), Call.callFunction("+", nearest, step), nearest);
+                createCase(
+                        Comparisons.compareValues(shortest, "<", exact),
+                        Call.callFunction("+", nearest, step),
+                        nearest);
             case EQUAL, NOT_EQUAL, DISTINCT, NOT_DISTINCT ->
                 createCase(Comparisons.compareValues(shortest, "<>", exact), createDouble(UNSTORABLE_KEY), nearest);
         };
@@ -91,7 +98,8 @@ final class StoredNumerics {
             return converted;
         }
         Expr direct = CastTranslator.castValue(exact, DOUBLE);
-        Expr shortLimit = createDouble(Math.pow(10, Casts.DOUBLE_DIGIT_COUNT - exact.type().scale()));
+        Expr shortLimit = createDouble(
+                Math.pow(10, Casts.DOUBLE_DIGIT_COUNT - exact.type().scale()));
         return createCase(
                 Comparisons.compareValues(Call.callFunction("abs", direct), "<", shortLimit), direct, converted);
     }

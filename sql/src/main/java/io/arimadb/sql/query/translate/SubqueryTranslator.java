@@ -1,10 +1,9 @@
 package io.arimadb.sql.query.translate;
 
-import java.util.ArrayList;
-import com.google.common.collect.Streams;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
 import io.arimadb.sql.query.syntax.Node;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
