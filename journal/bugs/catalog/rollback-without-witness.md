@@ -35,7 +35,7 @@ The costs are that stored models are unreadable after a restart until enough wor
 see and decommission workers. `CrashLoopTest` now keeps its search waiting with a running worker that lacks its blocks. The tests are
 `WitnessedCommitTest.singleCoordinatorAnswersNoReadFromAnOldDisk` and `MissingWorkersTest`.
 
-One case has no fix:
+One case seemed to have no fix. It is [fixed now](single-coordinator-quorum.md), at a cost in availability:
 
 - A commit made while fewer than `replication_factor` workers ran can escape the survey. Take workers X and Y and two replicas. While Y is down, a search
   must be accepted, and only X can witness it. The coordinator then starts on an old disk, with X down and Y up. It and Y hold what they would hold had

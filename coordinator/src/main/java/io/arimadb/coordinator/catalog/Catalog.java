@@ -110,6 +110,11 @@ public interface Catalog {
      */
     default void raiseCatchUpIndex(long logIndex) {}
 
+    /** Returns false while the local state may be that of an old disk, whose positions no witness must adopt. It does not block. */
+    default boolean isSurveyed() {
+        return true;
+    }
+
     /** Returns where nodes report the positions that they have seen. A rolled-back catalog is unavailable. */
     WitnessReports getWitnessReports();
 

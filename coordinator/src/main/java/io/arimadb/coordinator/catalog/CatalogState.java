@@ -92,7 +92,7 @@ public final class CatalogState {
     }
 
     /** Returns whether the cluster has version 1 or none, from which it is upgraded by a full stop. */
-    boolean predatesRollingUpgrades() {
+    public boolean predatesRollingUpgrades() {
         return !getClusterId().isEmpty() && !getClusterVersion().isAtLeast(ClusterVersion.SECOND);
     }
 

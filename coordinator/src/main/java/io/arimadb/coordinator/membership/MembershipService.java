@@ -145,6 +145,9 @@ public final class MembershipService extends MembershipServiceGrpc.MembershipSer
             if (snapshot.version > heartbeat.getDirectoryVersion()) {
                 updates.onNext(snapshot.getUpdateSince(heartbeat.getDirectoryVersion()));
             }
+            if (!catalog.isSurveyed()) {
+                return;
+            }
             Lineage lineage = catalog.getLocalState().getLineage();
             if (lineage.position().getIncarnation() != sentIncarnation) {
                 sentIncarnation = lineage.position().getIncarnation();

@@ -188,12 +188,12 @@ class RegressionTest {
                 .contains("regressor \"gapped\" has no finite value at time 2024-02-01 06:00");
     }
 
-    /** No worker runs from before the submission until the table is gone and the coordinator has restarted. */
+    /** No worker runs from before the submission until the table is gone and the coordinators have restarted. */
     @Test
     void searchKeepsItsRegressorTableThroughFaults() throws Exception {
         String search = "('regression_load', 'gapped', '(1,0,1)', %s, regressor_table => 'regression_weather')"
                 .formatted(REGRESSORS);
-        try (var cluster = ProcessCluster.start(1, 3)) {
+        try (var cluster = ProcessCluster.start(3, 3)) {
             Object expected;
             try (var session = new Client(cluster.connect())) {
                 createTables(session);
@@ -203,7 +203,7 @@ class RegressionTest {
                 session.executeQuery("SELECT * FROM arima_submit" + search);
                 session.executeUpdate("DROP TABLE regression_weather");
             }
-            cluster.getCoordinators().getFirst().kill();
+            cluster.getCoordinators().forEach(ProcessNode::kill);
             cluster.startStoppedNodes();
 
             await().atMost(Duration.ofMinutes(2)).ignoreExceptions().untilAsserted(() -> {

@@ -10,6 +10,7 @@ import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.cli.cluster.Role;
 import io.arimadb.model.readings.Readings;
 import io.arimadb.testing.ProcessCluster;
+import io.arimadb.testing.ProcessNode;
 import io.arimadb.testing.TestLaunchSettings;
 import io.arimadb.testing.search.SearchSession.Fit;
 import java.sql.Connection;
@@ -22,7 +23,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Every search here must give the bits that a healthy cluster of another size gave for another load order. */
+/**
+ * Every search here must give the bits that a healthy cluster of another size gave for another load order. A search without workers needs
+ * three coordinators, since a single one commits nothing without witnesses.
+ */
 @Tag("process")
 class SearchRecoveryTest {
     private static final Readings READINGS = SearchSession.generateReadings(200_000);
@@ -38,7 +42,7 @@ class SearchRecoveryTest {
 
     @Test
     void searchSurvivesPausedAndKilledWorkersAndWaitsForUnreachableBlocks() throws Exception {
-        try (var cluster = ProcessCluster.start(1, 4);
+        try (var cluster = ProcessCluster.start(3, 4);
                 var observer = cluster.connect();
                 var session = new SearchSession(cluster.connect(), "series")) {
             session.loadShuffled(READINGS, 2);
@@ -70,20 +74,20 @@ class SearchRecoveryTest {
                 return node.role() == Role.WORKER ? List.of("--memory-budget=100K") : coordinatorOptions.get();
             }
         };
-        try (var cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null, CHUNK_ROWS), settings);
+        try (var cluster = ProcessCluster.start(new ClusterOptions(0, 3, 1, 2, null, CHUNK_ROWS), settings);
                 var session = new SearchSession(cluster.connect(), "series")) {
             session.loadShuffled(READINGS, 3);
             assertThat(runSearch(session)).isEqualTo(expectedEstimates);
-            double builtRowCount = SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total");
+            double builtRowCount = countBuiltRows(cluster);
             assertThat(runSearch(session)).isEqualTo(expectedEstimates);
-            assertThat(SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total") - builtRowCount)
+            assertThat(countBuiltRows(cluster) - builtRowCount)
                     .as("rows of the evicted chunks that the second search rebuilt")
                     .isGreaterThan(READINGS.count() / 2.0);
             assertThat(cluster.getWorkers().getFirst().getDataDirectory().resolve("segment-0/chunks"))
                     .doesNotExist();
 
             coordinatorOptions.set(List.of("--fit-wait-timeout=5"));
-            cluster.getCoordinators().getFirst().kill();
+            cluster.getCoordinators().forEach(ProcessNode::kill);
             cluster.startStoppedNodes();
             cluster.getWorkers().getFirst().kill();
             try (var newSession = new SearchSession(cluster.connect(), "series")) {
@@ -104,7 +108,7 @@ class SearchRecoveryTest {
                 return node.role() == Role.WORKER ? List.of("--memory-budget=1M") : List.of();
             }
         };
-        try (var cluster = ProcessCluster.start(new ClusterOptions(0, 1, 1, 2, null, CHUNK_ROWS), settings);
+        try (var cluster = ProcessCluster.start(new ClusterOptions(0, 3, 1, 2, null, CHUNK_ROWS), settings);
                 var session = new SearchSession(cluster.connect(), "t1")) {
             for (String table : tables) {
                 session.execute("SELECT * FROM arima_generate('%s', %d, ar => ARRAY[0.5])".formatted(table, rowCount));
@@ -118,8 +122,7 @@ class SearchRecoveryTest {
                 session.execute("SELECT * FROM arima_wait(%d)".formatted(searchId));
             }
 
-            assertThat(SearchSession.fetchMetric(cluster, "arimadb_chunk_built_rows_total"))
-                    .isEqualTo(tables.size() * rowCount);
+            assertThat(countBuiltRows(cluster)).isEqualTo(tables.size() * rowCount);
         }
     }
 
@@ -145,6 +148,13 @@ class SearchRecoveryTest {
         List<Fit> fits = session.runSearch("(0..2,1,1); (1,2,1)");
         assertThat(fits).extracting(Fit::error).containsOnlyNulls();
         return Lists.transform(fits, Fit::estimates);
+    }
+
+    private static double countBuiltRows(ProcessCluster cluster) {
+        return cluster.getCoordinators().stream()
+                .mapToDouble(coordinator ->
+                        coordinator.fetchMetrics().orElseThrow().getOrDefault("arimadb_chunk_built_rows_total", 0.0))
+                .sum();
     }
 
     private static boolean isAFitWaiting(Connection connection) throws SQLException {

@@ -74,6 +74,8 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private volatile Optional<String> witnessShortage = Optional.empty();
 
     private long joinedRecoveryTerm;
+    private final Object sessionLock = new Object();
+    private volatile boolean hasSession;
 
     private RaftCatalog(CoordinatorConfig config, Duration timeout) throws IOException {
         super(config.coordinatorId());
@@ -190,7 +192,10 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     @Override
     public void confirmRead(CatalogState state, Function<CatalogState, ?> selector) {
-        if (!surveyed.isDone() && !isAdministrator(selector.apply(state))) {
+        if (!surveyed.isDone()) {
+            if (isAdministrator(selector.apply(state))) {
+                return;
+            }
             waitUntilSurveyed();
         }
         // A prompt confirmation costs less than a selector over a large catalog.
@@ -211,6 +216,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     public boolean tryConfirmState(CatalogState state, Duration confirmationTimeout) {
         return getNode().getServer().getUnconfirmedChanges().isConfirmed(state)
                 || tryConfirmPosition(state, confirmationTimeout);
+    }
+
+    @Override
+    public boolean isSurveyed() {
+        return surveyed.isDone();
     }
 
     @Override
@@ -284,6 +294,9 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         if (CommitConfirmation.isRequired(record) && !record.getCommand().hasDecommissionWorker()) {
             waitUntilSurveyed();
         }
+        if (!record.getCommand().hasStartSession()) {
+            ensureSession();
+        }
         RecordSender sender = new RecordSender(record);
         CompletableFuture<CatalogState> applied = watchState(
                 state -> CatalogStateMachine.findOutcome(state, record).isPresent());
@@ -298,7 +311,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
         }
         if (CommitConfirmation.decommissionsDownWorker(record)) {
             var _ = tryConfirmPosition(getLocalState(), WorkerWitnesses.TIMEOUT);
-        } else if (CommitConfirmation.isRequired(record)) {
+        } else if (CommitConfirmation.isRequired(record) && surveyed.isDone()) {
             confirmCommit(record, applied.resultNow());
         }
         return applied.resultNow();
@@ -345,6 +358,9 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     private boolean tryConfirmPosition(CatalogState state, Duration confirmationTimeout) {
+        if (!surveyed.isDone()) {
+            return false;
+        }
         try (ConfirmationRequest request = new ConfirmationRequest(getNode(), getPositionIndex(state))) {
             return retryUntilDone(request.getResult(), request::sendIfNeeded, confirmationTimeout);
         }
@@ -361,8 +377,10 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     }
 
     private String describeMissingConfirmation() {
-        return "only a bare majority of coordinators has it, and fewer than %s saved its position within %d s, not counting those that have just joined or changed their zone; start the missing coordinators or workers"
-                .formatted(getNode().getWitnesses().describeConfirmation(getLocalState()), timeout.toSeconds());
+        String format = getNode().getConfig().peers().size() == 1
+                ? "a single coordinator needs witnesses, and fewer than %s saved its position within %d s, not counting those that have just joined; start or decommission the missing workers"
+                : "only a bare majority of coordinators has it, and fewer than %s saved its position within %d s, not counting those that have just joined or changed their zone; start the missing coordinators or workers";
+        return format.formatted(getNode().getWitnesses().describeConfirmation(getLocalState()), timeout.toSeconds());
     }
 
     /** An interruption shortens the wait, during which {@code interruptedAttempt} replaces {@code attempt}. */
@@ -447,7 +465,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private long getServiceEpoch() {
         RaftNode current = getNode();
         long epoch = current.getLeaderEpoch();
-        return current.findFailure().isPresent() || current.isSealed() ? 0 : epoch;
+        return current.findFailure().isPresent() || current.isSealed() || !surveyed.isDone() ? 0 : epoch;
     }
 
     private void maintainSession() {
@@ -489,13 +507,11 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     private void completeJoin() throws IOException {
         boolean isNewCluster = readLatestState().getClusterId().isEmpty();
-        // Only after that read is the generation current.
-        if (getNode().getConfig().peers().size() == 1) {
-            surveyWitnesses();
-        } else {
-            surveyed.complete(true);
+        surveyWitnesses();
+        if (getLocalState().predatesRollingUpgrades()) {
+            // The session raises the cluster version, which workers need to join. Such a cluster cannot have grown.
+            ensureSession();
         }
-        startSession();
         joinedRecoveryTerm = getLocalState().getLineage().recoveryTerm();
         if (isNewCluster) {
             executeInSession(
@@ -517,10 +533,32 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
 
     /** Ratis elects a single member without a vote, which a witness could have prevented. */
     private void surveyWitnesses() {
-        Optional<String> shortage = getNode().getWitnesses().findShortage(readLatestState(), Map.of());
-        // The read throws if an answer has revealed a rollback.
-        readLatestState();
-        shortage.ifPresentOrElse(_ -> witnessShortage = shortage, () -> surveyed.complete(true));
+        CatalogState state = readLatestState();
+        // Only after that read is the generation current.
+        RaftNode current = getNode();
+        if (current.getConfig().peers().size() == 1) {
+            Optional<String> shortage = current.getWitnesses()
+                    .findShortage(state, current.getHistory().getConfirmedCommit(), Map.of());
+            // The read throws if an answer has revealed a rollback.
+            readLatestState();
+            if (shortage.isPresent()) {
+                witnessShortage = shortage;
+                return;
+            }
+        }
+        ensureSession();
+        surveyed.complete(true);
+        leaderServices.requestCheck();
+    }
+
+    /** On an old disk, any record starts a history that the cluster lacks. So the session waits for the end of the survey, or for a command. */
+    private void ensureSession() {
+        if (!hasSession) {
+            synchronized (sessionLock) {
+                startSession();
+                hasSession = true;
+            }
+        }
     }
 
     @Override

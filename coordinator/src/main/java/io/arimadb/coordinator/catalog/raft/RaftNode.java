@@ -607,7 +607,9 @@ final class RaftNode implements AutoCloseable {
     Optional<String> surveyKnownWorkers(Map<String, String> peerReportedAddresses) throws IOException {
         RaftServer.Division current = getDivision();
         return witnesses.findShortage(
-                LocalRaftServer.getStateMachine(current).previewLog(current.getRaftLog()), peerReportedAddresses);
+                LocalRaftServer.getStateMachine(current).previewLog(current.getRaftLog()),
+                history.getConfirmedCommit(),
+                peerReportedAddresses);
     }
 
     private void publishState(CatalogState state) {

@@ -48,6 +48,7 @@ final class CatalogSimulation {
     enum PlantedFault {
         NONE,
         NO_WITNESS_SURVEY,
+        SINGLE_COMMIT_WITHOUT_QUORUM,
         START_WITHOUT_COPIES,
         ADMISSION_OF_ANY_PROCESS
     }
@@ -70,6 +71,7 @@ final class CatalogSimulation {
 
     private final Random random;
     private final Path directory;
+    private final boolean isSingle;
     private final Map<Peer, ModelCoordinator> machinesByAddress = new LinkedHashMap<>();
     private final Map<Peer, List<ModelCoordinator.Disk>> oldDisksByAddress = new HashMap<>();
     private final List<Witness> witnesses = new ArrayList<>();
@@ -87,11 +89,13 @@ final class CatalogSimulation {
         int side;
     }
 
-    CatalogSimulation(long seed, PlantedFault plantedFault, Path directory) throws IOException {
+    /** With {@code isSingle} the cluster keeps one coordinator, whose disk is rolled back too. That may stop it, but must not be served. */
+    CatalogSimulation(long seed, PlantedFault plantedFault, Path directory, boolean isSingle) throws IOException {
+        this.isSingle = isSingle;
         this.plantedFault = plantedFault;
         this.directory = directory;
         random = new Random(new Random(seed).nextLong());
-        currentPeers = createAddresses(List.of(), 1 + 2 * random.nextInt(3));
+        currentPeers = createAddresses(List.of(), isSingle ? 1 : 1 + 2 * random.nextInt(3));
         ModelEntry first = createCluster(1 + random.nextInt(6), 1 + random.nextInt(4));
         for (int id = 0; id < currentPeers.size(); id++) {
             addMachine(id, currentPeers).startWithLog(first);
@@ -224,12 +228,12 @@ final class CatalogSimulation {
     }
 
     private void replaceDisk(ModelCoordinator member) throws IOException {
-        if (!toleratesBadDisk || hasBadDisk) {
+        if (hasBadDisk || !(isSingle ? oldDisksByAddress.containsKey(member.address) : toleratesBadDisk)) {
             return;
         }
         hasBadDisk = true;
         List<ModelCoordinator.Disk> oldDisks = oldDisksByAddress.getOrDefault(member.address, List.of());
-        boolean isEmpty = oldDisks.isEmpty() || random.nextInt(4) == 0;
+        boolean isEmpty = !isSingle && (oldDisks.isEmpty() || random.nextInt(4) == 0);
         member.replaceDisk(
                 isEmpty
                         ? ModelCoordinator.Disk.createEmpty(currentPeers)
@@ -326,7 +330,7 @@ final class CatalogSimulation {
     /** Returns whether the planner has accepted a change. */
     private boolean proposeChange(ModelCoordinator leader) throws IOException {
         int count = 1 + 2 * random.nextInt(3);
-        if (!leader.isLeader || leader.readState().isEmpty() || (count == 1 && hasBadDisk)) {
+        if (isSingle || !leader.isLeader || leader.readState().isEmpty() || (count == 1 && hasBadDisk)) {
             return false;
         }
         List<Peer> peers = new ArrayList<>(createAddresses(leader.getPeers(), count));

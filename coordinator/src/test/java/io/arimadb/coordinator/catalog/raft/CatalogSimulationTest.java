@@ -48,8 +48,31 @@ class CatalogSimulationTest {
         assertThatThrownBy(() -> runSeed(seed, fault)).cause().hasMessageContaining(expectedText);
     }
 
+    @Test
+    void singleCoordinatorServesNoOldDisk() throws IOException {
+        Multiset<Event> events = EnumMultiset.create(Event.class);
+        for (int seed = 0; seed < SEED_COUNT; seed++) {
+            events.addAll(runSingleCoordinator(seed, PlantedFault.NONE));
+        }
+        assertThat(events.elementSet()).contains(Event.READ, Event.OLD_DISK, Event.ROLLBACK_ALARM);
+        assertThatThrownBy(() -> {
+                    for (int seed = 0; seed < 1000; seed++) {
+                        var _ = runSingleCoordinator(seed, PlantedFault.SINGLE_COMMIT_WITHOUT_QUORUM);
+                    }
+                })
+                .hasMessageContaining("includes the acknowledged index");
+    }
+
+    private Multiset<Event> runSingleCoordinator(int seed, PlantedFault fault) throws IOException {
+        CatalogSimulation simulation =
+                new CatalogSimulation(seed, fault, Files.createTempDirectory(directory, "seed"), /* isSingle= */ true);
+        simulation.run();
+        return simulation.events;
+    }
+
     private Multiset<Event> runSeed(int seed, PlantedFault fault) throws IOException {
-        CatalogSimulation simulation = new CatalogSimulation(seed, fault, Files.createTempDirectory(directory, "seed"));
+        CatalogSimulation simulation =
+                new CatalogSimulation(seed, fault, Files.createTempDirectory(directory, "seed"), /* isSingle= */ false);
         try {
             simulation.run();
         } catch (AssertionError | RuntimeException e) {

@@ -11,6 +11,7 @@ import io.arimadb.coordinator.catalog.CoordinatorSet.Member;
 import io.arimadb.coordinator.catalog.NodeVersions;
 import io.arimadb.coordinator.catalog.UserIdentity;
 import io.arimadb.coordinator.config.CoordinatorConfig.Peer;
+import io.arimadb.rpc.proto.CatalogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,6 +123,35 @@ class CoordinatorChangeTest extends RaftCatalogTestBase {
         cluster.startNodes(0, 1, 2);
 
         assertUserExists("acknowledged", 0, 1, 2);
+    }
+
+    @Test
+    void oldDiskOfTheSingleCoordinatorAppendsNothingBeforeItsSurveyAndCatchesUp() throws IOException {
+        startCluster(1);
+        createUser(0, "earlier");
+        CatalogPosition copiedPosition =
+                cluster.getCatalog(0).read().getLineage().position();
+        cluster.stopNodes(0);
+        Map<Path, byte[]> oldDisk = cluster.copyDisk(0);
+        cluster.startNodes(0);
+        growTo(3);
+        createUser(1, "acknowledged");
+        cluster.stopNodes(0, 1, 2);
+        cluster.restoreDisk(0, oldDisk);
+        worker.isDown = true;
+
+        cluster.configuredCount = 1;
+        cluster.startNodes(0);
+        assertThat(cluster.getCatalog(0).readUnconfirmed().getLineage().position())
+                .isEqualTo(copiedPosition);
+        cluster.configuredCount = 3;
+        cluster.startNodes(1, 2);
+        await().atMost(CatalogCluster.TIMEOUT)
+                .until(() -> cluster.getCatalog(0).getRpcAddresses().size() == 3);
+        worker.isDown = false;
+
+        assertUserExists("acknowledged", 0, 1, 2);
+        createUser(0, "later");
     }
 
     @Test

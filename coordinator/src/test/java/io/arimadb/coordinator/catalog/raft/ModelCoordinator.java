@@ -253,7 +253,7 @@ final class ModelCoordinator {
         return Optional.of(state).filter(_ -> !hasFoundRollback());
     }
 
-    /** One attempt of a {@code CommitConfirmation}, in which no worker times out. Returns whether the local state is confirmed. */
+    /** One attempt of a {@code CommitConfirmation}. Returns whether the local state is confirmed. */
     boolean confirmState() {
         CatalogPosition position = state.getLineage().position();
         int size = getPeers().size();
@@ -265,7 +265,8 @@ final class ModelCoordinator {
                         || (getQuorums()
                                         .confirmsCommit(
                                                 state, history.getConfirmedCommit(), simulation.savePosition(this))
-                                && Quorum.isMajority(peerCount + 1, size)));
+                                && Quorum.isMajority(peerCount + 1, size))
+                        || (size == 1 && simulation.plantedFault == PlantedFault.SINGLE_COMMIT_WITHOUT_QUORUM));
         if (isConfirmed) {
             history.recordConfirmation(ConfirmedCommit.newBuilder()
                     .setLogIndex(position.getLogIndex())

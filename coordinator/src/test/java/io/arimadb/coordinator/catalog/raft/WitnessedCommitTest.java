@@ -470,14 +470,15 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
     }
 
     @Test
-    void singleCoordinatorCommitsAgainOnceItsLostWorkerIsDecommissioned() throws IOException {
+    void singleCoordinatorCommitsAgainOnceItsLostWorkersAreDecommissioned() throws IOException {
         startClusterWithWorker(1);
-        worker.isDown = true;
-        createUser(0, "without-workers");
+        createUser(0, "earlier");
         try (FakeWitness second = new FakeWitness();
                 FakeWitness third = new FakeWitness()) {
             second.registerWorker(cluster.getCatalog(0), "new", "second");
             third.registerWorker(cluster.getCatalog(0), "new", "third");
+            createUser(0, "with-three-workers");
+            worker.isDown = true;
             second.isDown = true;
             third.isDown = true;
             cluster.stopNodes(0);
@@ -490,12 +491,51 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
                     replacement.registerWorker(catalog, "new", "replacement" + index);
                 }
 
-                catalog.execute(
-                        CatalogCommands.decommissionWorker(UserIdentity.FIRST_ADMINISTRATOR, 1, List.of(1, 2, 3)));
+                for (int workerId = 1; workerId <= 3; workerId++) {
+                    assertThat(catalog.isSurveyed()).isFalse();
+                    catalog.execute(CatalogCommands.decommissionWorker(
+                            UserIdentity.FIRST_ADMINISTRATOR, workerId, List.of(1, 2, 3)));
+                }
 
                 createUser(0, "acknowledged");
-                assertUserExists("without-workers", 0);
+                assertUserExists("earlier", 0);
             }
+        }
+    }
+
+    @Test
+    void singleCoordinatorAcknowledgesNoCommitWithoutAWitness() throws IOException {
+        startClusterWithWorker(1);
+        worker.isDown = true;
+
+        var commit = startCommit("witnessed");
+
+        assertStaysUnconfirmed(commit);
+        assertThat(commit.join()).isTrue();
+    }
+
+    @Test
+    void singleCoordinatorRevealsTheLossOfACommitThatOnlyOneOfTwoWorkersSaved() throws IOException {
+        startClusterWithWorker(1);
+        try (FakeWitness second = new FakeWitness()) {
+            second.registerWorker(cluster.getCatalog(0), "new", "second");
+            createUser(0, "earlier");
+            cluster.stopNodes(0);
+            Map<Path, byte[]> oldDisk = cluster.copyDisk(0);
+            cluster.startNodes(0);
+            assertUserExists("earlier", 0);
+            second.isDown = true;
+            createUser(0, "acknowledged");
+            cluster.stopNodes(0);
+            cluster.restoreDisk(0, oldDisk);
+            worker.isDown = true;
+            second.isDown = false;
+            cluster.startNodes(0);
+
+            var read = startCall(cluster.getCatalog(0)::read);
+
+            assertStaysUnconfirmed(read);
+            assertThatThrownBy(read::join).hasMessageContaining("rolled back");
         }
     }
 

@@ -42,7 +42,6 @@ public final class CommitConfirmation {
     private final Set<Integer> reconfirmingPeerIds = new HashSet<>();
 
     private final Set<Integer> confirmingWorkerIds = new HashSet<>();
-    private final Set<Integer> finishedWorkerIds = new HashSet<>();
     private final DiskHistoryStore history;
     private boolean isWitnessed;
     private int maxWorkerCount;
@@ -164,7 +163,6 @@ public final class CommitConfirmation {
     }
 
     private synchronized void recordWorker(int workerId, Future<CatalogPosition> call) {
-        finishedWorkerIds.add(workerId);
         if (call.state() == Future.State.SUCCESS && coversCommit(call.resultNow())) {
             confirmingWorkerIds.add(workerId);
         }
@@ -178,19 +176,13 @@ public final class CommitConfirmation {
                         || localState.get().getLineage().includesRecord(saved.getIncarnation(), saved.getLogIndex()));
     }
 
-    /** Witnesses could only reveal the loss of a single coordinator's commit, so it does without those that are down. */
     private void evaluateWorkers() {
         if (isWitnessed) {
             return;
         }
         isWitnessed = witnesses.getQuorums().confirmsCommit(state, history.getConfirmedCommit(), confirmingWorkerIds);
-        if (witnesses.isSingleCoordinator()) {
-            if (isWitnessed
-                    || WitnessQuorums.listWitnesses(state).stream()
-                            .allMatch(worker ->
-                                    finishedWorkerIds.contains(worker.id()) || witnesses.hasTimedOut(worker))) {
-                completeConfirmation();
-            }
+        if (isWitnessed && witnesses.isSingleCoordinator()) {
+            completeConfirmation();
         } else if (isWitnessed) {
             peers.listPeerIds().forEach(this::sendToPeer);
         }

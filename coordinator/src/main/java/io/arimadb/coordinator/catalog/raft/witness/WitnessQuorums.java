@@ -33,10 +33,14 @@ public record WitnessQuorums(boolean isSingleCoordinator) {
                 .toList();
     }
 
+    /** Decommissioning is how the operator of a single coordinator gives up on a witness, so it counts at once. */
+    boolean isWitness(WorkerEntry worker) {
+        return isSingleCoordinator ? worker.state() == WorkerState.ACTIVE : worker.state() != WorkerState.REMOVED;
+    }
+
     /** Returns W, the number of workers that must save a commit's position. It is no more than a write of rows needs. */
     int getConfirmationCount(CatalogState state, int witnessCount) {
-        return Math.min(
-                state.getReplicationFactor(), isSingleCoordinator ? witnessCount : Math.ceilDiv(witnessCount, 2));
+        return Math.min(state.getReplicationFactor(), Math.ceilDiv(witnessCount, 2));
     }
 
     /** Returns whether {@code workerIds} lie in as many zones as the witnesses of a commit must. */
@@ -67,12 +71,12 @@ public record WitnessQuorums(boolean isSingleCoordinator) {
         boolean hasFormerZones = false;
         for (WorkerEntry worker : state.getWorkers()) {
             boolean hasChangedZone = worker.zoneVersion() > previous.getLogIndex();
-            if (worker.state() != WorkerState.REMOVED || worker.version() > previous.getLogIndex()) {
+            if (isWitness(worker) || (!isSingleCoordinator && worker.version() > previous.getLogIndex())) {
                 witnessCount++;
                 zones.add(worker.zone());
                 hasFormerZones |= hasChangedZone;
             }
-            if (worker.state() != WorkerState.REMOVED && savedIds.contains(worker.id())) {
+            if (isWitness(worker) && savedIds.contains(worker.id())) {
                 savedCount++;
                 if (!hasChangedZone) {
                     savedZones.add(worker.zone());
@@ -103,7 +107,7 @@ public record WitnessQuorums(boolean isSingleCoordinator) {
                 || !spansZones(state, missingIds);
     }
 
-    /** A single coordinator commits without the workers that are down, so its witnesses may all be in one zone. */
+    /** A single coordinator does not outlast the loss of its zone, so its witnesses may all be in one. */
     private boolean canSpanZones(int confirmationCount) {
         return !isSingleCoordinator && confirmationCount > 1;
     }

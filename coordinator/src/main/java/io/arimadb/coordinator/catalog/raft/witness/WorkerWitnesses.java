@@ -3,25 +3,23 @@ package io.arimadb.coordinator.catalog.raft.witness;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
-import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.Blocking;
 import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.WitnessReports;
 import io.arimadb.coordinator.catalog.WorkerEntry;
-import io.arimadb.coordinator.catalog.WorkerState;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.proto.Acknowledgement;
 import io.arimadb.rpc.proto.CatalogPosition;
-import io.grpc.Status;
+import io.arimadb.rpc.proto.ConfirmedCommit;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +32,6 @@ public final class WorkerWitnesses {
     private final PeerClient peers;
     private final WitnessReports reports;
     private final WitnessQuorums quorums;
-    private final Set<Integer> timedOutIds = ConcurrentHashMap.newKeySet();
 
     public WorkerWitnesses(PeerClient peers, WitnessReports reports) {
         this.peers = peers;
@@ -47,8 +44,7 @@ public final class WorkerWitnesses {
     }
 
     int getConfirmationCount(CatalogState state) {
-        return quorums.getConfirmationCount(
-                state, WitnessQuorums.listWitnesses(state).size());
+        return quorums.getConfirmationCount(state, listCountedWitnesses(state).size());
     }
 
     /** Describes the workers that must save a commit's position. */
@@ -60,15 +56,33 @@ public final class WorkerWitnesses {
     /**
      * Describes why a survey of the workers in {@code state} may have missed an acknowledged commit.
      *
+     * @param confirmed the last commit that this coordinator knows to be confirmed
      * @param peerReportedAddresses the {@link WitnessReports#getReportedAddresses} of the peer that requests the survey, if any
      */
-    public Optional<String> findShortage(CatalogState state, Map<String, String> peerReportedAddresses) {
-        // Decommissioning is how the operator of a single coordinator gives up on a worker.
-        List<WorkerEntry> workers = WitnessQuorums.listWitnesses(state).stream()
-                .filter(worker -> worker.state() == WorkerState.ACTIVE || !isSingleCoordinator())
-                .toList();
+    public Optional<String> findShortage(
+            CatalogState state, ConfirmedCommit confirmed, Map<String, String> peerReportedAddresses) {
+        List<WorkerEntry> workers = listCountedWitnesses(state);
         Set<Integer> answeringIds =
                 surveyWorkers(workers, List.of(reports.getReportedAddresses(), peerReportedAddresses));
+        // A single coordinator registers workers before its survey ends, and those cannot stand in for the earlier
+        // ones.
+        int lastId = state.getWorkers().size();
+        int lastKnownId = isSingleCoordinator() && confirmed.getLastWorkerId() > 0
+                ? Math.min(lastId, confirmed.getLastWorkerId())
+                : lastId;
+        return IntStream.rangeClosed(lastKnownId, lastId)
+                .mapToObj(maxId ->
+                        workers.stream().filter(worker -> worker.id() <= maxId).toList())
+                .flatMap(known -> describeShortage(state, known, answeringIds).stream())
+                .findFirst();
+    }
+
+    private List<WorkerEntry> listCountedWitnesses(CatalogState state) {
+        return state.getWorkers().stream().filter(quorums::isWitness).toList();
+    }
+
+    private Optional<String> describeShortage(
+            CatalogState state, List<WorkerEntry> workers, Set<Integer> answeringIds) {
         Set<Integer> workerIds = workers.stream().map(WorkerEntry::id).collect(Collectors.toSet());
         if (quorums.completesSurvey(state, workers, Sets.difference(workerIds, answeringIds))) {
             return Optional.empty();
@@ -79,7 +93,7 @@ public final class WorkerWitnesses {
         return Optional.of(format.formatted(
                 quorums.getSurveyCount(state, workers.size()),
                 quorums.needsTwoZones(state) ? " or from all outside one zone" : "",
-                answeringIds.size()));
+                Sets.intersection(workerIds, answeringIds).size()));
     }
 
     boolean isSingleCoordinator() {
@@ -87,24 +101,7 @@ public final class WorkerWitnesses {
     }
 
     ListenableFuture<CatalogPosition> savePosition(WorkerEntry worker, CatalogPosition position) {
-        ListenableFuture<CatalogPosition> call =
-                peers.createWitnessStub(worker.id(), worker.address(), TIMEOUT).savePosition(position);
-        call.addListener(
-                () -> {
-                    if (call.state() == Future.State.FAILED
-                            && Status.fromThrowable(call.exceptionNow()).getCode() == Status.Code.DEADLINE_EXCEEDED) {
-                        timedOutIds.add(worker.id());
-                    } else if (call.state() == Future.State.SUCCESS) {
-                        timedOutIds.remove(worker.id());
-                    }
-                },
-                MoreExecutors.directExecutor());
-        return call;
-    }
-
-    /** Returns whether a {@link #savePosition} has timed out, and none has succeeded since. */
-    boolean hasTimedOut(WorkerEntry worker) {
-        return timedOutIds.contains(worker.id());
+        return peers.createWitnessStub(worker.id(), worker.address(), TIMEOUT).savePosition(position);
     }
 
     /**

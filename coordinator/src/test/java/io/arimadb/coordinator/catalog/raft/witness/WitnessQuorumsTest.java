@@ -88,6 +88,24 @@ class WitnessQuorumsTest {
         assertThat(confirmationCount).isGreaterThan(1000);
     }
 
+    @Test
+    void everyConfirmationOfASingleCoordinatorIntersectsEverySurvey() {
+        WitnessQuorums quorums = new WitnessQuorums(true);
+        for (int replicationFactor = 1; replicationFactor <= 4; replicationFactor++) {
+            for (int workerCount = 1; workerCount <= 7; workerCount++) {
+                CatalogState state = createCatalog(replicationFactor, "abcabca".substring(0, workerCount))
+                        .read();
+                for (Set<Integer> workerIds : Sets.powerSet(getIds(state))) {
+                    boolean isQuorum = quorums.confirmsCommit(state, toConfirmed(state), workerIds);
+                    assertThat(quorums.completesSurvey(state, WitnessQuorums.listWitnesses(state), workerIds))
+                            .isNotEqualTo(isQuorum);
+                    assertThat(isQuorum)
+                            .isEqualTo(workerIds.size() >= replicationFactor || 2 * workerIds.size() >= workerCount);
+                }
+            }
+        }
+    }
+
     private static void changeWorker(InMemoryCatalog catalog, Random random) {
         List<WorkerEntry> workers = WitnessQuorums.listWitnesses(catalog.read());
         int workerId = workers.get(random.nextInt(workers.size())).id();
