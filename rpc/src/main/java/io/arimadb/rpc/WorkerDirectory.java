@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -22,6 +23,7 @@ public final class WorkerDirectory {
     private final Scheduler scheduler;
     private final Map<Integer, BlockSender> blockSenders = new ConcurrentHashMap<>();
     private volatile Map<Integer, NodeAddress> addresses = Map.of();
+    private volatile IntConsumer addressFetcher = _ -> {};
 
     /** Uses the network, real time and virtual threads. */
     public WorkerDirectory(RpcChannels channels) {
@@ -43,6 +45,11 @@ public final class WorkerDirectory {
         addresses = Map.copyOf(newAddresses);
     }
 
+    /** Has {@link #getChannel} call {@code fetcher} for an unknown worker id. It may block until the directory is updated. */
+    public void setAddressFetcher(IntConsumer fetcher) {
+        addressFetcher = fetcher;
+    }
+
     public Map<Integer, NodeAddress> getAddresses() {
         return addresses;
     }
@@ -52,6 +59,9 @@ public final class WorkerDirectory {
     }
 
     public Channel getChannel(int workerId) {
+        if (!addresses.containsKey(workerId)) {
+            addressFetcher.accept(workerId);
+        }
         NodeAddress address = addresses.get(workerId);
         if (address == null) {
             throw new ArimadbException(ErrorCode.UNAVAILABLE, "the address of worker " + workerId + " is unknown");

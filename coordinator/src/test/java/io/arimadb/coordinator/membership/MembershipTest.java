@@ -99,6 +99,18 @@ class MembershipTest {
     }
 
     @Test
+    void workerReachesAPeerAsSoonAsThatIsRegistered() {
+        WorkerDirectory peers = directoriesByWorker.get(joinWorker("first", 1));
+        for (int port = 2; port <= 10; port++) {
+            int workerId = Math.toIntExact(
+                    catalog.execute(CatalogCommands.registerWorker(new NodeAddress(HOST, port), "", "disk" + port)));
+
+            assertThat(peers.getChannel(workerId)).isNotNull();
+            assertThat(peers.getAddresses()).containsEntry(workerId, new NodeAddress(HOST, port));
+        }
+    }
+
+    @Test
     void diskKeepsItsIdAtANewAddress() {
         stopWorker(joinWorker("first", 1));
         WorkerDirectory peers = directoriesByWorker.get(joinWorker("second", 2));

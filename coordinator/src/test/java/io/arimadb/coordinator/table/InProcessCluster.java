@@ -78,9 +78,8 @@ public final class InProcessCluster implements AutoCloseable {
         server =
                 RpcServer.start(HOST, 0, null, List.of(new MembershipService(catalog, membership, client.directory())));
         for (int i = 0; i < workerCount; i++) {
-            startNewWorker();
+            addWorker();
         }
-        waitForPeerAddresses();
     }
 
     public Transaction begin() {
@@ -96,22 +95,8 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     public void addWorker() throws IOException {
-        startNewWorker();
-        waitForPeerAddresses();
-    }
-
-    private void startNewWorker() throws IOException {
         links.add(new PausableLink(0));
         startWorker(links.size());
-    }
-
-    /** A worker that lacks a source's address cannot copy its block, and a spare would get that replica. */
-    private void waitForPeerAddresses() {
-        waitUntil(() -> runningWorkers.values().stream()
-                .allMatch(worker -> worker.isDecommissioned()
-                        || runningWorkers.keySet().stream()
-                                .filter(membership::isLive)
-                                .allMatch(worker::hasPeerAddress)));
     }
 
     /** Takes effect at the worker's next start. */
@@ -166,7 +151,7 @@ public final class InProcessCluster implements AutoCloseable {
         return Lists.transform(list.getIdsList(), BlockMessages::fromMessage);
     }
 
-    /** Retries while the target lacks the address of a source, which it learns with its next heartbeat. */
+    /** Retries while the connection to a restarted worker is not open again. */
     public void copyBlock(BlockId blockId, List<Integer> sourceWorkerIds, int targetWorkerId) {
         CopyBlockRequest request = CopyBlockRequest.newBuilder()
                 .setId(BlockMessages.toMessage(blockId))

@@ -31,8 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -50,6 +51,9 @@ public final class WorkerMembership implements AutoCloseable {
     private static final Duration JOIN_HEDGE_DELAY = Duration.ofSeconds(3);
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(30);
 
+    /** Coordinators count a worker as down whose heartbeats take longer. */
+    private static final Duration ADDRESS_TIMEOUT = Duration.ofSeconds(6);
+
     private final long bootId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     /** Canceling it ends all calls and threads. */
     private final Context.CancellableContext context = Context.ROOT.withCancellation();
@@ -66,6 +70,7 @@ public final class WorkerMembership implements AutoCloseable {
     private final WorkerDirectory directory;
     private final Supplier<List<SegmentUsage>> segmentUsage;
     private final LongSupplier lostBlockCount;
+    private final Set<DirectoryObserver> openStreams = ConcurrentHashMap.newKeySet();
     private volatile long directoryVersion;
     private volatile boolean isAccepted;
     private volatile ClusterVersion clusterVersion = new ClusterVersion(VersionRange.SUPPORTED.minVersion());
@@ -92,6 +97,7 @@ public final class WorkerMembership implements AutoCloseable {
         this.segmentUsage = segmentUsage;
         this.lostBlockCount = lostBlockCount;
         channels.setClusterId(() -> identityFile.getIdentity().getClusterId());
+        directory.setAddressFetcher(this::fetchAddress);
     }
 
     /** Starts registration and heartbeats in the background. Both are retried until {@link #close}. */
@@ -221,17 +227,34 @@ public final class WorkerMembership implements AutoCloseable {
         DirectoryObserver observer = new DirectoryObserver(loopName);
         StreamObserver<Heartbeat> heartbeats =
                 MembershipServiceGrpc.newStub(channels.getChannel(coordinator)).sendHeartbeats(observer);
+        openStreams.add(observer);
         try {
             do {
                 heartbeats.onNext(createHeartbeat());
-            } while (!Uninterruptibles.awaitUninterruptibly(observer.ended, HEARTBEAT_INTERVAL));
+                var _ = Uninterruptibles.tryAcquireUninterruptibly(observer.wakeups, HEARTBEAT_INTERVAL);
+                observer.wakeups.drainPermits();
+            } while (!observer.isEnded);
         } finally {
+            openStreams.remove(observer);
             heartbeats.onCompleted();
         }
         if (observer.failure.getCode() == ErrorCode.UNDEFINED_OBJECT) {
             register(List.of(coordinator));
         }
         throw observer.failure;
+    }
+
+    /** A request can name a worker that has only just joined. Its coordinator has the address, and sends it in reply to a heartbeat. */
+    private synchronized void fetchAddress(int workerId) {
+        openStreams.forEach(stream -> stream.wakeups.release());
+        long deadlineNanos = System.nanoTime() + ADDRESS_TIMEOUT.toNanos();
+        try {
+            while (!directory.getAddresses().containsKey(workerId) && deadlineNanos - System.nanoTime() > 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+            }
+        } catch (InterruptedException e) {
+            throw Blocking.toCanceled(e);
+        }
     }
 
     private Heartbeat createHeartbeat() {
@@ -266,11 +289,13 @@ public final class WorkerMembership implements AutoCloseable {
             directory.update(addresses);
             witness.recordAddresses(update.getAddressesMap());
             directoryVersion = update.getVersion();
+            notifyAll();
         }
     }
 
     private final class DirectoryObserver implements StreamObserver<DirectoryUpdate> {
-        final CountDownLatch ended = new CountDownLatch(1);
+        final Semaphore wakeups = new Semaphore(0);
+        volatile boolean isEnded;
         ArimadbException failure = new ArimadbException(ErrorCode.UNAVAILABLE, "the coordinator ended the stream");
         private final String loopName;
 
@@ -290,12 +315,13 @@ public final class WorkerMembership implements AutoCloseable {
         @Override
         public void onError(Throwable cause) {
             failure = RpcCalls.toException(cause);
-            ended.countDown();
+            onCompleted();
         }
 
         @Override
         public void onCompleted() {
-            ended.countDown();
+            isEnded = true;
+            wakeups.release();
         }
     }
 }
