@@ -29,6 +29,7 @@ public final class DiskMonitor implements AutoCloseable {
     private final List<AtomicInteger> ticksSinceProgress = new CopyOnWriteArrayList<>();
     private final List<BackgroundLoop> loops = new CopyOnWriteArrayList<>();
     private boolean isStalled;
+    private volatile Optional<IOException> probeFailure = Optional.empty();
 
     public DiskMonitor(Path directory) {
         this.directory = directory;
@@ -55,6 +56,11 @@ public final class DiskMonitor implements AutoCloseable {
                 ? Optional.of("disk stalled: a write in %s has not completed for %d s"
                         .formatted(directory, delay.toSeconds()))
                 : Optional.empty();
+    }
+
+    /** Returns why the latest write of the small file has failed. */
+    public Optional<IOException> findProbeFailure() {
+        return probeFailure;
     }
 
     /** Waits for a running probe, so that the directory can be removed afterwards. */
@@ -87,8 +93,10 @@ public final class DiskMonitor implements AutoCloseable {
                 directory.resolve("disk-probe"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             channel.write(ByteBuffer.allocate(1));
             channel.force(false);
-        } catch (IOException _) {
-            // A write that fails has not stalled, and the writers of real data report their own failures.
+            probeFailure = Optional.empty();
+        } catch (IOException e) {
+            // A write that fails has not stalled.
+            probeFailure = Optional.of(e);
         }
         return true;
     }

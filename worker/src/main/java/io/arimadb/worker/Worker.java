@@ -17,6 +17,7 @@ import io.arimadb.rpc.proto.SegmentUsage;
 import io.arimadb.worker.block.BlockScrubber;
 import io.arimadb.worker.block.BlockService;
 import io.arimadb.worker.block.BlockStore;
+import io.arimadb.worker.block.DiskFaultMonitor;
 import io.arimadb.worker.chunk.BulkRows;
 import io.arimadb.worker.chunk.ChunkService;
 import io.arimadb.worker.chunk.ChunkStore;
@@ -49,6 +50,7 @@ public final class Worker implements AutoCloseable {
     private final DataDirectory dataDirectory;
     private final BlockStore blockStore;
     private final BlockScrubber scrubber;
+    private final DiskFaultMonitor diskFaults;
     private final int segmentCount;
 
     private final ChunkStore chunkStore;
@@ -75,6 +77,7 @@ public final class Worker implements AutoCloseable {
                         .mapToLong(store::getUsedBytes)
                         .sum());
         scrubber = new BlockScrubber(blocks);
+        diskFaults = new DiskFaultMonitor(config.dataDirectory(), blocks);
         directories.forEach(Worker::deleteSpillFiles);
         chunkStore = new ChunkStore(config.memoryBudgetBytes());
         channels = new RpcChannels(config.tls());
@@ -164,9 +167,9 @@ public final class Worker implements AutoCloseable {
         return membership.isJoined();
     }
 
-    /** Returns whether this worker has the address of {@code workerId}, which arrives with its first heartbeat after that worker joined. */
-    public boolean hasPeerAddress(int workerId) {
-        return peers.getAddresses().containsKey(workerId);
+    /** Describes why this worker cannot store blocks, unless it only lacks the space. */
+    public Optional<String> findDiskFault() {
+        return diskFaults.findFault();
     }
 
     public boolean isDecommissioned() {
@@ -191,6 +194,7 @@ public final class Worker implements AutoCloseable {
         chunkStore.close();
         fragmentService.close();
         scrubber.close();
+        diskFaults.close();
         blockStore.close();
         dataDirectory.close();
     }
@@ -222,6 +226,7 @@ public final class Worker implements AutoCloseable {
                         .setDiskBudgetBytes(diskBudgetBytes)
                         .setDiskUsedBytes(blockStore.getUsedBytes(index))
                         .setIndexUsedRatio(blockStore.getIndexUsedRatio())
+                        .setHasDiskFault(findDiskFault().isPresent())
                         .build())
                 .toList();
     }

@@ -1,7 +1,6 @@
 package io.arimadb.cli.server;
 
 import com.google.common.base.Ascii;
-import io.arimadb.common.DiskMonitor;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.worker.Worker;
 import io.arimadb.worker.WorkerConfig;
@@ -92,13 +91,11 @@ public final class WorkerCommand implements Callable<Integer> {
         String description = "worker at " + config.advertisedAddress() + " with " + segmentCount + " segments";
         return node.runNode(httpPort, () -> {
             Worker worker = Worker.start(config);
-            DiskMonitor disk = new DiskMonitor(config.dataDirectory());
             return new NodeOptions.RunningNode(
                     description,
-                    () -> disk.findStall().map(Health::of).orElseGet(() -> checkHealth(worker)),
+                    () -> worker.findDiskFault().map(Health::of).orElseGet(() -> checkHealth(worker)),
                     () -> {
-                        try (disk;
-                                worker) {
+                        try (worker) {
                             worker.drainTasks(node.getDrainTimeout());
                         }
                     },

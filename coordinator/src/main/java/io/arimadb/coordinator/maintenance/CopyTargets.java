@@ -80,7 +80,7 @@ final class CopyTargets {
 
     private long getUsedBytes(int workerId) {
         WorkerStatus worker = view.getWorkers().get(workerId);
-        return (worker == null ? 0 : worker.getDiskBudgetBytes() - worker.getFreeDiskBytes())
+        return (worker == null ? 0 : worker.getDiskBudgetBytes() - worker.getWritableDiskBytes())
                 + plannedBytesByWorker.getOrDefault(workerId, 0L);
     }
 }

@@ -234,6 +234,6 @@ record RangePlacement(
 
     static double getUsableBytes(WorkerStatus worker) {
         return (double) DiskReserve.getUsableBytes(
-                worker.getDiskBudgetBytes(), worker.getDiskBudgetBytes() - worker.getFreeDiskBytes());
+                worker.getDiskBudgetBytes(), worker.getDiskBudgetBytes() - worker.getWritableDiskBytes());
     }
 }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class HeartbeatMembership implements Membership, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatMembership.class);
-    private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(6);
+    public static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(6);
 
     private final Catalog catalog;
     private final ReceiverClock clock;

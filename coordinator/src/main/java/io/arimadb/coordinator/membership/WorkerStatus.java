@@ -35,6 +35,13 @@ public record WorkerStatus(
                 .sum();
     }
 
+    /** Returns the space for new blocks. A worker that cannot store one has none, although deleting files would not help it. */
+    public long getWritableDiskBytes() {
+        return segments.stream().anyMatch(segment -> segment.getHasDiskFault() || segment.getIndexUsedRatio() >= 1)
+                ? 0
+                : getFreeDiskBytes();
+    }
+
     /** Returns whether new data may be placed on this worker. */
     public boolean isWritable() {
         return live && !draining;

@@ -174,7 +174,7 @@ public final class ReplicaPolicy {
     }
 
     private static boolean hasDiskSpace(WorkerStatus worker) {
-        return worker.getFreeDiskBytes() >= LOW_DISK_BYTES;
+        return worker.getWritableDiskBytes() >= LOW_DISK_BYTES;
     }
 
     /** The groups and the workers that take writes, as one decision sees them. */

@@ -7,6 +7,7 @@ import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.TaskGroup;
 import io.arimadb.coordinator.catalog.Catalog;
+import io.arimadb.coordinator.membership.HeartbeatMembership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.coordinator.placement.ReplicaPolicy;
 import io.arimadb.rpc.block.BlockMessages;
@@ -145,7 +146,7 @@ final class ReplicaVerifier {
 
     /**
      * Adds a replica to a block whose writes to all other zones have failed or straggled. It stops waiting once those
-     * zones count as down. Repair drops the surplus replica.
+     * zones count as down or as unable to write. Repair drops the surplus replica.
      */
     private WrittenBlock addSecondZone(WrittenBlock block) {
         List<Integer> candidates = listSecondZoneWorkers(block);
@@ -161,9 +162,23 @@ final class ReplicaVerifier {
                 }
             }
             return block.toBuilder().addReplicaWorkerIds(Blocking.await(copy)).build();
+        } catch (ArimadbException e) {
+            if (copy.state() == Future.State.FAILED && waitUntilNoSecondZone(block)) {
+                return block;
+            }
+            throw e;
         } finally {
             copy.cancel(true);
         }
+    }
+
+    /** Waits for the heartbeats that follow a failed copy, which tell whether the workers' disks have failed. */
+    private boolean waitUntilNoSecondZone(WrittenBlock block) {
+        long pollCount = HeartbeatMembership.HEARTBEAT_TIMEOUT.dividedBy(LIVENESS_POLL_INTERVAL);
+        for (; pollCount > 0 && !listSecondZoneWorkers(block).isEmpty(); pollCount--) {
+            Blocking.sleep(LIVENESS_POLL_INTERVAL);
+        }
+        return listSecondZoneWorkers(block).isEmpty();
     }
 
     private List<Integer> listSecondZoneWorkers(WrittenBlock block) {

@@ -8,9 +8,12 @@ import com.google.common.collect.Multiset;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.GroupAssignment;
 import io.arimadb.coordinator.catalog.ReplicaChange;
+import io.arimadb.coordinator.table.InProcessCluster;
 import io.arimadb.coordinator.table.Transaction;
 import io.arimadb.storage.BlockId;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Blocks follow their replica groups when workers leave, join or change their zones. */
@@ -149,6 +153,32 @@ class RegroupingTest extends MaintenanceTestBase {
 
         runRoundsUntilPlaced();
 
+        assertBlocksSpanZones(2);
+    }
+
+    @Test
+    void commitNeedsNoSecondZoneWhileItsDisksFail() throws IOException {
+        startCluster(4, 3);
+        assignZones("aaab");
+        List<Path> directories;
+        try (Stream<Path> paths = Files.walk(cluster.getDataDirectory(4), 2)) {
+            directories = paths.filter(path -> path.endsWith("blocks")).toList();
+        }
+        for (Path blockDirectory : directories) {
+            Files.move(blockDirectory, blockDirectory.resolveSibling("moved"));
+            Files.createFile(blockDirectory);
+        }
+
+        insertKeys(1, 2);
+
+        assertThat(countBlocksBySet()).containsExactly(Set.of(1, 2, 3));
+        for (Path blockDirectory : directories) {
+            Files.delete(blockDirectory);
+            Files.move(blockDirectory.resolveSibling("moved"), blockDirectory);
+        }
+        InProcessCluster.waitUntil(
+                () -> cluster.membership.getStatus(4).orElseThrow().getWritableDiskBytes() > 0);
+        runRoundsUntilPlaced();
         assertBlocksSpanZones(2);
     }
 

@@ -14,11 +14,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The file operations and the disk usage of one segment's blocks. The caller serializes operations on one block. */
 final class BlockDirectory {
@@ -32,6 +35,9 @@ final class BlockDirectory {
     private final MappingPool mappings;
     private final AtomicLong usedBytes = new AtomicLong();
     private final AtomicInteger blockCount = new AtomicInteger();
+    private final AtomicReference<@Nullable WriteFailure> writeFailure = new AtomicReference<>();
+
+    private record WriteFailure(IOException cause, int byteCount) {}
 
     BlockDirectory(Path segmentDirectory, MappingPool mappings) {
         this.mappings = mappings;
@@ -103,12 +109,7 @@ final class BlockDirectory {
     void writeFile(BlockId id, byte[] bytes) throws IOException {
         Path temporaryPath = path.resolve(id + TEMPORARY_SUFFIX);
         try {
-            try (OutputStream output = Files.newOutputStream(temporaryPath)) {
-                for (int offset = 0; offset < bytes.length; offset += MAX_WRITE_BYTE_COUNT) {
-                    output.write(bytes, offset, Math.min(MAX_WRITE_BYTE_COUNT, bytes.length - offset));
-                }
-            }
-            syncPath(temporaryPath);
+            writeAndSync(temporaryPath, bytes);
             Files.move(temporaryPath, getBlockPath(id), StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             Files.deleteIfExists(temporaryPath);
@@ -120,6 +121,43 @@ final class BlockDirectory {
             Files.deleteIfExists(getBlockPath(id));
             throw e;
         }
+    }
+
+    /** Makes {@link #findWriteFailure} return {@code cause} until a write of {@code byteCount} bytes succeeds. */
+    void recordWriteFailure(IOException cause, int byteCount) {
+        writeFailure.set(new WriteFailure(cause, byteCount));
+    }
+
+    Optional<IOException> findWriteFailure() {
+        return Optional.ofNullable(writeFailure.get()).map(WriteFailure::cause);
+    }
+
+    /** Repeats a failed write with a temporary file of its size. */
+    void retryFailedWrite() {
+        WriteFailure failure = writeFailure.get();
+        if (failure == null) {
+            return;
+        }
+        Path probePath = path.resolve("probe" + TEMPORARY_SUFFIX);
+        try {
+            try {
+                writeAndSync(probePath, new byte[failure.byteCount]);
+            } finally {
+                Files.deleteIfExists(probePath);
+            }
+            writeFailure.compareAndSet(failure, null);
+        } catch (IOException e) {
+            recordWriteFailure(e, failure.byteCount);
+        }
+    }
+
+    private static void writeAndSync(Path temporaryPath, byte[] bytes) throws IOException {
+        try (OutputStream output = Files.newOutputStream(temporaryPath)) {
+            for (int offset = 0; offset < bytes.length; offset += MAX_WRITE_BYTE_COUNT) {
+                output.write(bytes, offset, Math.min(MAX_WRITE_BYTE_COUNT, bytes.length - offset));
+            }
+        }
+        syncPath(temporaryPath);
     }
 
     /** Renames a corrupt file rather than deleting it, because its intact pages could be the last copy of their rows. */

@@ -21,10 +21,12 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +55,8 @@ public final class BlockStore implements AutoCloseable {
 
     private final Striped<Lock> blockLocks = Striped.lock(LOCK_STRIPE_COUNT);
     private final AtomicLong lostBlockCount = new AtomicLong();
+    private final AtomicLong startedWriteCount = new AtomicLong();
+    private final AtomicLong endedWriteCount = new AtomicLong();
 
     /** Opens the store. A {@code diskBudgetBytes} of 0 leaves the file system as the only limit. */
     public BlockStore(List<Path> segmentDirectories, long diskBudgetBytes, MemoryBudget budget) {
@@ -135,8 +139,7 @@ public final class BlockStore implements AutoCloseable {
         BlockId id = block.getId();
         runLocked(id, "write", () -> {
             if (!verify(id)) {
-                BlockFile file = reserveFile(id, bytes.length, keepsReserve);
-                writeFile(file, bytes);
+                BlockFile file = writeToAnyDirectory(id, bytes, keepsReserve);
                 unreadableFiles.remove(id, file.getDirectory());
                 deleteLostFiles(id);
             } else if (!Arrays.equals(open(id).toByteArray(), bytes)) {
@@ -199,6 +202,28 @@ public final class BlockStore implements AutoCloseable {
         return Math.min(diskBudgetBytes, sumUsedBytes() + freeBytes);
     }
 
+    /** Returns the failure of a write, if every segment has one that is not due to its free space. */
+    Optional<IOException> findWriteFailure() {
+        return directories.stream()
+                        .allMatch(directory -> directory.findWriteFailure().isPresent())
+                ? directories.getFirst().findWriteFailure()
+                : Optional.empty();
+    }
+
+    /** Lets the segments whose disks work again take blocks. */
+    void retryFailedWrites() {
+        directories.forEach(BlockDirectory::retryFailedWrite);
+    }
+
+    /** Returns a check of whether no write is running, or one has ended since the check's previous call. */
+    BooleanSupplier createProgressCheck() {
+        AtomicLong previousCount = new AtomicLong();
+        return () -> {
+            long endedCount = endedWriteCount.get();
+            return previousCount.getAndSet(endedCount) != endedCount || endedCount == startedWriteCount.get();
+        };
+    }
+
     /** Returns the number of copies that were lost since the store was opened. */
     public long getLostBlockCount() {
         return lostBlockCount.get();
@@ -252,6 +277,25 @@ public final class BlockStore implements AutoCloseable {
         return directories.stream().mapToLong(BlockDirectory::getUsedBytes).sum();
     }
 
+    private BlockFile writeToAnyDirectory(BlockId id, byte[] bytes, boolean keepsReserve) throws IOException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            BlockFile file = reserveFile(id, bytes.length, keepsReserve);
+            startedWriteCount.incrementAndGet();
+            try {
+                writeFile(file, bytes);
+                return file;
+            } catch (IOException | ArimadbException e) {
+                if (attemptCount == directories.size()
+                        || file.getDirectory().findWriteFailure().isEmpty()
+                        || findWriteFailure().isPresent()) {
+                    throw e;
+                }
+            } finally {
+                endedWriteCount.incrementAndGet();
+            }
+        }
+    }
+
     private synchronized BlockFile reserveFile(BlockId id, int byteCount, boolean keepsReserve) {
         long usedBytes = sumUsedBytes();
         if (keepsReserve) {
@@ -278,9 +322,10 @@ public final class BlockStore implements AutoCloseable {
         return chooseDirectory(byteCount).reserveFile(id, byteCount);
     }
 
-    /** Segments can be on different file systems, and a full one would stay the least used. */
+    /** Segments can be on different file systems, and a full or failed one would stay the least used. */
     private BlockDirectory chooseDirectory(int byteCount) {
         List<BlockDirectory> candidates = directories.stream()
+                .filter(directory -> directory.findWriteFailure().isEmpty())
                 .filter(directory -> directory.getFreeBytes() >= byteCount + MIN_SEGMENT_FREE_BYTES)
                 .toList();
         return candidates.isEmpty()
@@ -297,6 +342,10 @@ public final class BlockStore implements AutoCloseable {
             file.getDirectory().writeFile(file.getId(), bytes);
         } catch (IOException e) {
             file.getDirectory().releaseFile(file);
+            if (!(e instanceof ClosedByInterruptException)
+                    && file.getDirectory().getFreeBytes() >= bytes.length + MIN_SEGMENT_FREE_BYTES) {
+                file.getDirectory().recordWriteFailure(e, bytes.length);
+            }
             // Java does not expose errno, and the message depends on the locale.
             if (e.toString().contains("No space left on device")
                     || file.getDirectory().getFreeBytes() < bytes.length) {

@@ -140,12 +140,32 @@ class BlockStoreTest {
     void fullFileSystemLeavesNoPartialBlock() throws IOException {
         Path fullDevice = Path.of("/dev/full");
         assumeTrue(Files.isWritable(fullDevice));
-        Files.createSymbolicLink(directory.resolve("segment-1/blocks/" + SMALL_ID + ".tmp"), fullDevice);
+        for (String segment : List.of("segment-0", "segment-1")) {
+            Files.createSymbolicLink(directory.resolve(segment + "/blocks/" + SMALL_ID + ".tmp"), fullDevice);
+        }
 
         assertFailsWith(ErrorCode.DISK_FULL, () -> store.write(SMALL_BYTES));
         assertThat(directory.resolve("segment-1/blocks")).isEmptyDirectory();
         assertThat(store.getUsedBytes(1)).isZero();
         assertThat(store.listBlocks()).containsExactly(ID);
+    }
+
+    @Test
+    void failedSegmentTakesNoBlockUntilAWriteSucceedsThere() throws IOException {
+        Path failedDirectory = directory.resolve("segment-1/blocks");
+        Files.delete(failedDirectory);
+        Files.createFile(failedDirectory);
+
+        store.write(SMALL_BYTES);
+
+        assertThat(store.getBlockCount(0)).isEqualTo(2);
+        assertThat(store.findWriteFailure()).isEmpty();
+        Files.delete(failedDirectory);
+        Files.createDirectory(failedDirectory);
+        store.retryFailedWrites();
+        BlockId nextId = new BlockId(5, 2);
+        store.write(encodeBlock(nextId, 2));
+        assertThat(failedDirectory.toFile().list()).containsExactly(nextId + ".block");
     }
 
     @Test
