@@ -91,6 +91,13 @@ public record Order(List<Factor> factors) {
         return orders.getFirst();
     }
 
+    /** Returns the order of the differenced series. */
+    public Order removeDifferences() {
+        return new Order(factors.stream()
+                .map(factor -> new Factor(factor.p(), 0, factor.q(), factor.period()))
+                .toList());
+    }
+
     public boolean isSeasonal() {
         return factors.size() > 1;
     }

@@ -15,6 +15,9 @@ import org.hipparchus.linear.MatrixUtils;
 public final class LikelihoodOracle {
     private static final Pattern FACTOR = Pattern.compile("\\((\\d+),(\\d+),(\\d+)\\)(?:\\[(\\d+)])?");
     private static final double LAG_VARIANCE = 1e6;
+    /** A column of small integers that keeps less is a combination of the earlier ones. */
+    private static final double MIN_SQUARE = 1e-18;
+
     private static final int IMPULSE_RESPONSE_LENGTH = 4000;
 
     private record Factor(int p, int d, int q, int period) {}
@@ -137,7 +140,7 @@ public final class LikelihoodOracle {
         int lagCount = arLagCount + differences.length - 1;
         int length = readings.length - lagCount;
         if (length <= 0) {
-            return new Sums(0, 0, 0, 0);
+            return new Sums(0, 0, 0, isStationary ? 0 : sumSegment(readings, coefficients, true).residualCount);
         }
         int[] unknownRows = IntStream.range(arLagCount, readings.length)
                 .filter(row -> Double.isNaN(readings[row]))
@@ -148,13 +151,17 @@ public final class LikelihoodOracle {
             indicator[unknownRows[i]] = 1;
             columns[i] = applyFilter(differences, indicator);
         }
+        int undeterminedCount = countDependentColumns(Arrays.copyOf(columns, unknownRows.length), arLagCount);
+        if (undeterminedCount > 0 && !isStationary) {
+            return sumSegment(readings, coefficients, true);
+        }
         double mean = offset < coefficients.length ? coefficients[offset] : 0;
         columns[unknownRows.length] = Arrays.stream(applyFilter(differences, interpolateGaps(readings)))
                 .map(value -> value - mean)
                 .toArray();
-        double logDeterminant = 0;
+        double logDeterminant = undeterminedCount * Math.log(LAG_VARIANCE);
         if (isStationary) {
-            logDeterminant = whitenColumns(columns, computeAutocovariances(ar, ma, length));
+            logDeterminant += whitenColumns(columns, computeAutocovariances(ar, ma, length));
         } else {
             for (int i = 0; i < columns.length; i++) {
                 columns[i] = applyInverseFilter(ma, applyFilter(ar, columns[i]));
@@ -167,7 +174,7 @@ public final class LikelihoodOracle {
             }
         }
         double[] squares = orthogonalizeColumns(columns);
-        int residualCount = length - unknownRows.length;
+        int residualCount = length - unknownRows.length + undeterminedCount;
         return new Sums(
                 squares[unknownRows.length],
                 logDeterminant
@@ -179,6 +186,16 @@ public final class LikelihoodOracle {
                         + (int) Arrays.stream(readings, 0, arLagCount)
                                 .filter(Double::isFinite)
                                 .count());
+    }
+
+    /** Returns the number of combinations of the missing readings that change no difference from {@code firstRow} on. */
+    private static int countDependentColumns(double[][] columns, int firstRow) {
+        double[][] rows = Arrays.stream(columns)
+                .map(column -> Arrays.copyOfRange(column, firstRow, column.length))
+                .toArray(double[][]::new);
+        return (int) Arrays.stream(orthogonalizeColumns(rows))
+                .filter(square -> square < MIN_SQUARE)
+                .count();
     }
 
     /** Multiplies each column by the inverse Cholesky factor of a Toeplitz covariance, and returns its log determinant. */
@@ -206,7 +223,8 @@ public final class LikelihoodOracle {
         for (int i = 0; i < columns.length; i++) {
             double[] column = columns[i];
             for (int j = 0; j < i; j++) {
-                double weight = computeDot(column, columns[j], column.length) / squares[j];
+                double weight =
+                        squares[j] < MIN_SQUARE ? 0 : computeDot(column, columns[j], column.length) / squares[j];
                 for (int row = 0; row < column.length; row++) {
                     column[row] -= weight * columns[j][row];
                 }

@@ -127,6 +127,30 @@ class RComparisonTest {
                 1e-5);
     }
 
+    /** R subtracts all lag rows from its count of readings, also those that no reading determines. The script counts the terms that R has summed. */
+    @ParameterizedTest
+    @ValueSource(strings = {"CSS", "ML"})
+    void unobservedPhasesMatchTheTermsOfR(FitOptions.Method method) throws Exception {
+        double[] readings = applyFactor(TestSeries.simulateAr1(24 * 28 + 1, 1), 24, 1, -0.5);
+        Arrays.setAll(readings, row -> row % 24 < 14 ? readings[row] : Double.NaN);
+        List<double[]> expected = runR(readings, """
+                fit <- arima(x, c(1, 0, 0), list(order = c(0, 1, 1), period = 24), method = "ML", SSinit = "Rossignol2011",
+                             optim.control = list(reltol = 1e-15, ndeps = rep(1e-4, 2)))
+                count <- sum(!is.na(diff(x, 24)))
+                print_row(c(coef(fit), fit$loglik * count / fit$nobs, fit$sigma2 * fit$nobs / count))
+                """);
+
+        FittedModel model =
+                FitAssertions.fitReadings(readings, "(1,0,0)(0,1,1)[24]", FitOptions.DEFAULT.withMethod(method), 3);
+
+        assertRelativelyClose(
+                "coefficients, likelihood and variance",
+                Doubles.concat(
+                        model.coefficients(), new double[] {model.getLogLikelihood(), model.getResidualVariance()}),
+                expected.getFirst(),
+                1e-4);
+    }
+
     /** With differences, R's prior of the first rows has the variance 1e6 about 0, and its smoothed variances lose up to 13 digits there. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

@@ -18,6 +18,7 @@ import io.arimadb.model.regression.ErrorSeries;
 import io.arimadb.model.regression.ProfileLikelihood.Problem;
 import io.arimadb.model.regression.RegressionSeries;
 import io.arimadb.model.regression.SummaryProfile;
+import io.arimadb.model.start.StartSeries;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,9 @@ final class CorrectedSearch {
         long rowCount = reference.rows().getRowCount();
         if (rowCount < MIN_ROW_COUNT
                 || reference.rows().getFilledRowCount() > rowCount / MIN_ROWS_PER_FILLED_ROW
-                || !CorrectedProfile.supportsOrder(reference, order, options)) {
+                || !CorrectedProfile.supportsOrder(reference, order, options)
+                // The summary's differences would cross a long gap, and could select another maximum.
+                || StartSeries.of(pilotErrors, order, options.version()).differences() != null) {
             return Optional.empty();
         }
         Maximum approximate = search.findMaximum(

@@ -3,6 +3,7 @@ package io.arimadb.model.estimator;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.Arguments;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitPhase;
@@ -12,14 +13,18 @@ import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
 import io.arimadb.model.estimator.MaximumSearch.Maximum;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.optimizer.LikelihoodIteration;
 import io.arimadb.model.optimizer.LikelihoodIteration.Outcome;
 import io.arimadb.model.optimizer.LikelihoodIteration.Result;
+import io.arimadb.model.optimizer.ParameterTransform;
 import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.ReferenceSeries;
+import io.arimadb.model.start.StartSeries;
 import io.arimadb.model.start.SummaryLevels;
 import io.arimadb.model.summary.SeriesChecks;
+import io.arimadb.model.summary.SeriesSummary;
 
 /**
  * Fits a series with missing readings, or any series by exact likelihood. The {@link MaximumSearch} runs on the reference chunks,
@@ -30,6 +35,9 @@ final class LikelihoodEstimator {
     private final FitOptions options;
     private final MaximumSearch search;
 
+    /** The summary of the filled series, and the coordinates of the optimizer. */
+    record Summary(SeriesSummary filled, ParameterTransform transform) {}
+
     LikelihoodEstimator(FitOptions options) {
         this.options = options;
         search = new MaximumSearch(options);
@@ -38,18 +46,18 @@ final class LikelihoodEstimator {
     FittedModel fitOrder(ChunkedSeries series, Order order, FitListener listener) {
         listener.onPhase(FitPhase.SUMMARIZING);
         ChunkedSeries reference = ReferenceSeries.of(series);
-        SummaryLevels levels = summarizeSeries(reference, order, options);
+        Summary summary = summarizeSeries(reference, order, options);
         LikelihoodIteration iteration = Likelihoods.createIteration(
                 passes -> Likelihoods.createChunked(series, order, options, passes),
                 series,
                 order,
-                levels.getTransform(),
+                summary.transform(),
                 options,
                 listener);
         if (reference instanceof ReferenceSeries) {
             Maximum maximum = search.findMaximum(reference, order, FitListener.NONE);
             listener.onPhase(FitPhase.ITERATING);
-            return createModel(reference, order, options, levels, maximum.confirmWith(iteration));
+            return createModel(reference, order, options, summary, maximum.confirmWith(iteration));
         }
         Maximum maximum = search.findMaximum(series, order, listener);
         if (maximum.listener() != listener) {
@@ -57,44 +65,47 @@ final class LikelihoodEstimator {
             listener.onPhase(FitPhase.ITERATING);
             maximum.confirmWith(iteration);
         }
-        return createModel(series, order, options, levels, maximum);
+        return createModel(series, order, options, summary, maximum);
     }
 
     FittedModel fitOrderSequentially(ChunkedSeries series, Order order) {
         ChunkedSeries reference = ReferenceSeries.of(series);
-        SummaryLevels levels = summarizeSeries(reference, order, options);
+        Summary summary = summarizeSeries(reference, order, options);
         LikelihoodIteration iteration = Likelihoods.createIteration(
                 _ -> Likelihoods.createSequential(series, order, options),
                 series,
                 order,
-                levels.getTransform(),
+                summary.transform(),
                 options,
                 FitListener.NONE);
         Maximum maximum = search.findMaximum(reference, order, FitListener.NONE);
-        return createModel(reference, order, options, levels, maximum.confirmWith(iteration));
+        return createModel(reference, order, options, summary, maximum.confirmWith(iteration));
     }
 
-    static SummaryLevels summarizeSeries(ChunkedSeries series, Order order, FitOptions options) {
+    static Summary summarizeSeries(ChunkedSeries series, Order order, FitOptions options) {
         ModelSpec spec = options.getSpec(order);
-        int lagRowCount = Likelihoods.getSpec(order, options).getLagRowCount(true);
         int longestLag = Math.max(order.getArLag(), order.getMaLag());
         Arguments.checkRowCount(
                 "order " + order,
                 series.getRowCount(),
                 options.method() == FitOptions.Method.CSS
                         ? SeriesChecks.getRequiredRowCount(spec)
-                        : lagRowCount + Math.max(longestLag, spec.getCoefficientCount()) + 1L);
+                        : order.getDifferencingLag() + Math.max(longestLag, spec.getCoefficientCount()) + 1L);
         Arguments.checkRowCount(
                 "order " + order,
                 series.getRowCount() - series.getFilledRowCount(),
                 order.getConditioningRowCount() + 1L);
-        SummaryLevels levels = new SummaryLevels(series, spec);
-        SeriesChecks.checkVariationForFit(levels.getSummary(), spec);
-        return levels;
+        SeriesSummary filled = new SummaryLevels(series, spec).getSummary();
+        SeriesChecks.checkVariationForFit(filled, spec);
+        return new Summary(
+                filled,
+                StartSeries.of(series, order, options.version())
+                        .createLevels(spec)
+                        .getTransform());
     }
 
     static FittedModel createModel(
-            ChunkedSeries series, Order order, FitOptions options, SummaryLevels levels, Maximum maximum) {
+            ChunkedSeries series, Order order, FitOptions options, Summary summary, Maximum maximum) {
         Result end = maximum.end();
         LikelihoodSums sums = end.sums();
         long readingCount = series.getRowCount() - series.getFilledRowCount();
@@ -107,9 +118,9 @@ final class LikelihoodEstimator {
                                     order, end.coefficients().length, Math.max(0, sums.residualCount()), readingCount));
         }
         SeriesChecks.checkResidualVariation(
-                levels.getSummary(),
+                summary.filled(),
                 order,
-                sums.getResidualVariance() * (double) levels.getSummary().getRowCount());
+                sums.getResidualVariance() * (double) summary.filled().getRowCount());
         if (end.outcome() == Outcome.FAILED) {
             throw SeriesChecks.createConvergenceFailure(order);
         }
@@ -120,16 +131,19 @@ final class LikelihoodEstimator {
                 StandardErrors.compute(end.expansion(), observationCount),
                 readingCount,
                 new FitSums(sums.sse().hi(), sums.logDeterminant().hi(), sums.residualCount(), observationCount),
-                levels.getTransform().isAtBoundary(end.point()),
+                summary.transform().isAtBoundary(end.point()),
                 end.stepCount(),
                 maximum.getPassCount(),
-                levels.getSummary().getLastValues(order.getConditioningRowCount()),
+                summary.filled().getLastValues(order.getConditioningRowCount()),
                 new double[order.getMaLag()]);
     }
 
     /** Returns the readings that a stationary start would add to the likelihood. */
     private static int countArLagReadings(ChunkedSeries series, Order order, FitOptions options) {
-        int rowCount = Likelihoods.getSpec(order, options).getLagRowCount(true) - order.getDifferencingLag();
+        if (options.version().isAtLeast(EstimatorVersion.THIRD)) {
+            return UndeterminedLags.countArLagReadings(series, UndeterminedLags.chooseSpec(series, order, options));
+        }
+        int rowCount = options.hasStationaryStart() ? 0 : order.getArLag();
         return rowCount == 0 ? 0 : rowCount - series.readRows(0, rowCount).countFilledRows();
     }
 }

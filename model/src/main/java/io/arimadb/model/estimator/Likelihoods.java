@@ -11,6 +11,7 @@ import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.ChunkedFilter;
 import io.arimadb.model.likelihood.filter.SegmentLikelihood;
 import io.arimadb.model.likelihood.filter.SequentialFilter;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.likelihood.solver.GapSolver;
 import io.arimadb.model.optimizer.LikelihoodIteration;
 import io.arimadb.model.optimizer.ParameterTransform;
@@ -24,21 +25,22 @@ final class Likelihoods {
 
     private Likelihoods() {}
 
-    static LikelihoodSpec getSpec(Order order, FitOptions options) {
-        return new LikelihoodSpec(order, options.hasStationaryStart());
-    }
-
     static Likelihood createChunked(ChunkedSeries series, Order order, FitOptions options, PassListener passes) {
-        LikelihoodSpec spec = getSpec(order, options);
+        LikelihoodSpec spec = UndeterminedLags.chooseSpec(series, order, options);
+        UndeterminedLags lags = UndeterminedLags.find(series, spec, options.version());
         Likelihood general = order.isSeasonal()
-                ? GapSolver.createChunked(series, spec, options, passes)
+                ? GapSolver.createChunked(series, spec, lags, options, passes)
                 : new ChunkedFilter(series, spec, options, passes);
-        return SegmentLikelihood.wrapIfSupported(series, spec, general, passes);
+        return lags.correctSums(SegmentLikelihood.wrapIfSupported(series, spec, general, passes));
     }
 
     static Likelihood createSequential(ChunkedSeries series, Order order, FitOptions options) {
-        LikelihoodSpec spec = getSpec(order, options);
-        return order.isSeasonal() ? GapSolver.createSequential(series, spec) : new SequentialFilter(series, spec);
+        LikelihoodSpec spec = UndeterminedLags.chooseSpec(series, order, options);
+        UndeterminedLags lags = UndeterminedLags.find(series, spec, options.version());
+        return lags.correctSums(
+                order.isSeasonal()
+                        ? GapSolver.createSequential(series, spec, lags)
+                        : new SequentialFilter(series, spec));
     }
 
     static LikelihoodIteration createIteration(

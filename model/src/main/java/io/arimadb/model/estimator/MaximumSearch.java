@@ -21,19 +21,22 @@ import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.start.NestedOrders;
 import io.arimadb.model.start.Start;
+import io.arimadb.model.start.StartSeries;
 import io.arimadb.model.start.Starts;
 import io.arimadb.model.start.SummaryLevels;
+import io.arimadb.model.summary.SegmentDifferences;
 import io.arimadb.model.summary.SeriesChecks;
 import io.arimadb.model.summary.SeriesSummary;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 
 /**
- * Chooses the local maximum of a likelihood. The first run starts at the CSS minimum of the filled series. The result is a function
+ * Chooses the local maximum of a likelihood. The first run starts at the CSS minimum of the {@link StartSeries}. The result is a function
  * of the chunks, the order and the options alone, bit for bit.
  *
  * <p>An instance serves one search on the same chunks. Thread-safe.
@@ -68,7 +71,9 @@ final class MaximumSearch {
     }
 
     private final FitOptions options;
-    private final CssEstimator filledSeriesEstimator;
+    /** One for each {@link StartSeries}, by its differences. */
+    private final Map<Optional<SegmentDifferences>, CssEstimator> startEstimators = new ConcurrentHashMap<>();
+
     private final boolean hasHessiansOfSeries;
     private final Map<Order, Memo<Maximum>> maxima = new ConcurrentHashMap<>();
 
@@ -80,7 +85,6 @@ final class MaximumSearch {
     MaximumSearch(FitOptions options, boolean hasHessiansOfSeries) {
         this.hasHessiansOfSeries = hasHessiansOfSeries;
         this.options = options;
-        filledSeriesEstimator = new CssEstimator(options);
     }
 
     /** {@code listener} receives the passes unless an earlier call has found this maximum. */
@@ -108,11 +112,12 @@ final class MaximumSearch {
             FitListener listener,
             BiFunction<Order, PassListener, Likelihood> factory) {
         ModelSpec spec = options.getSpec(order);
-        SummaryLevels levels = new SummaryLevels(series, spec);
+        StartSeries starts = StartSeries.of(series, order, options.version());
+        SummaryLevels levels = starts.createLevels(spec);
         Start zero = Start.ofZero(spec.getCoefficientCount());
         Plan plan = series.getRowCount() < SeriesChecks.getRequiredRowCount(spec)
                 ? new Plan(new Starts(List.of(zero), null), Map.of(), Map.of())
-                : filledSeriesEstimator.explorePlan(series, order);
+                : getStartEstimator(starts, spec).explorePlan(starts.rows(), starts.convertOrder(order));
         listener.onPhase(FitPhase.ITERATING);
         LikelihoodIteration iteration = Likelihoods.createIteration(
                 passes -> factory.apply(order, passes), series, order, levels.getTransform(), options, listener);
@@ -121,7 +126,7 @@ final class MaximumSearch {
                 series.getFilledRowCount() == 0 || !options.version().isAtLeast(EstimatorVersion.THIRD);
         Result best = iterateFrom(first, iteration, levels, acceptsEstimate);
         Map<Order, Integer> passCounts = new HashMap<>();
-        for (Order nested : listCompetingOrders(order, plan, best, series.getRowCount())) {
+        for (Order nested : listCompetingOrders(order, starts, plan, best)) {
             Maximum maximum = findMaximum(series, nested, FitListener.NONE, factory);
             passCounts.putAll(maximum.passCounts);
             if (maximum.end.outcome() != Outcome.FAILED && !isMeasurablyBetter(best, maximum.end)) {
@@ -139,11 +144,19 @@ final class MaximumSearch {
         return new Maximum(best, passCounts, plan.getPassCount(), listener);
     }
 
+    private CssEstimator getStartEstimator(StartSeries starts, ModelSpec spec) {
+        return startEstimators.computeIfAbsent(
+                Optional.ofNullable(starts.differences()),
+                differences ->
+                        new CssEstimator(differences.isEmpty() ? options : options.withIncludeMean(spec.hasMean())));
+    }
+
     /**
      * Returns the nested orders whose maxima bound that of {@code order}. Where they are slow to fit, it omits those that the filled
      * series excludes. {@code firstRun} measures how far that series misleads.
      */
-    private List<Order> listCompetingOrders(Order order, Plan plan, Result firstRun, long rowCount) {
+    private List<Order> listCompetingOrders(Order order, StartSeries starts, Plan plan, Result firstRun) {
+        long rowCount = starts.rows().getRowCount();
         if (options.initialValues() == FitOptions.InitialValues.ZERO) {
             return List.of();
         }
@@ -158,10 +171,12 @@ final class MaximumSearch {
         double maxLoss = MIN_MISLEADING_GAIN
                 + 2 * Start.computeGain(firstRun.startValue(), value, rowCount)
                 + MAX_GAP_EFFECT_RATIO * gapEffect;
-        return List.copyOf(Maps.filterValues(
-                        plan.nestedMinima(),
-                        minimum -> Start.computeGain(minimum.sumOfSquares(), filledMinimum, rowCount) <= maxLoss)
-                .keySet());
+        Map<Order, Start> closeMinima = Maps.filterValues(
+                plan.nestedMinima(),
+                minimum -> Start.computeGain(minimum.sumOfSquares(), filledMinimum, rowCount) <= maxLoss);
+        return NestedOrders.listWithSmallerQ(order).stream()
+                .filter(nested -> closeMinima.containsKey(starts.convertOrder(nested)))
+                .toList();
     }
 
     /** @param acceptsEstimate as in {@link LikelihoodIteration#maximizeFromMinimum} */

@@ -20,6 +20,7 @@ import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.iteration.SequentialObjective;
 import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.likelihood.Likelihood;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.optimizer.LikelihoodIteration;
 import io.arimadb.model.optimizer.LikelihoodIteration.Result;
 import io.arimadb.model.optimizer.StandardErrors;
@@ -34,7 +35,6 @@ import io.arimadb.model.regression.SummaryProfile;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.ReferenceSeries;
-import io.arimadb.model.start.SummaryLevels;
 import io.arimadb.model.summary.Residuals;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -54,7 +54,7 @@ import java.util.stream.DoubleStream;
  *
  * <ol>
  *   <li>A corrected summary: at least 2^17 rows, and the filter's weights fall to 1e-3 within a summary. With missing readings or the exact likelihood, at
- *       most 5% are missing and the sparse solver seeds every chunk. It takes 2 to 8 passes, which all orders share, and gives the start of the third form.
+ *       most 5% are missing, no difference crosses a long gap, and the sparse solver seeds every chunk. It takes 2 to 8 passes, which all orders share, and gives the start of the third form.
  *       Where the summary is exact at its maximum, the second form confirms that instead.
  *   <li>The summary: the conditional sum of squares of a complete series, whose filter forgets a row within a summary. It takes 1 pass.
  *   <li>The rows: each point takes a pass that filters every term, and those of the errors' likelihood. Their sums of squares must agree to 1e-8.
@@ -108,7 +108,10 @@ final class RegressionEstimator {
         Pilot pilot = pilots.computeIfAbsent(differencing, _ -> new Memo<>()).get(() -> {
             LeastSquares leastSquares = LeastSquares.estimate(reference, differencing);
             return Pilot.create(
-                    isJoint ? JointStart.find(reference, leastSquares) : new JointStart(0, leastSquares), options);
+                    isJoint
+                            ? JointStart.find(reference, leastSquares, options.version())
+                            : new JointStart(0, leastSquares),
+                    options);
         });
         if (isJoint) {
             double level = pilot.start.level();
@@ -137,15 +140,15 @@ final class RegressionEstimator {
             FitListener listener,
             boolean isSequential) {
         ErrorSeries pilotErrors = reference.getErrors(pilot.getCoefficients(), order);
-        SummaryLevels levels = LikelihoodEstimator.summarizeSeries(pilotErrors, order, options);
+        LikelihoodEstimator.Summary summary = LikelihoodEstimator.summarizeSeries(pilotErrors, order, options);
         boolean hasReferenceChunks = !isSequential && !(reference.rows() instanceof ReferenceSeries);
         FitListener searchListener = hasReferenceChunks ? listener : FitListener.NONE;
         Optional<CorrectedSearch.End> corrected = pilot.correctedSearch.findMaximum(
-                createProblem(reference, reference, order, pilot), pilotErrors, levels.getTransform(), searchListener);
+                createProblem(reference, reference, order, pilot), pilotErrors, summary.transform(), searchListener);
         boolean endsOnRows = options.version().isAtLeast(EstimatorVersion.THIRD);
         if (corrected.isPresent() && hasReferenceChunks && !endsOnRows) {
             CorrectedSearch.End end = corrected.get();
-            FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, levels, end.maximum());
+            FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, summary, end.maximum());
             Optional<RegressionEstimate> estimate = requireNonNull(end.profile())
                     .estimateRegression(model.coefficients(), factorCovariance(end.maximum(), model), model.sums());
             if (estimate.isPresent()) {
@@ -166,7 +169,7 @@ final class RegressionEstimator {
                         series, reference, order, pilot, passes, isSequential ? Source.SEQUENTIAL : Source.CHUNKS)),
                 pilotErrors,
                 order,
-                levels.getTransform(),
+                summary.transform(),
                 options,
                 listener);
         listener.onPhase(FitPhase.ITERATING);
@@ -177,7 +180,7 @@ final class RegressionEstimator {
         Maximum result = maximum.withEnd(
                 endsOnRows ? iteration.refineMaximum(end, requireNonNull(profile.get())::measureChange) : end,
                 iteration);
-        FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, levels, result);
+        FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, summary, result);
         RegressionEstimate estimate = requireNonNull(profile.get())
                 .estimateRegression(model.coefficients(), factorCovariance(result, model), model.sums());
         return model.withRegression(estimate, model.lastValues(), model.lastResiduals());
@@ -220,7 +223,7 @@ final class RegressionEstimator {
         return new ProfileLikelihood.Problem(
                 series,
                 reference,
-                Likelihoods.getSpec(order, options),
+                UndeterminedLags.chooseSpec(reference.rows(), order, options),
                 pilot.start.pilot(),
                 hasSummary ? pilot.summary : null);
     }

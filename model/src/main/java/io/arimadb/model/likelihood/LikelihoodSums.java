@@ -12,7 +12,7 @@ import org.apache.commons.numbers.core.DD;
  *
  * @param sse the sum of the squared innovations, each divided by its variance relative to the residual variance
  * @param logDeterminant the sum of the logarithms of those variances
- * @param residualCount the number of readings after the lag rows, less one for each lag row with a prior variance
+ * @param residualCount the number of readings after the lag rows, less one for each lag row with a prior variance; see {@link #restoreLags}
  * @param boundaryMismatch the relative mismatch of the states between chunks and lanes: 0 without either, and infinite if
  *     they did not converge, which makes the other components meaningless
  * @param precision the arithmetic that these coefficients turned out to need
@@ -62,6 +62,13 @@ public record LikelihoodSums(
 
     public LikelihoodSums subtract(LikelihoodSums other) {
         return addMultiple(other, -1);
+    }
+
+    /** Undoes what the prior variances of {@code lagCount} lag rows have subtracted, for rows that no reading determines. */
+    public LikelihoodSums restoreLags(long lagCount) {
+        DD[] zeros = DoubleDoubles.createZeros(sseGradient.length);
+        DD logVariances = DD.of(lagCount).multiply(StrictMath.log(LikelihoodSpec.LAG_VARIANCE));
+        return add(new LikelihoodSums(DD.ZERO, logVariances, lagCount, zeros, zeros, 0));
     }
 
     public LikelihoodSums withBoundaryMismatch(double value) {

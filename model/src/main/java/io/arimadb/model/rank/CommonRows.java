@@ -9,6 +9,7 @@ import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.forecast.Innovations;
 import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.LocalSeries;
 import io.arimadb.model.series.SeriesRows;
@@ -63,12 +64,12 @@ public final class CommonRows {
         int row = model.order().getConditioningRowCount();
         int headLength = possibleStarts.last();
         if (!options.isSumOfSquares(series.getFilledRowCount())) {
-            LikelihoodSpec spec = new LikelihoodSpec(model.order(), options.hasStationaryStart());
+            LikelihoodSpec spec = UndeterminedLags.chooseSpec(series, model.order(), options);
             SeriesRows rows = readHead(series, Math.max(1, headLength));
             LikelihoodHead head = series.callWithMemory(
                     "a Kalman filter",
                     Innovations.estimateBytes(model.order()),
-                    () -> new LikelihoodHead(model, spec, rows));
+                    () -> new LikelihoodHead(model, spec, rows, options.version()));
             return ImmutableSortedMap.copyOf(Maps.toMap(
                     possibleStarts.tailSet(row),
                     start -> (double) (model.rowCount() - start) * head.computeVarianceAfter(start)));

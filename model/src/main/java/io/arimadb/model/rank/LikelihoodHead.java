@@ -1,9 +1,11 @@
 package io.arimadb.model.rank;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FitSums;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.forecast.Innovations;
 import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.series.RowMask;
 import io.arimadb.model.series.SeriesRows;
 
 /** The terms that the first readings of a series contribute to a model's likelihood. Not thread-safe. */
@@ -14,6 +16,9 @@ final class LikelihoodHead {
     private final FitSums totals;
     private final SeriesRows rows;
     private final Innovations innovations;
+    private final LikelihoodSpec spec;
+    private final boolean followsSegments;
+    private int segmentStart;
     private int missingLagCount;
     private int row;
     private int readingCount;
@@ -22,13 +27,17 @@ final class LikelihoodHead {
     private double logDeterminant;
 
     /** {@code rows} are the first of the series. They include the lag rows, and end with a reading. */
-    LikelihoodHead(FittedModel model, LikelihoodSpec spec, SeriesRows rows) {
+    LikelihoodHead(FittedModel model, LikelihoodSpec spec, SeriesRows rows, EstimatorVersion version) {
         totals = model.sums();
         this.rows = rows;
+        this.spec = spec;
+        followsSegments = version.isAtLeast(EstimatorVersion.THIRD);
         innovations = Innovations.compute(spec, model.coefficients(), rows);
         int lagRowCount = spec.getLagRowCount(true);
-        missingLagCount = rows.slice(lagRowCount - spec.order().getDifferencingLag(), lagRowCount)
-                .countFilledRows();
+        missingLagCount = followsSegments
+                ? 0
+                : rows.slice(lagRowCount - spec.order().getDifferencingLag(), lagRowCount)
+                        .countFilledRows();
     }
 
     /**
@@ -39,12 +48,26 @@ final class LikelihoodHead {
     double computeVarianceAfter(int skippedCount) {
         for (; readingCount < skippedCount; row++) {
             readingCount += rows.isReading(row) ? 1 : 0;
+            if (followsSegments) {
+                countMissingLag();
+            }
             addRow(innovations.residuals()[row], innovations.variances()[row]);
         }
         long laterCount = Math.max(1, totals.residualCount() - residualCount);
         return CommonRows.subtractHead(totals.sumOfSquares(), sumOfSquares)
                 / laterCount
                 * StrictMath.exp((totals.logDeterminant() - logDeterminant) / laterCount);
+    }
+
+    /** Counts the current row if it has a prior variance. The readings of a later segment cannot determine it. */
+    private void countMissingLag() {
+        int lag = segmentStart + spec.getLagRowCount(segmentStart == 0) - row;
+        if (rows.getCode(row) == RowMask.LONG_GAP) {
+            segmentStart = row + 1;
+            missingLagCount = 0;
+        } else if (!rows.isReading(row) && lag > 0 && lag <= spec.order().getDifferencingLag()) {
+            missingLagCount++;
+        }
     }
 
     private void addRow(double residual, double variance) {

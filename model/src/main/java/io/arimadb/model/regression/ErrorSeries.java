@@ -7,6 +7,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.common.Memo;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.ChunkedSeries;
+import io.arimadb.model.series.DerivedSeries;
 import io.arimadb.model.series.SeriesRows;
 import io.arimadb.model.series.StatisticKey;
 import io.arimadb.model.series.TaskResult;
@@ -18,7 +19,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The errors of a regression series, as an ordinary series. They are computed for each task where the chunks are, and never stored. */
-public final class ErrorSeries implements ChunkedSeries {
+public final class ErrorSeries implements DerivedSeries {
     private final RegressionSeries source;
     private final RegressionErrors errors;
     private final Supplier<HashCode> digest;
@@ -59,28 +60,13 @@ public final class ErrorSeries implements ChunkedSeries {
     }
 
     @Override
-    public long getRowCount() {
-        return source.rows().getRowCount();
+    public ChunkedSeries getSourceRows() {
+        return source.rows();
     }
 
     @Override
     public long getFilledRowCount() {
         return source.rows().getFilledRowCount();
-    }
-
-    @Override
-    public int getChunkCount() {
-        return source.rows().getChunkCount();
-    }
-
-    @Override
-    public int getChunkRowCount(int chunkIndex) {
-        return source.rows().getChunkRowCount(chunkIndex);
-    }
-
-    @Override
-    public int[] listDefaultChunkRowCounts() {
-        return source.rows().listDefaultChunkRowCounts();
     }
 
     @Override
@@ -110,10 +96,5 @@ public final class ErrorSeries implements ChunkedSeries {
                 ? source.rows().memoize(new CacheKey(digest.get(), key), type, computation)
                 : type.cast(
                         ownStatistics.computeIfAbsent(key, _ -> new Memo<>()).get(computation));
-    }
-
-    @Override
-    public <T> T callWithMemory(String purpose, long byteCount, Supplier<T> action) {
-        return source.rows().callWithMemory(purpose, byteCount, action);
     }
 }

@@ -1,9 +1,10 @@
 package io.arimadb.model.regression;
 
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.ModelSpec;
 import io.arimadb.model.Order;
-import io.arimadb.model.summary.Differencing;
+import io.arimadb.model.start.StartSeries;
 import io.arimadb.model.summary.SeriesSummary;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,11 +26,11 @@ public record JointStart(double level, LeastSquares pilot) {
     private static final double LEVEL_DEVIATION_COUNT = 1024;
 
     /** Improves {@code leastSquares}, which was estimated on {@code series}. */
-    public static JointStart find(RegressionSeries series, LeastSquares leastSquares) {
+    public static JointStart find(RegressionSeries series, LeastSquares leastSquares, EstimatorVersion version) {
         ModelSpec model = leastSquares.model();
         LeastSquares best = leastSquares;
         while (best.model().order().factors().getFirst().d() < MAX_DIFFERENCE_COUNT
-                && isNearlyIntegrated(series, best)) {
+                && isNearlyIntegrated(series, best, version)) {
             Optional<LeastSquares> differenced =
                     LeastSquares.findEstimate(series, addDifference(best.model().order()));
             if (differenced.isEmpty()) {
@@ -38,7 +39,7 @@ public record JointStart(double level, LeastSquares pilot) {
             best = differenced.get();
         }
         ErrorSeries errors = series.getErrors(best.coefficients(), model.order());
-        SeriesSummary summary = summarizeErrors(errors, model.order());
+        SeriesSummary summary = summarizeErrors(errors, model.order(), version);
         double[] mean =
                 best == leastSquares || !model.hasMean() ? leastSquares.mean() : new double[] {summary.getMean()};
         boolean isDifferenced = model.order().getDifferencingLag() > 0;
@@ -64,15 +65,16 @@ public record JointStart(double level, LeastSquares pilot) {
         return model.withCoefficients(coefficients);
     }
 
-    private static boolean isNearlyIntegrated(RegressionSeries series, LeastSquares estimate) {
+    private static boolean isNearlyIntegrated(
+            RegressionSeries series, LeastSquares estimate, EstimatorVersion version) {
         Order order = estimate.model().order();
-        SeriesSummary summary = summarizeErrors(series.getErrors(estimate.coefficients(), order), order);
+        SeriesSummary summary = summarizeErrors(series.getErrors(estimate.coefficients(), order), order, version);
         double[] autocovariances = summary.getAutocovariances(1);
         return autocovariances[1] > MAX_AUTOCORRELATION * autocovariances[0];
     }
 
-    private static SeriesSummary summarizeErrors(ErrorSeries errors, Order order) {
-        return SeriesSummary.of(errors, Differencing.of(order), SeriesSummary.LEVELS.getFirst());
+    private static SeriesSummary summarizeErrors(ErrorSeries errors, Order order, EstimatorVersion version) {
+        return StartSeries.of(errors, order, version).summarizeDifferences(order);
     }
 
     /** The drift takes a trend of the errors. */

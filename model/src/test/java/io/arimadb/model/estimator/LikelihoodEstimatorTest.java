@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.FitListener;
@@ -77,6 +78,67 @@ class LikelihoodEstimatorTest {
         Arrays.fill(readings, 600, 1500, Double.NaN);
         Arrays.fill(readings, 1501, 2850, Double.NaN);
         assertMatchesOracle(readings, order, FitOptions.DEFAULT, DELTA);
+    }
+
+    /** The phases have no reading from {@code firstRow} on. With two AR lags, the second phase is also an AR lag row. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (0,0,0)(0,1,1)[12]            | CSS | 0  | 5
+            (1,0,0)(0,1,1)[12]            | ML  | 0  | 3 4 5 6 7
+            (2,0,0)(0,1,0)[12]            | CSS | 0  | 1
+            (1,1,0)(0,1,1)[12]            | CSS | 0  | 1 2
+            (1,0,0)(1,1,0)[12]            | CSS | 12 | 4 5
+            (1,0,0)(0,1,1)[12]            | CSS | 24 | 4 5
+            (1,0,0)(0,2,0)[12]            | CSS | 12 | 4
+            (1,0,0)(0,1,0)[4](0,1,0)[12]  | ML  | 0  | 1 5 9
+            (1,0,0)(0,1,0)[5](0,1,0)[12]  | ML  | 0  | 2 3
+            """)
+    void onlyDeterminedLagRowsCount(String order, Method method, int firstRow, String phases) {
+        double[] readings = simulateOrder(order, 241);
+        Splitter.on(' ').split(phases).forEach(phase -> removePhase(readings, firstRow + Integer.parseInt(phase)));
+        assertMatchesOracle(readings, order, FitOptions.DEFAULT.withMethod(method), DELTA);
+    }
+
+    /** Stray readings give the first and a later segment of {@code length} rows, of which only the ends are readings. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (1,0,0)(1,0,0)[31] | 1
+            (1,0,0)(1,0,0)[12] | 5
+            (2,1,0)            | 1
+            (2,2,0)            | 6
+            (1,3,0)            | 9
+            (1,0,0)(1,1,0)[12] | 18
+            (1,1,0)(0,1,1)[12] | 30
+            """)
+    void strayReadingsCountOnce(String order, int length) {
+        double[] readings = simulateOrder(order, 1100);
+        Arrays.fill(readings, 1, 300, Double.NaN);
+        Arrays.fill(readings, 400, 1000, Double.NaN);
+        for (int row : new int[] {length - 1, 700, 699 + length}) {
+            readings[row] = readings[0] + row % 7;
+        }
+        assertMatchesOracle(readings, order, FitOptions.DEFAULT, DELTA);
+    }
+
+    /** Short gaps in the first season after the long one take their shape from it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"(2,1,2)", "(1,0,1)(0,1,1)[48]", "(0,1,2)(1,0,0)[48]"})
+    void jumpInALongGapChangesNeitherTheStartNorTheMaximum(String order) {
+        double[] readings = simulateArma(6000, 1, List.of(0.95), List.of());
+        Arrays.setAll(
+                readings,
+                row -> Math.rint(60 * readings[row]
+                        + 600 * Math.sin(row * Math.PI / 24)
+                        + 300 * Math.sin(row * Math.PI / 12 + 1)));
+        Arrays.fill(readings, 3000, 3400, Double.NaN);
+        Arrays.fill(readings, 3420, 3440, Double.NaN);
+        FittedModel expected = fitReadings(readings, order, FitOptions.DEFAULT, 1);
+        IntStream.range(3400, readings.length).forEach(row -> readings[row] += 50_000);
+
+        FittedModel model = fitReadings(readings, order, FitOptions.DEFAULT, 1);
+
+        assertSameFit(model, expected);
+        assertThat(model.iterationCount()).isEqualTo(expected.iterationCount());
     }
 
     @Test
@@ -224,6 +286,12 @@ class LikelihoodEstimatorTest {
                 fitReadings(readings, "(2,0,1)", options, 320).coefficients(),
                 fitReadingsSequentially(readings, "(2,0,1)", options).coefficients(),
                 TOLERANCE / 10);
+    }
+
+    private static void removePhase(double[] readings, int firstRow) {
+        for (int row = firstRow; row < readings.length; row += 12) {
+            readings[row] = Double.NaN;
+        }
     }
 
     private static double[] simulateOrder(String text, int rowCount) {

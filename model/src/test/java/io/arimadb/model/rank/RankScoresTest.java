@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RankScoresTest {
     private record Fit(FittedModel model, RankScores scores) {}
@@ -123,12 +123,15 @@ class RankScoresTest {
         return scores.getLast() - scores.getFirst();
     }
 
-    /** The orders' missing lag rows differ, and the later start lies among the rows that determine them. */
+    /** The orders' missing lag rows differ, and the later start lies among the rows that determine them. Eight stray readings can precede them. */
     @ParameterizedTest
-    @EnumSource(Method.class)
-    void likelihoodIsComparedOnTheSameReadings(Method method) {
-        double[] readings = TestSeries.removeRuns(TestSeries.simulateArma22(200, 1), 10, 2, 1);
-        Arrays.fill(readings, 2, 5, Double.NaN);
+    @CsvSource({"CSS, 0", "ML, 0", "CSS, 300", "ML, 300"})
+    void likelihoodIsComparedOnTheSameReadings(Method method, int strayDistance) {
+        double[] segment = TestSeries.removeRuns(TestSeries.simulateArma22(200, 1), 10, 2, 1);
+        Arrays.fill(segment, 2, 5, Double.NaN);
+        double[] readings = new double[strayDistance + segment.length];
+        Arrays.setAll(
+                readings, row -> row >= strayDistance ? segment[row - strayDistance] : row < 8 ? row % 3 : Double.NaN);
         FitOptions options = FitOptions.DEFAULT.withMethod(method);
         CommonRows rows = new CommonRows(OrderList.parse("(2,0,1); (1,1,1)(0,1,0)[6]; (30,0,0)"), options);
         int headLength = IntStream.range(0, readings.length)

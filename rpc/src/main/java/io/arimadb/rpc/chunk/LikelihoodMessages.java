@@ -1,12 +1,15 @@
 package io.arimadb.rpc.chunk;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableDoubleArray;
+import com.google.protobuf.ByteString;
 import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.forecast.GapResiduals;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.FilterTask;
 import io.arimadb.model.likelihood.filter.SegmentTask;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.rpc.proto.FilterTaskMessage;
 import io.arimadb.rpc.proto.GapResidualsMessage;
@@ -14,6 +17,8 @@ import io.arimadb.rpc.proto.GapSolverTaskMessage;
 import io.arimadb.rpc.proto.LikelihoodSpecMessage;
 import io.arimadb.rpc.proto.RecurrenceMessage;
 import io.arimadb.rpc.proto.SegmentTaskMessage;
+import io.arimadb.rpc.proto.UnobservedPhasesMessage;
+import java.util.BitSet;
 import java.util.List;
 
 /** Converts between the tasks of the likelihood of observed readings and their messages. */
@@ -70,6 +75,15 @@ final class LikelihoodMessages {
                 .setPhase(GapSolverTaskMessage.Phase.valueOf(task.phase().name()))
                 .setHistoryLength(task.historyLength())
                 .setSolverBytes(task.solverBytes())
+                .setUndeterminedLagCount(task.lags().count())
+                .addAllUnobservedPhases(Lists.transform(
+                        task.lags().segments(),
+                        segment -> UnobservedPhasesMessage.newBuilder()
+                                .setFirstRow(segment.firstRow())
+                                .setEndRow(segment.endRow())
+                                .setPhases(ByteString.copyFrom(
+                                        segment.unobservedPhases().toByteArray()))
+                                .build()))
                 .setSeriesRowCount(task.seriesRowCount())
                 .build();
     }
@@ -77,6 +91,14 @@ final class LikelihoodMessages {
     static GapSolverTask toTask(GapSolverTaskMessage message) {
         return new GapSolverTask(
                 toSpec(message.getSpec()),
+                new UndeterminedLags(
+                        message.getUndeterminedLagCount(),
+                        message.getUnobservedPhasesList().stream()
+                                .map(segment -> new UndeterminedLags.Segment(
+                                        segment.getFirstRow(),
+                                        segment.getEndRow(),
+                                        BitSet.valueOf(segment.getPhases().toByteArray())))
+                                .toList()),
                 ImmutableDoubleArray.copyOf(message.getCoefficientsList()),
                 GapSolverTask.Phase.valueOf(message.getPhase().name()),
                 message.getHistoryLength(),

@@ -13,6 +13,7 @@ import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.kernel.Recurrence;
 import io.arimadb.model.kernel.RecurrenceTask;
 import io.arimadb.model.likelihood.filter.FilterTask;
+import io.arimadb.model.likelihood.filter.LagRankTask;
 import io.arimadb.model.likelihood.filter.SegmentLengthTask;
 import io.arimadb.model.likelihood.filter.SegmentTask;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
@@ -26,9 +27,12 @@ import io.arimadb.model.regression.GramTask;
 import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.FixedPoint;
+import io.arimadb.model.series.GapRule;
+import io.arimadb.model.summary.DifferenceTask;
 import io.arimadb.model.summary.Differencing;
 import io.arimadb.model.summary.ResidualRangeTask;
 import io.arimadb.model.summary.ResidualSummaryTask;
+import io.arimadb.model.summary.SegmentDifferences;
 import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.proto.ChunkTaskMessage;
 import io.arimadb.rpc.proto.GapProductsMessage;
@@ -36,6 +40,7 @@ import io.arimadb.rpc.proto.RecurrenceMessage;
 import io.arimadb.rpc.proto.RecurrenceTaskMessage;
 import io.arimadb.rpc.proto.ResidualRangeTaskMessage;
 import io.arimadb.rpc.proto.ResidualSummaryTaskMessage;
+import io.arimadb.rpc.proto.SegmentDifferencesMessage;
 import io.arimadb.rpc.proto.SummaryTaskMessage;
 import java.util.List;
 
@@ -81,6 +86,16 @@ public final class TaskMessages {
             case FilterTask task -> message.setFilter(LikelihoodMessages.toMessage(task));
             case SegmentTask task -> message.setSegment(LikelihoodMessages.toMessage(task));
             case SegmentLengthTask _ -> message.getSegmentLengthBuilder();
+            case LagRankTask task ->
+                message.getLagRankBuilder()
+                        .addAllDifferencing(task.differencing().periods())
+                        .setSkippedRowCount(task.skippedRowCount());
+            case SegmentDifferences task -> message.setSegmentDifferences(encodeDifferences(task));
+            case DifferenceTask task ->
+                message.mergeFrom(toMessage(task.task()))
+                        .getDifferencesBuilder()
+                        .setDifferences(encodeDifferences(task.differences()))
+                        .setMean(task.mean());
             case GapSolverTask task -> message.setGapSolver(LikelihoodMessages.toMessage(task));
             case GapResiduals task -> message.setGapResiduals(LikelihoodMessages.toMessage(task));
             case GapProducts task -> {
@@ -109,6 +124,12 @@ public final class TaskMessages {
 
     public static ChunkTask toTask(ChunkTaskMessage message) {
         ChunkTask task = decodeTask(message);
+        if (message.hasDifferences()) {
+            task = new DifferenceTask(
+                    decodeDifferences(message.getDifferences().getDifferences()),
+                    message.getDifferences().getMean(),
+                    task);
+        }
         return message.hasErrors() ? new ErrorTask(RegressionMessages.toErrors(message.getErrors()), task) : task;
     }
 
@@ -144,6 +165,11 @@ public final class TaskMessages {
             case FILTER -> LikelihoodMessages.toTask(message.getFilter());
             case SEGMENT -> LikelihoodMessages.toTask(message.getSegment());
             case SEGMENT_LENGTH -> new SegmentLengthTask();
+            case LAG_RANK ->
+                new LagRankTask(
+                        decodeDifferencing(message.getLagRank().getDifferencingList()),
+                        message.getLagRank().getSkippedRowCount());
+            case SEGMENT_DIFFERENCES -> decodeDifferences(message.getSegmentDifferences());
             case GAP_SOLVER -> LikelihoodMessages.toTask(message.getGapSolver());
             case GAP_RESIDUALS -> LikelihoodMessages.toTask(message.getGapResiduals());
             case GAP_PRODUCTS -> {
@@ -200,6 +226,20 @@ public final class TaskMessages {
                 RecurrenceTask.Seeding.valueOf(task.getSeeding().name()),
                 RecurrenceTask.Output.valueOf(task.getOutput().name()),
                 new ChunkGroups(task.getGroupLength(), task.getSkippedChunkCount()));
+    }
+
+    private static SegmentDifferencesMessage encodeDifferences(SegmentDifferences differences) {
+        return SegmentDifferencesMessage.newBuilder()
+                .addAllDifferencing(differences.differencing().periods())
+                .setMaxShortGapLength(differences.rule().maxShortLength())
+                .setGapPeriod(differences.rule().period())
+                .build();
+    }
+
+    private static SegmentDifferences decodeDifferences(SegmentDifferencesMessage message) {
+        return new SegmentDifferences(
+                decodeDifferencing(message.getDifferencingList()),
+                new GapRule(message.getMaxShortGapLength(), message.getGapPeriod()));
     }
 
     private static Differencing decodeDifferencing(List<Integer> periods) {

@@ -17,17 +17,23 @@ import io.arimadb.model.kernel.RecurrenceTask.Output;
 import io.arimadb.model.kernel.RecurrenceTask.Seeding;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.FilterTask;
+import io.arimadb.model.likelihood.filter.LagRankTask;
 import io.arimadb.model.likelihood.filter.SegmentLengthTask;
 import io.arimadb.model.likelihood.filter.SegmentTask;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.likelihood.solver.GapSolverTask;
 import io.arimadb.model.series.ChunkGroups;
 import io.arimadb.model.series.ChunkTask;
 import io.arimadb.model.series.FixedPoint;
+import io.arimadb.model.series.GapRule;
+import io.arimadb.model.summary.DifferenceTask;
 import io.arimadb.model.summary.Differencing;
 import io.arimadb.model.summary.ResidualRangeTask;
 import io.arimadb.model.summary.ResidualSummaryTask;
+import io.arimadb.model.summary.SegmentDifferences;
 import io.arimadb.model.summary.SummaryTask;
 import io.arimadb.rpc.proto.ChunkTaskMessage;
+import java.util.BitSet;
 import java.util.List;
 import org.apache.commons.numbers.core.DD;
 import org.junit.jupiter.api.Test;
@@ -83,12 +89,23 @@ class TaskMessagesTest {
     void likelihoodTasksEqualTheirDecodedMessages() throws InvalidProtocolBufferException {
         ImmutableDoubleArray coefficients = ImmutableDoubleArray.of(0.3, -0.6);
         for (GapSolverTask.Phase phase : GapSolverTask.Phase.values()) {
-            GapSolverTask task =
-                    new GapSolverTask(new LikelihoodSpec(ORDER, false), coefficients, phase, 900, 1L << 32, 1L << 33);
+            GapSolverTask task = new GapSolverTask(
+                    new LikelihoodSpec(ORDER, false),
+                    new UndeterminedLags(
+                            3, List.of(new UndeterminedLags.Segment(5, 1L << 33, BitSet.valueOf(new long[] {6, 1})))),
+                    coefficients,
+                    phase,
+                    900,
+                    1L << 32,
+                    1L << 33);
             assertThat(copyThroughBytes(task)).isEqualTo(task);
         }
+        SegmentDifferences differences = new SegmentDifferences(new Differencing(List.of(1, 48)), new GapRule(384, 48));
         for (ChunkTask task : List.of(
                 new SegmentLengthTask(),
+                new LagRankTask(differences.differencing(), 49),
+                differences,
+                new DifferenceTask(differences, 0.1, new SummaryTask(Differencing.NONE, 1024, 0.2, null)),
                 new SegmentTask(
                         new LikelihoodSpec(Order.of(1, 1, 1), true),
                         List.of(ImmutableDoubleArray.of(-0.0, 0.1)),

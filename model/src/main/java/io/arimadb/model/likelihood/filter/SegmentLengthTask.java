@@ -45,6 +45,10 @@ public record SegmentLengthTask() implements ChunkTask {
         return Optional.of(measureSegments(series)).filter(lengths -> lengths.maxLength() <= maxLength);
     }
 
+    public static boolean hasLongGap(ChunkedSeries series) {
+        return series.getFilledRowCount() > 0 && measureSegments(series).maxLength() < series.getRowCount();
+    }
+
     private static SegmentLengths measureSegments(ChunkedSeries series) {
         return series.memoize(new CacheKey(), SegmentLengths.class, () -> {
             TaskResult result = series.runTask(new SegmentLengthTask(), List.of());

@@ -8,6 +8,7 @@ import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.filter.SegmentLengthTask;
 import io.arimadb.model.likelihood.filter.SegmentLengths;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.likelihood.solver.GapSolverTask.Phase;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.TaskResult;
@@ -21,7 +22,8 @@ import java.util.stream.IntStream;
  * and the seeded states equal the predecessors' end states. Otherwise a {@link ChunkScan} gives the true states. A series of
  * many short segments, such as pooled ones, needs no states: one chunk evaluates a whole segment.
  */
-record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsStates, PassListener listener) {
+record ChunkedSolver(
+        ChunkedSeries series, LikelihoodSpec spec, UndeterminedLags lags, boolean seedsStates, PassListener listener) {
 
     private static final double DECAYED_WEIGHT = 1e-10;
     private static final double MAX_MISMATCH = 1e-8;
@@ -73,6 +75,7 @@ record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsSta
     GapSolverTask createTask(double[] coefficients, Phase phase, int historyLength) {
         LongFunction<GapSolverTask> tasks = bytes -> new GapSolverTask(
                 spec,
+                lags,
                 ImmutableDoubleArray.copyOf(coefficients),
                 phase,
                 historyLength,
@@ -84,6 +87,9 @@ record ChunkedSolver(ChunkedSeries series, LikelihoodSpec spec, boolean seedsSta
                         SegmentLengthTask.findShortSegments(series).orElseThrow())
                 : SolverCost.estimateBytes(
                         spec.order(), (long) getMaxChunkRowCount() + historyLength, series.getFilledRowCount());
+        bound += lags.count() == 0
+                ? 0
+                : SolverCost.estimateProjectionBytes(spec.order(), (long) getMaxChunkRowCount() + historyLength);
         if (bound <= MAX_UNMEASURED_BYTES || phase == Phase.TRANSFER || phase == Phase.SCANNED) {
             return tasks.apply(bound);
         }

@@ -8,6 +8,7 @@ import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.likelihood.filter.SequentialFilter;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.Arrays;
 import java.util.List;
@@ -42,17 +43,22 @@ public final class GapSolver implements Likelihood {
     }
 
     /** Returns a likelihood that reads the rows on the calling thread, in bounded memory and regardless of the chunks. */
-    public static GapSolver createSequential(ChunkedSeries series, LikelihoodSpec spec) {
+    public static GapSolver createSequential(ChunkedSeries series, LikelihoodSpec spec, UndeterminedLags lags) {
         return new GapSolver(
                 series,
                 spec,
-                coefficients -> RangeEvaluation.evaluateSeries(series, spec, coefficients, new StageSolver()));
+                coefficients -> RangeEvaluation.evaluateSeries(series, spec, lags, coefficients, new StageSolver()));
     }
 
     /** Returns a likelihood that runs {@link GapSolverTask}s on the chunks. */
     public static GapSolver createChunked(
-            ChunkedSeries series, LikelihoodSpec spec, FitOptions options, PassListener listener) {
-        return new GapSolver(series, spec, new ChunkedSolver(series, spec, options.seedStates(), listener)::evaluate);
+            ChunkedSeries series,
+            LikelihoodSpec spec,
+            UndeterminedLags lags,
+            FitOptions options,
+            PassListener listener) {
+        return new GapSolver(
+                series, spec, new ChunkedSolver(series, spec, lags, options.seedStates(), listener)::evaluate);
     }
 
     @Override

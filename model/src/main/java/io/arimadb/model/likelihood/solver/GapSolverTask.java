@@ -3,6 +3,7 @@ package io.arimadb.model.likelihood.solver;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
 import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.likelihood.solver.RangeEvaluation.Outcome;
 import io.arimadb.model.likelihood.solver.StagePlan.Extent;
 import io.arimadb.model.series.ChunkTask;
@@ -24,6 +25,7 @@ import java.util.List;
  */
 public record GapSolverTask(
         LikelihoodSpec spec,
+        UndeterminedLags lags,
         ImmutableDoubleArray coefficients,
         Phase phase,
         int historyLength,
@@ -170,6 +172,6 @@ public record GapSolverTask(
     }
 
     private RangeEvaluation createEvaluation(RowSource rows, Extent extent) {
-        return new RangeEvaluation(spec, coefficients.toArray(), rows, extent, new StageSolver());
+        return new RangeEvaluation(spec, lags, coefficients.toArray(), rows, extent, new StageSolver());
     }
 }

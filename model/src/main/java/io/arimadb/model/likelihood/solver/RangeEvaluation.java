@@ -5,6 +5,7 @@ import io.arimadb.model.DoubleDoubles;
 import io.arimadb.model.likelihood.ExpandedModel;
 import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.LikelihoodSums;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.likelihood.solver.StagePlan.Extent;
 import io.arimadb.model.series.ChunkedSeries;
 import java.util.List;
@@ -19,19 +20,29 @@ final class RangeEvaluation {
 
     record Outcome(SolverResult result, Estimate endState) {}
 
-    RangeEvaluation(LikelihoodSpec spec, double[] coefficients, RowSource rows, Extent extent, StageSolver solver) {
+    RangeEvaluation(
+            LikelihoodSpec spec,
+            UndeterminedLags lags,
+            double[] coefficients,
+            RowSource rows,
+            Extent extent,
+            StageSolver solver) {
         expandedModel = new ExpandedModel(spec.order(), DoubleDoubles.fromDoubles(coefficients));
         maxBlockRowCount = extent.getMaxBlockRowCount();
         responses = Responses.tabulate(SolverModel.of(spec.order(), coefficients), maxBlockRowCount);
-        stages = new StagePlan(spec, rows, responses, extent).getStages();
+        stages = new StagePlan(spec, lags, rows, responses, extent).getStages();
         this.solver = solver;
     }
 
     /** Evaluates all rows of {@code series}. */
     static SolverResult evaluateSeries(
-            ChunkedSeries series, LikelihoodSpec spec, double[] coefficients, StageSolver solver) {
+            ChunkedSeries series,
+            LikelihoodSpec spec,
+            UndeterminedLags lags,
+            double[] coefficients,
+            StageSolver solver) {
         Extent extent = new Extent(0, 0, series.getRowCount(), false);
-        return new RangeEvaluation(spec, coefficients, new RowSource(series), extent, solver)
+        return new RangeEvaluation(spec, lags, coefficients, new RowSource(series), extent, solver)
                 .evaluate()
                 .result();
     }

@@ -64,6 +64,13 @@ public final class SolverCost {
                 + Double.BYTES * stageCount * (DOUBLES_PER_STAGE + 3L * stateSize);
     }
 
+    /** Returns a bound on what the {@link ProjectionStage}s in {@code rowCount} rows add to the heap. Each also ends a block. */
+    static long estimateProjectionBytes(Order order, long rowCount) {
+        long stateSize = SolverModel.getStateSize(order);
+        long stageCount = 2 * (2 + rowCount / UnobservedPhases.getProjectionDistance(order));
+        return Double.BYTES * stageCount * (stateSize * stateSize + DOUBLES_PER_STAGE);
+    }
+
     /** Returns a bound on the heap, besides the rows, for stages of {@code shapes}. */
     static long estimateBytes(List<StageShape> shapes, int maxBlockRowCount, int stateSize) {
         long priorSize = shapes.stream()

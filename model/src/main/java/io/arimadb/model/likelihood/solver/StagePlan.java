@@ -2,6 +2,7 @@ package io.arimadb.model.likelihood.solver;
 
 import io.arimadb.model.Order;
 import io.arimadb.model.likelihood.LikelihoodSpec;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.series.GapRule;
 import io.arimadb.model.series.RowMask;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ final class StagePlan {
      * @param missingLags by how many rows each missing lag precedes the row after the lags, ascending
      * @param lineOffsets for each missing lag, its straight line minus its fill
      */
-    record Start(boolean isStationary, int[] missingLags, double[] lineOffsets) {
+    record Start(boolean isStationary, int[] missingLags, double[] lineOffsets, UnobservedPhases unobservedPhases) {
         /** Returns how many of the first missing lags have a prior variance. */
         int countUncertainLags(Order order) {
             return (int) Arrays.stream(missingLags)
@@ -68,7 +69,7 @@ final class StagePlan {
         }
     }
 
-    StagePlan(LikelihoodSpec spec, RowSource rows, Responses responses, Extent extent) {
+    StagePlan(LikelihoodSpec spec, UndeterminedLags lags, RowSource rows, Responses responses, Extent extent) {
         this.spec = spec;
         this.rows = rows;
         this.responses = responses;
@@ -88,10 +89,13 @@ final class StagePlan {
             long firstReading = rows.findCode(RowMask.READING, lagEnd, end);
             if (firstReading < end && firstRow < end) {
                 boolean isContinued = firstReading < firstRow;
-                int[] startRows =
-                        isContinued ? stateRows : isAssumed ? new int[0] : addStart(start, lagEnd, firstReading);
-                addBlocks(
-                        start, isContinued ? firstRow : lagEnd, end, startRows, extent.hasEndState() && end == endRow);
+                boolean isOpen = extent.hasEndState() && end == endRow;
+                UnobservedPhases phases =
+                        UnobservedPhases.find(spec.order(), lags, rows, start, end, !isAssumed && !isOpen);
+                int[] startRows = isContinued
+                        ? stateRows
+                        : isAssumed ? new int[0] : addStart(start, lagEnd, firstReading, phases);
+                addRows(start, isContinued ? firstRow : lagEnd, end, startRows, isOpen, phases);
             }
             start = rows.findCode(RowMask.READING, end, endRow);
         }
@@ -118,7 +122,7 @@ final class StagePlan {
     }
 
     /** Returns the rows of the elements of the segment's first state. */
-    private int[] addStart(long start, long lagEnd, long firstReading) {
+    private int[] addStart(long start, long lagEnd, long firstReading, UnobservedPhases unobservedPhases) {
         int lagCount = (int) (lagEnd - start);
         int[] missingRows = rows.listMissingOffsets(start, (int) (firstReading - start));
         double[] fill = rows.readValues(start, (int) (firstReading + 1 - start)).toArray();
@@ -139,9 +143,34 @@ final class StagePlan {
                 .mapToDouble(lag -> lines[lagCount - lag] - fill[lagCount - lag])
                 .toArray();
         StartStage stage = new StartStage(
-                responses.model(), prior, new Start(spec.isStationaryStart(start == 0), missingLags, lineOffsets));
+                responses.model(),
+                prior,
+                new Start(spec.isStationaryStart(start == 0), missingLags, lineOffsets, unobservedPhases));
         stages.add(stage);
         return stage.getEndRows();
+    }
+
+    /** Adds the blocks, and the projections of {@code phases} between them. An end state is projected too, so that a seed can reproduce it. */
+    private void addRows(
+            long segmentStart,
+            long firstRow,
+            long endRow,
+            int[] startRows,
+            boolean hasEndState,
+            UnobservedPhases phases) {
+        if (phases.phases().isEmpty()) {
+            addBlocks(segmentStart, firstRow, endRow, startRows, hasEndState);
+            return;
+        }
+        long distance = UnobservedPhases.getProjectionDistance(spec.order());
+        for (long row = firstRow; row < endRow; row += distance) {
+            long end = Math.min(endRow, row + distance);
+            boolean isProjected = hasEndState || end < endRow;
+            addBlocks(segmentStart, row, end, row == firstRow ? startRows : stateRows, isProjected);
+            if (isProjected) {
+                stages.add(new ProjectionStage(responses.model(), phases, end));
+            }
+        }
     }
 
     private void addBlocks(long segmentStart, long firstRow, long endRow, int[] startRows, boolean hasEndState) {

@@ -3,6 +3,7 @@ package io.arimadb.model.likelihood.solver;
 import static io.arimadb.model.likelihood.LikelihoodSpec.LAG_VARIANCE;
 
 import io.arimadb.model.LagPolynomials;
+import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.likelihood.solver.StagePlan.Start;
 import java.util.Arrays;
 
@@ -26,6 +27,9 @@ final class StartStage implements Stage, Stage.Problem {
 
     /** The inverse of {@link #endRows}. */
     private final int[] endIndexes;
+
+    /** The result of {@link #addLevelSquares}. */
+    private double addedLogDeterminant;
 
     StartStage(SolverModel model, StationaryPrior prior, Start start) {
         this.prior = prior;
@@ -58,6 +62,7 @@ final class StartStage implements Stage, Stage.Problem {
         for (int i = 0; i < uncertainLagCount; i++) {
             form.matrix().set(i, i, 1 / LAG_VARIANCE);
         }
+        addedLogDeterminant = start.unobservedPhases().phases().isEmpty() ? 0 : addLevelSquares(form.matrix());
         prior.addPrecision(form.matrix().sliceSquare(uncertainLagCount, getUnknownCount()));
         return this;
     }
@@ -85,6 +90,7 @@ final class StartStage implements Stage, Stage.Problem {
     @Override
     public void addSums(Solution solution, SolverSums sums) {
         sums.residualCount -= uncertainLagCount;
+        sums.logDeterminant = sums.logDeterminant.subtract(addedLogDeterminant);
         double[] unknowns = solution.variables().mean();
         double[] lagOffsets = start.lineOffsets().clone();
         for (int i = 0; i < uncertainLagCount; i++) {
@@ -122,6 +128,31 @@ final class StartStage implements Stage, Stage.Problem {
         if (presampleLength > 0) {
             prior.subtractDeterminant(sums);
         }
+    }
+
+    /**
+     * Adds the square of each level of the {@link UnobservedPhases} to {@code matrix}. It is 0 at the minimum. Returns what it adds to the log
+     * determinant, which depends on no coefficient, since no residual depends on a level.
+     */
+    private double addLevelSquares(Matrix matrix) {
+        UnobservedPhases phases = start.unobservedPhases();
+        int lagCount = new LikelihoodSpec(model.order(), start.isStationary()).getLagRowCount(true);
+        QuadraticForm ratio = QuadraticForm.createZero(uncertainLagCount);
+        for (int i = 0; i < uncertainLagCount; i++) {
+            ratio.matrix().set(i, i, 1);
+        }
+        for (double[] sequence : phases.listSequences(phases.firstRow(), lagCount)) {
+            for (int i = 0; i < uncertainLagCount; i++) {
+                double weight = sequence[lagCount - start.missingLags()[i]];
+                for (int j = 0; j < uncertainLagCount && weight != 0; j++) {
+                    double product = weight * sequence[lagCount - start.missingLags()[j]];
+                    matrix.add(i, j, product);
+                    ratio.matrix().add(i, j, product * LAG_VARIANCE);
+                }
+            }
+        }
+        return new PartialCholesky(ratio, uncertainLagCount, _ -> uncertainLagCount, new MatrixMultiplier())
+                .computeLogDeterminant();
     }
 
     private int getUnknownCount() {

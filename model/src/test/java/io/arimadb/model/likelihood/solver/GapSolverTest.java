@@ -9,6 +9,7 @@ import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.kernel.Precision;
 import io.arimadb.model.likelihood.LikelihoodSums;
 import io.arimadb.model.likelihood.filter.FilterCase;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.series.ChunkOperations;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.GapRule;
@@ -160,7 +161,7 @@ class GapSolverTest {
         for (int boundary = gapStart - 1; boundary <= gapStart + 40; boundary++) {
             LocalSeries series = LocalSeries.ofChunks(rows, new int[] {boundary - 1, 1, rows.getRowCount() - boundary});
             assertSumsMatch(
-                    new ChunkedSolver(series, testCase.spec(), false, PassListener.NONE)
+                    new ChunkedSolver(series, testCase.spec(), UndeterminedLags.NONE, false, PassListener.NONE)
                             .evaluate(testCase.coefficients())
                             .sums(),
                     expected,
@@ -174,7 +175,8 @@ class GapSolverTest {
         SeriesRows rows = testCase.getRows();
         int firstRow = rows.getRowCount() / 2;
         ChunkValues chunk = ChunkValues.copyOf(rows.slice(firstRow, rows.getRowCount()));
-        ChunkedSolver solver = new ChunkedSolver(LocalSeries.of(rows, 2), testCase.spec(), true, PassListener.NONE);
+        ChunkedSolver solver = new ChunkedSolver(
+                LocalSeries.of(rows, 2), testCase.spec(), UndeterminedLags.NONE, true, PassListener.NONE);
         List<TaskInput> inputs = IntStream.of(256, 256, 512)
                 .mapToObj(length -> new TaskInput(
                         solver.createTask(new double[] {-0.4, -length / 1000.0}, GapSolverTask.Phase.SEGMENTS, length),
@@ -206,7 +208,7 @@ class GapSolverTest {
         FilterCase testCase =
                 FilterCase.simulate("(1,0,0)(0,1,0)[2016]", "0.5", 7000).withGap(5000, 50);
         LocalSeries series = LocalSeries.of(testCase.getRows(), 1);
-        GapSolverTask task = new ChunkedSolver(series, testCase.spec(), true, PassListener.NONE)
+        GapSolverTask task = new ChunkedSolver(series, testCase.spec(), UndeterminedLags.NONE, true, PassListener.NONE)
                 .createTask(testCase.coefficients(), GapSolverTask.Phase.WHOLE, 0);
         // One covariance of the state would take 31 MiB.
         assertThat(task.estimateSize(1, 7000).workingBytes()).isLessThan(8 << 20);
@@ -233,6 +235,40 @@ class GapSolverTest {
         assertThat(mismatches).hasSize(expectedPassCount).allMatch(mismatch -> mismatch < 1e-8);
     }
 
+    /** Inaccurate sums would make the driver read all rows, and run the row filter on one thread. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            (1,0,0)(0,1,1)[12]            | 0.9 -0.3          | 120000 | 1
+            (2,1,1)(1,1,1)[12]            | 0.5 -0.2 0.3 0.4 -0.3 0.01 | 12000 | 2
+            (1,0,0)(0,1,1)[12]            | 0.5 -0.6          | 24000 | 30
+            (1,0,0)(0,1,1)[12](0,1,1)[24] | 0.5 -0.6 -0.6     | 12000 | 1
+            """)
+    void unobservedPhasesLeaveTheSumsAccurate(String order, String coefficients, int rowCount, int segmentCount) {
+        FilterCase testCase =
+                FilterCase.simulate(order, coefficients, rowCount + 1).withStationaryStart(true);
+        double[] readings = testCase.readings();
+        Arrays.setAll(readings, row -> row % 12 > 6 || row % 1001 == 500 ? Double.NaN : readings[row]);
+        for (int segment = 1; segment < segmentCount; segment++) {
+            testCase = testCase.withGap(segment * rowCount / segmentCount, 301);
+        }
+        LikelihoodSums expected = runFilter(testCase);
+        for (int chunkCount : List.of(1, 7)) {
+            LocalSeries series = LocalSeries.of(testCase.getRows(), chunkCount);
+            UndeterminedLags lags = UndeterminedLags.find(series, testCase.spec(), FitOptions.DEFAULT.version());
+            for (boolean seedsStates : List.of(false, true)) {
+                List<Double> mismatches = new ArrayList<>();
+
+                SolverResult result = new ChunkedSolver(
+                                series, testCase.spec(), lags, seedsStates, (_, mismatch) -> mismatches.add(mismatch))
+                        .evaluate(testCase.coefficients());
+
+                assertThat(result.isAccurate()).isTrue();
+                assertSumsMatch(result.sums(), expected, TOLERANCE);
+                assertThat(mismatches).hasSizeLessThanOrEqualTo(seedsStates ? 1 : 2);
+            }
+        }
+    }
+
     @Test
     void seedsAreRejectedWhereGapsPreventTheDecay() {
         FilterCase testCase = FilterCase.simulate("(1,0,0)(0,1,1)[12]", "0.5 -0.3", 8000);
@@ -254,8 +290,9 @@ class GapSolverTest {
         FilterCase testCase = FilterCase.simulate(order, coefficients, 1500).withGap(700, gapLength);
         LocalSeries series = LocalSeries.of(testCase.getRows(), 3);
         for (GapSolver solver : List.of(
-                GapSolver.createSequential(series, testCase.spec()),
-                GapSolver.createChunked(series, testCase.spec(), FitOptions.DEFAULT, PassListener.NONE))) {
+                GapSolver.createSequential(series, testCase.spec(), UndeterminedLags.NONE),
+                GapSolver.createChunked(
+                        series, testCase.spec(), UndeterminedLags.NONE, FitOptions.DEFAULT, PassListener.NONE))) {
             assertThat(solver.evaluate(testCase.coefficients()))
                     .usingRecursiveComparison()
                     .isEqualTo(testCase.createSequentialFilter().evaluate(testCase.coefficients()));
@@ -270,7 +307,8 @@ class GapSolverTest {
         // Where the previous season is missing too, the fill does not have this shape.
         Arrays.setAll(readings, row -> readings[row] + 1e7 * (row % 12 % 5));
         FilterCase testCase = new FilterCase(gapped.spec(), gapped.coefficients(), readings);
-        GapSolver solver = GapSolver.createSequential(LocalSeries.of(testCase.getRows(), 1), testCase.spec());
+        GapSolver solver = GapSolver.createSequential(
+                LocalSeries.of(testCase.getRows(), 1), testCase.spec(), UndeterminedLags.NONE);
         assertSumsMatch(solver.evaluate(testCase.coefficients()), runFilter(testCase), 1e-6);
     }
 
@@ -278,7 +316,8 @@ class GapSolverTest {
     void stationaryStartOfANonStationaryModelHasNoFiniteSse() {
         FilterCase stationary =
                 FilterCase.simulate("(0,0,1)(1,0,0)[4]", "0.3 0.5", 200).withStationaryStart(true);
-        GapSolver solver = GapSolver.createSequential(LocalSeries.of(stationary.getRows(), 1), stationary.spec());
+        GapSolver solver = GapSolver.createSequential(
+                LocalSeries.of(stationary.getRows(), 1), stationary.spec(), UndeterminedLags.NONE);
         assertThat(Double.isFinite(
                         solver.evaluate(new double[] {0.3, 1.01}).sse().hi()))
                 .isFalse();
@@ -306,13 +345,19 @@ class GapSolverTest {
     /** Bypasses the fallback, which would compare the row filter with itself. */
     private static LikelihoodSums solveSequentially(FilterCase testCase, StageSolver solver) {
         LocalSeries series = LocalSeries.of(testCase.getRows(), 1);
-        return RangeEvaluation.evaluateSeries(series, testCase.spec(), testCase.coefficients(), solver)
+        return RangeEvaluation.evaluateSeries(
+                        series, testCase.spec(), UndeterminedLags.NONE, testCase.coefficients(), solver)
                 .sums();
     }
 
     private static LikelihoodSums solveChunks(
             FilterCase testCase, int chunkCount, boolean seedsStates, PassListener listener) {
-        return new ChunkedSolver(LocalSeries.of(testCase.getRows(), chunkCount), testCase.spec(), seedsStates, listener)
+        return new ChunkedSolver(
+                        LocalSeries.of(testCase.getRows(), chunkCount),
+                        testCase.spec(),
+                        UndeterminedLags.NONE,
+                        seedsStates,
+                        listener)
                 .evaluate(testCase.coefficients())
                 .sums();
     }

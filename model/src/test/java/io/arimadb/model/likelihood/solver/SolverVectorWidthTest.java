@@ -6,6 +6,7 @@ import io.arimadb.model.NarrowVectors;
 import io.arimadb.model.iteration.PassListener;
 import io.arimadb.model.likelihood.filter.FilterBits;
 import io.arimadb.model.likelihood.filter.FilterCase;
+import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.series.ChunkValues;
 import io.arimadb.model.series.LocalSeries;
 import java.io.IOException;
@@ -37,7 +38,8 @@ class SolverVectorWidthTest {
                 .withMixedGaps();
         LocalSeries series = LocalSeries.of(testCase.getRows(), 3);
         return Stream.of(false, true)
-                .map(seedsStates -> new ChunkedSolver(series, testCase.spec(), seedsStates, PassListener.NONE)
+                .map(seedsStates -> new ChunkedSolver(
+                                series, testCase.spec(), UndeterminedLags.NONE, seedsStates, PassListener.NONE)
                         .evaluate(testCase.coefficients()))
                 .map(result -> Arrays.hashCode(result.encode()))
                 .toList();
