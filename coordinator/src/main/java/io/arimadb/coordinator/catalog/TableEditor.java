@@ -133,7 +133,12 @@ final class TableEditor {
 
     /** The statement is in no transaction, so it can have a name that its writer has not committed yet. */
     void addSharedSeries(TableStatement statement) {
-        addSeries(previous.getTable(statement.getTableName(), statement.getTableId()), statement);
+        TableSnapshot table = previous.getTable(statement.getTableName(), statement.getTableId());
+        if (!statement.getActor().isEmpty()) {
+            previous.checkPrivilege(
+                    new UserIdentity(statement.getActor(), statement.getActorId()), table, Privilege.INSERT);
+        }
+        addSeries(table, statement);
     }
 
     /** Drops the tables of the SQL sessions that ended with the last process of a coordinator. */

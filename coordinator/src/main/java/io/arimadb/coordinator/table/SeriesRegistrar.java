@@ -10,6 +10,7 @@ import io.arimadb.coordinator.catalog.Privilege;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.catalog.TableStatements;
 import io.arimadb.coordinator.catalog.UserIdentity;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.TableStatement;
 import io.arimadb.storage.SeriesDictionary;
@@ -93,8 +94,13 @@ final class SeriesRegistrar {
     private void registerIds(List<byte[]> ids) {
         TableStatement.Builder statement =
                 TableStatements.addSeries(table, CatalogMessages.toSeriesIds(ids.stream())).toBuilder();
-        CatalogState state = catalog.read();
-        state.checkPrivilege(user, state.getTable(table.name(), table.id()), Privilege.INSERT);
+        if (catalog.getLocalState().getClusterVersion().isAtLeast(ClusterVersion.THIRD)) {
+            statement.setActor(user.name()).setActorId(user.id());
+        } else {
+            // A replica of the previous release would ignore the actor, and accept a record that the others refuse.
+            CatalogState state = catalog.read();
+            state.checkPrivilege(user, state.getTable(table.name(), table.id()), Privilege.INSERT);
+        }
         try {
             catalog.execute(CatalogCommand.newBuilder().setAddSeries(statement).build());
         } catch (ArimadbException e) {
