@@ -7,6 +7,7 @@ import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRange;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.SeriesDictionary;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -19,6 +20,11 @@ public interface ReadView extends AutoCloseable {
     /** Does not wait for the confirmation of the table's last commit, so the result may decide only a warning. */
     default Optional<TableSnapshot> findUnconfirmedTable(String tableName) {
         return getCatalogState().findTable(tableName);
+    }
+
+    /** As {@link #findUnconfirmedTable}, for all tables. */
+    default Collection<TableSnapshot> listUnconfirmedTables() {
+        return getCatalogState().getTables();
     }
 
     /** Returns the id that exactly the tables committed after this snapshot exceed. Does not wait for a confirmation. */

@@ -10,6 +10,7 @@ import io.arimadb.rpc.proto.StoredView;
 import io.arimadb.storage.ColumnFilter;
 import io.arimadb.storage.KeyRangeSet;
 import io.arimadb.storage.SeriesDictionary;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -48,6 +49,11 @@ final class SnapshotView implements ReadView {
     @Override
     public Optional<TableSnapshot> findUnconfirmedTable(String tableName) {
         return state.findTable(tableName);
+    }
+
+    @Override
+    public Collection<TableSnapshot> listUnconfirmedTables() {
+        return state.getTables();
     }
 
     @Override

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableSet;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.Search;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.search.FitValues;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.StatementScope;
@@ -52,12 +54,9 @@ final class MadlibModelTable {
         }
         FitRow fit = scope.getFits().getCompleteFit(row.getLong(schema.timeColumnIndex(), 0));
         TableSnapshot table = view.findUnconfirmedTable(tableName).orElseThrow();
+        Search search = scope.getCoordinator().getCatalog().getLocalState().getSearch(fit.searchId());
         RowType<FitValues> fitColumns = FitColumns.VALUE_COLUMNS;
-        if (!table.identity()
-                        .canReferTo(scope.getCoordinator()
-                                .getCatalog()
-                                .getLocalState()
-                                .getSearch(fit.searchId()))
+        if (!table.identity().canReferTo(search)
                 || !(isSummary(schema)
                         || readCoefficients(schema.columns(), row)
                                 .equals(readCoefficients(
@@ -68,7 +67,21 @@ final class MadlibModelTable {
                                     + " coefficients were changed; repeat madlib.arima_train")
                             .formatted(tableName, fit.fitId()));
         }
+        checkInputName(view, search.definition(), fit.fitId());
         return fit.fitId();
+    }
+
+    /** A fit follows its table through a RENAME, whereas MADlib would read whichever table has the name {@code input_table}. */
+    private static void checkInputName(ReadView view, SearchDefinition definition, long fitId) {
+        String inputName = definition.getSubmittedTableName();
+        if (!inputName.equals(definition.getTableName())
+                && view.findUnconfirmedTable(inputName).isPresent()) {
+            throw new ArimadbException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    ("input_table \"%s\" is now another table, and the fitted one was renamed to \"%s\"; repeat madlib.arima_train, or continue"
+                                    + " the fitted table with arima_forecast(%d, from_newest_rows => true)")
+                            .formatted(inputName, definition.getTableName(), fitId));
+        }
     }
 
     private static boolean isSummary(TableSchema schema) {

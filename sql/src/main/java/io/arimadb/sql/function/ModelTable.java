@@ -9,12 +9,14 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.fit.SeriesAnalyses;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.coordinator.table.TableDescription;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredSeriesModel;
 import io.arimadb.rpc.search.SeriesFits;
 import io.arimadb.storage.Column;
@@ -24,7 +26,9 @@ import io.arimadb.storage.TableSchema;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -70,6 +74,7 @@ record ModelTable(ReadView view, TableDescription table) implements SeriesModels
                 KeyRange.ALL,
                 ScanRequest.RowOrder.ASCENDING,
                 ScanRequest.NO_LIMIT));
+        Map<Long, Optional<String>> namesByIdentity = new ConcurrentHashMap<>();
         return Stream.generate(() -> Optional.ofNullable(cursor.readBatch()))
                 .takeWhile(Optional::isPresent)
                 .map(Optional::get)
@@ -77,7 +82,30 @@ record ModelTable(ReadView view, TableDescription table) implements SeriesModels
                         .filter(index -> !rows.isNull(0, index) && !rows.isNull(1, index))
                         .mapToObj(
                                 index -> decodeModel(requireNonNull(rows.getValue(0, index)), rows.getText(1, index))))
+                .map(model -> followRename(model, namesByIdentity))
                 .onClose(cursor::close);
+    }
+
+    /** If no table has the name of the model's source table, gives the model that table's present name. */
+    private SeriesAnalyses.Model followRename(SeriesAnalyses.Model model, Map<Long, Optional<String>> namesByIdentity) {
+        SearchDefinition definition = model.stored().getDefinition();
+        if (view.findUnconfirmedTable(definition.getTableName()).isPresent()) {
+            return model;
+        }
+        return namesByIdentity
+                .computeIfAbsent(
+                        definition.getTableIdentity(),
+                        identity -> view.listUnconfirmedTables().stream()
+                                .filter(source ->
+                                        identity != 0 && source.identity().value() == identity)
+                                .map(TableSnapshot::name)
+                                .findFirst())
+                .map(name -> new SeriesAnalyses.Model(
+                        model.seriesId(),
+                        model.stored().toBuilder()
+                                .setDefinition(definition.toBuilder().setTableName(name))
+                                .build()))
+                .orElse(model);
     }
 
     private SeriesAnalyses.Model decodeModel(Object seriesId, String state) {

@@ -36,6 +36,32 @@ class TableIdentityTest extends SqlTestBase {
     }
 
     @Test
+    void modelsFollowTheirRenamedTable() throws SQLException {
+        fitTwoOfSixSeries();
+
+        execute("ALTER TABLE t RENAME TO u");
+
+        assertThat(queryRows(RESUME_SQL.formatted("u", ""))).containsExactly("4");
+        assertThat(
+                        queryRows(
+                                "SELECT count(forecast) FROM arima_forecast_each('identity_models', 1, from_newest_rows => true)"))
+                .containsExactly("6");
+    }
+
+    @Test
+    void madlibForecastIsRefusedOnceAnotherTableHasTheNameOfItsInput() throws SQLException {
+        String forecastSql = "SELECT madlib.arima_forecast('identity_models', 'identity_forecast', 1)";
+        execute("SELECT * FROM arima_generate('t', 200)");
+        execute("SELECT madlib.arima_train('t', 'identity_models', 'ts', 'value', NULL, TRUE, ARRAY[1,0,0])");
+        execute("ALTER TABLE t RENAME TO u");
+        execute(forecastSql);
+
+        execute("DROP TABLE identity_forecast; CREATE TABLE t AS SELECT * FROM u");
+
+        assertSqlError("55000", () -> execute(forecastSql)).hasMessageContaining("now another table");
+    }
+
+    @Test
     void resumeRefusesAnotherTableOfTheSameName() throws SQLException {
         fitTwoOfSixSeries();
 
