@@ -11,6 +11,9 @@ import java.util.Optional;
 
 /** Names the options that make an invalid cell loadable. */
 final class CellAdvice {
+    static final String MISSING_RESULT =
+            "the cell holds a formula without its result, or with one that the workbook marks as outdated, so recalculate and save the file in a spreadsheet program; if its writer has stored the real results, pass --cached-results";
+
     private CellAdvice() {}
 
     /** Returns text to append to the error, or an empty string. Never advises --null for a cell with a reading. */

@@ -10,6 +10,7 @@ import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.file.SharedTexts;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.TextValues;
@@ -30,6 +31,9 @@ final class CellConverter {
     private final DecimalSeparator decimalSeparator;
     private final NullMarkers nullMarkers;
 
+    /** Whether the spaces around a text may belong to the file's layout, since names, numbers or times have them too. */
+    private final boolean hasAmbiguousPadding;
+
     /** {@code periodColumn} is a column of the file, or {@link ColumnMapping#ABSENT}. */
     CellConverter(SourceFile file, TableSchema schema, List<Field> fields, int periodColumn) {
         this.file = file;
@@ -42,11 +46,22 @@ final class CellConverter {
                         .map(Field::source)
                         .toList());
         nullMarkers = new NullMarkers(file.options(), decimalSeparator);
+        hasAmbiguousPadding = file.options().textPadding == null
+                && (file.input().hasPaddedHeader()
+                        || fields.stream()
+                                .filter(field ->
+                                        field.type() != ColumnType.TEXT && field.source() != ColumnMapping.ABSENT)
+                                .anyMatch(field -> file.sample().stream()
+                                        .anyMatch(row -> row.hasPadding(field.source())
+                                                && !row.getCell(field.source()).isEmpty())));
     }
 
     /** Appends the value of {@code field} in {@code row} to {@code column}. An error names the row and the cell. */
     void appendCell(Row row, Field field, ColumnVector column) {
-        String cell = field.source() == ColumnMapping.ABSENT ? "" : file.getValue(row, field.source());
+        String cell = field.source() == ColumnMapping.ABSENT ? "" : getCell(row, field);
+        if (field.source() != ColumnMapping.ABSENT) {
+            checkCell(row, field, cell);
+        }
         try {
             appendValue(cell, field, getSeparator(row, field), column);
         } catch (ArimadbException e) {
@@ -61,6 +76,13 @@ final class CellConverter {
         }
     }
 
+    /** Returns the text that the value of {@code field} is converted from. The file must have the column. */
+    String getCell(Row row, Field field) {
+        return storesCharacters(field)
+                ? file.options().applyTextPadding(row.getPaddedCell(field.source()))
+                : file.getValue(row, field.source());
+    }
+
     /** Returns what {@link #appendCell} gives for all rows. It reads them as text only if an option or a cell needs that. */
     ColumnVector convertColumn(CellTable cells, Field field) {
         boolean isSeries = field.index() == seriesColumnIndex;
@@ -70,12 +92,13 @@ final class CellConverter {
             return values.get();
         }
         ColumnVector column = new ColumnVector(field.type());
-        if (field.type() == ColumnType.TEXT
-                && field.source() != ColumnMapping.ABSENT
-                && !file.units().containsKey(field.source())) {
+        if (storesCharacters(field)
+                && !(hasAmbiguousPadding && cells.findPaddedCells().isPresent())
+                && !(field.isIdentifier() && file.storesFloatingPoint(field.source()))) {
+            CellTable paddedCells = cells.findPaddedCells().orElse(cells);
             String[] texts = new String[cells.getRowCount()];
             for (int row = 0; row < texts.length; row++) {
-                texts[row] = cells.getText(field.source(), row);
+                texts[row] = file.options().applyTextPadding(paddedCells.getText(field.source(), row));
             }
             SharedTexts.INSTANCE.shareTexts(texts);
             for (String text : texts) {
@@ -95,6 +118,7 @@ final class CellConverter {
                 && field.source() != periodColumn
                 && !file.units().containsKey(field.source())
                 && !(field.isIdentifier() && field.type().isFloatingPoint())
+                && (!field.isDeclaredNumeric() || cells.hasOnlyShortNumbers(field.source()))
                 && (field.isKey() || file.options().nullMarkers.isEmpty())
                 && (field.timeParser() == null || field.timeParser().readsIsoTimes());
         return isPlain ? cells.findValues(field.source(), field.type(), decimalSeparator) : Optional.empty();
@@ -121,6 +145,37 @@ final class CellConverter {
                                 ? "pass " + formatOption("--column-type", name + "=text")
                                 : "use a table in which the column is text",
                         formatOption("--column-type", name + "=" + field.type().getSqlName()));
+    }
+
+    private boolean storesCharacters(Field field) {
+        return field.type() == ColumnType.TEXT
+                && field.source() != ColumnMapping.ABSENT
+                && !file.units().containsKey(field.source());
+    }
+
+    /** Refuses a {@code cell} that the type of {@code field} would accept although it may not be the value. */
+    private void checkCell(Row row, Field field, String cell) {
+        int source = field.source();
+        if (row.hasDefect(source, Row.Defect.MISSING_RESULT)) {
+            throw file.createCellError(row, source, CellAdvice.MISSING_RESULT);
+        }
+        if (hasAmbiguousPadding && storesCharacters(field) && row.hasPadding(source)) {
+            throw file.createCellError(
+                    row,
+                    file.columnNames().get(source),
+                    cell,
+                    "the file also has spaces around names, numbers or times, so these may not belong to the text; to remove them, pass --text-padding trim; to store them, pass --text-padding keep");
+        }
+        // Only a number beyond the exact integers of its type has a positive exponent.
+        if (field.isIdentifier()
+                && !field.type().isFloatingPoint()
+                && row.numericCells().test(source)
+                && cell.indexOf('+') >= 0) {
+            throw file.createCellError(
+                    row,
+                    source,
+                    "the file stores the identifier as a floating-point number, which has lost its last digits; write the column as text");
+        }
     }
 
     private DecimalSeparator getSeparator(Row row, Field field) {
@@ -164,8 +219,12 @@ final class CellConverter {
 
     private void appendNumber(String cell, Field field, DecimalSeparator separator, ColumnVector column) {
         if (field.type().isFloatingPoint()) {
-            byte[] bytes = separator.normalizeNumber(cell).getBytes(UTF_8);
+            String text = separator.normalizeNumber(cell);
+            byte[] bytes = text.getBytes(UTF_8);
             double value = TextValues.parseFloatingPoint(bytes, 0, bytes.length, field.getPgType());
+            if (field.isDeclaredNumeric() && text.length() > Casts.DOUBLE_DIGIT_COUNT) {
+                Casts.checkFitsInDouble(PgType.NUMERIC.parseText(text, ZoneOffset.UTC));
+            }
             if (field.isIdentifier() && cell.endsWith("0") && !DoubleMath.isMathematicalInteger(value)) {
                 throw new InvalidInputException("%s", describeIdentifierLoss(field));
             }

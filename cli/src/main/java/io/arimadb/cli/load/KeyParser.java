@@ -276,6 +276,15 @@ final class KeyParser {
         /** Applies --midnight, and sets {@link #isDeferred} and {@link #key}. */
         ParsedTime resolveTime(Row row, ParsedTime writtenTime) {
             ParsedTime time = writtenTime;
+            if (row.hasDefect(getClockColumn(), Row.Defect.WHOLE_DAY)) {
+                if (file.options().midnight == null) {
+                    throw new InvalidInputException(
+                            "the cell holds a whole day but displays 0:00; if it ends the date of its row, pass --midnight end; if it starts that date, pass --midnight start");
+                }
+                if (file.options().midnight == LoadOptions.Midnight.START) {
+                    time = new ParsedTime(time.micros() - DateTimes.MICROS_PER_DAY, time.isInstant(), time.isRepeat());
+                }
+            }
             if (file.options().midnight == LoadOptions.Midnight.END && isWrittenAsMidnight(row)) {
                 time = new ParsedTime(time.micros() + DateTimes.MICROS_PER_DAY, time.isInstant(), time.isRepeat());
             }

@@ -63,7 +63,7 @@ public final class LoadCommand implements Callable<Integer> {
         // After a failure, closing the connection aborts the transaction.
         try (Client client = connectionOptions.connect()) {
             table = client.resolveTableName(table);
-            Optional<TableSchema> existingSchema = client.findSchema(table);
+            Optional<TableSchema> existingSchema = TableLoader.findSchema(client, table);
             options.resolveLookup(existingSchema.orElse(null));
             List<SourceFile> files = openFiles(existingSchema.orElse(null));
             TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(
@@ -137,7 +137,7 @@ public final class LoadCommand implements Callable<Integer> {
     }
 
     private static void checkSchema(TableLoader loader) throws SQLException {
-        if (!loader.client().findSchema(loader.table()).equals(Optional.of(loader.schema()))) {
+        if (!TableLoader.findSchema(loader.client(), loader.table()).equals(Optional.of(loader.schema()))) {
             throw new InvalidInputException(
                     "table \"%s\" was replaced during the load, so nothing was loaded; run the command again",
                     loader.table());

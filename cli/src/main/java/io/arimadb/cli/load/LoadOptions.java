@@ -3,6 +3,7 @@ package io.arimadb.cli.load;
 import static io.arimadb.cli.load.text.PeriodColumns.MINUTES_PER_DAY;
 
 import com.google.common.base.Ascii;
+import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.FileOptions;
 import io.arimadb.cli.load.text.DateOrder;
@@ -41,6 +42,11 @@ final class LoadOptions {
     enum Subtotals {
         SKIP,
         KEEP
+    }
+
+    enum TextPadding {
+        KEEP,
+        TRIM
     }
 
     enum LastRow {
@@ -198,6 +204,14 @@ final class LoadOptions {
                     "A text that marks a missing value, besides an empty cell, NA, NaN, NULL and \\N. Repeatable.")
     List<String> nullMarkers = new ArrayList<>();
 
+    @Option(
+            names = "--text-padding",
+            paramLabel = "keep|trim",
+            description =
+                    "What to do with the spaces around a text (default: keep, or refused if the file also pads names, numbers or times).")
+    @Nullable
+    TextPadding textPadding;
+
     @Mixin
     FileOptions file = new FileOptions();
 
@@ -257,7 +271,7 @@ final class LoadOptions {
                         "a lookup table has no time column, so omit --time-column, --date-columns, --time-of-day-column, --period-column and --unpivot");
             }
             // Detection needs numbers or times, which a lookup file may lack.
-            file.disableHeaderDetection();
+            file.enableLookup();
         }
     }
 
@@ -288,6 +302,19 @@ final class LoadOptions {
     @Nullable
     String getSecondTimeColumn() {
         return timeOfDayColumn != null ? timeOfDayColumn : getPeriodColumn();
+    }
+
+    /** Applies --text-padding to a cell. */
+    String applyTextPadding(String paddedCell) {
+        return textPadding == TextPadding.TRIM ? paddedCell.trim() : paddedCell;
+    }
+
+    /** Returns whether --column-type gives a floating-point type to {@code column} among {@code columnNames}. */
+    boolean declaresFloatingPoint(List<String> columnNames, int column) {
+        return columnTypes.entrySet().stream()
+                .anyMatch(entry ->
+                        ColumnNames.findIndex(columnNames, FileColumnNames.truncateName(entry.getKey())) == column
+                                && parseType(entry.getValue()).isFloatingPoint());
     }
 
     /** Returns whether a cell is NULL as far as its text shows. {@link NullMarkers} decides for a numeric column. */

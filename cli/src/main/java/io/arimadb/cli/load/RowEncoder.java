@@ -4,7 +4,6 @@ import static io.arimadb.expression.type.TextValues.quoteForMessage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.CellTable;
 import io.arimadb.cli.load.file.FilePart;
@@ -33,6 +32,7 @@ final class RowEncoder {
     private final TableSchema schema;
     private final CellConverter converter;
     private final List<Integer> seriesSources;
+    private final List<Field> seriesFields;
     private final List<Field> fields = new ArrayList<>();
     private final Field keyField;
     private final int periodColumn;
@@ -57,7 +57,14 @@ final class RowEncoder {
                             type, FormatDetector.detectDateFormat(file, source, false), file.options().timeZone)
                     : null;
             boolean isIdentifier = seriesColumns.contains(index) && !isDeclaredFloatingPoint(source);
-            fields.add(new Field(index, type, source, isKey, isIdentifier, timeParser));
+            fields.add(new Field(
+                    index,
+                    type,
+                    source,
+                    isKey,
+                    isIdentifier,
+                    schema.columns().get(index).declaredNumeric(),
+                    timeParser));
         }
         keyField = fields.get(schema.timeColumnIndex());
         String secondName = file.options().getSecondTimeColumn();
@@ -74,10 +81,11 @@ final class RowEncoder {
                 .filter(field -> field.type().isNumeric() && !field.isKey() && field.source() != periodColumn)
                 .mapToInt(Field::index)
                 .toArray();
-        seriesSources = seriesColumns.stream()
-                .map(sources::get)
-                .filter(source -> source != ColumnMapping.ABSENT)
+        seriesFields = seriesColumns.stream()
+                .map(fields::get)
+                .filter(field -> field.source() != ColumnMapping.ABSENT)
                 .toList();
+        seriesSources = seriesFields.stream().map(Field::source).toList();
         fields.stream()
                 .filter(field -> field.source() != ColumnMapping.ABSENT && field.source() != periodColumn)
                 .forEach(this::checkForms);
@@ -140,9 +148,9 @@ final class RowEncoder {
     }
 
     private List<String> getSeries(Row row) {
-        return seriesSources.size() == 1
-                ? List.of(row.getCell(seriesSources.getFirst()))
-                : List.copyOf(Lists.transform(seriesSources, row::getCell));
+        return seriesFields.size() == 1
+                ? List.of(converter.getCell(row, seriesFields.getFirst()))
+                : List.copyOf(Lists.transform(seriesFields, field -> converter.getCell(row, field)));
     }
 
     /** See {@link SubtotalRangeCheck#checkFile}. */
@@ -308,15 +316,14 @@ final class RowEncoder {
     }
 
     private boolean mayHoldIdentifiers(Field field) {
-        return field.type().isFloatingPoint() && fields.size() > 2 && !isDeclaredFloatingPoint(field.source());
+        return field.type().isFloatingPoint()
+                && fields.size() > 2
+                && !file.storesFloatingPoint(field.source())
+                && !isDeclaredFloatingPoint(field.source());
     }
 
     private boolean isDeclaredFloatingPoint(int source) {
-        return file.options().columnTypes.entrySet().stream()
-                .anyMatch(
-                        entry -> ColumnNames.findIndex(file.columnNames(), FileColumnNames.truncateName(entry.getKey()))
-                                        == source
-                                && LoadOptions.parseType(entry.getValue()).isFloatingPoint());
+        return file.options().declaresFloatingPoint(file.columnNames(), source);
     }
 
     private Footer.Kind classifyInvalidRow(Row fileRow) {

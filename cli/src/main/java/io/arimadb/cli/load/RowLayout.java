@@ -1,5 +1,7 @@
 package io.arimadb.cli.load;
 
+import static io.arimadb.expression.type.TextValues.quoteForMessage;
+
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import io.arimadb.cli.client.ColumnNames;
@@ -30,6 +32,7 @@ final class RowLayout {
     private static final String VALUE_COLUMN = "value";
 
     private final Path path;
+    private final LoadOptions options;
     private final List<String> fileColumnNames;
     private final Set<String> headerLabels = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<Integer, Set<String>> filters = new HashMap<>();
@@ -48,6 +51,7 @@ final class RowLayout {
             List<String> dateColumnNames,
             LoadOptions options) {
         this.path = path;
+        this.options = options;
         this.fileColumnNames = fileColumnNames;
         fileColumnNames.stream()
                 .filter(name -> !DecimalSeparator.isNumber(name))
@@ -59,7 +63,7 @@ final class RowLayout {
         }
         dateColumns = dateColumnNames.stream().map(this::getFileColumn).toList();
         unpivotedColumns = options.unpivotRange == null ? List.of() : getFileColumns(options.unpivotRange);
-        periodLabels = getPeriodLabels(areNamed, options);
+        periodLabels = getPeriodLabels(areNamed);
         copiedColumns = IntStream.range(0, fileColumnNames.size())
                 .filter(column -> !dateColumns.contains(column) && !unpivotedColumns.contains(column))
                 .boxed()
@@ -159,7 +163,7 @@ final class RowLayout {
         }
         copiedColumns.forEach(column -> cells.add(row.getCell(column)));
         if (unpivotedColumns.isEmpty()) {
-            consumer.accept(new Row(row.number(), cells, index -> isCopiedNumber(row, index)));
+            consumer.accept(row.replaceCells(cells, this::findFileColumn));
         }
         for (int index = 0; index < unpivotedColumns.size(); index++) {
             int source = unpivotedColumns.get(index);
@@ -167,12 +171,8 @@ final class RowLayout {
             if (!value.isEmpty()) {
                 List<String> periodCells = new ArrayList<>(cells);
                 periodCells.addAll(List.of(periodLabels.get(index), value));
-                consumer.accept(new Row(
-                        row.number(),
-                        periodCells,
-                        column -> column == periodCells.size() - 1
-                                ? row.numericCells().test(source)
-                                : isCopiedNumber(row, column)));
+                consumer.accept(row.replaceCells(
+                        periodCells, column -> column == periodCells.size() - 1 ? source : findFileColumn(column)));
             }
         }
     }
@@ -195,12 +195,28 @@ final class RowLayout {
     private boolean isExcluded(Row row) {
         return !filters.isEmpty()
                 && !filters.entrySet().stream()
-                        .allMatch(filter -> filter.getValue().contains(row.getCell(filter.getKey())));
+                        .allMatch(filter -> matchesFilter(row, filter.getKey(), filter.getValue()));
     }
 
-    private boolean isCopiedNumber(Row fileRow, int column) {
-        int fileColumn = findFileColumn(column);
-        return fileColumn >= 0 && fileRow.numericCells().test(fileColumn);
+    private boolean matchesFilter(Row row, int column, Set<String> values) {
+        String text = options.applyTextPadding(row.getPaddedCell(column));
+        boolean matches = values.contains(text);
+        if (row.hasDefect(column, Row.Defect.MISSING_RESULT) && !row.isNote()) {
+            throw createFilterError(row, column, CellAdvice.MISSING_RESULT);
+        }
+        if (!matches && options.textPadding == null && values.contains(text.trim())) {
+            throw createFilterError(
+                    row,
+                    column,
+                    "the cell matches --where only without its spaces; to remove them, pass --text-padding trim; to compare them, pass --text-padding keep");
+        }
+        return matches;
+    }
+
+    private InvalidInputException createFilterError(Row row, int column, String problem) {
+        return new InvalidInputException(
+                "%s, row %d, column \"%s\", value %s: %s",
+                path, row.number(), fileColumnNames.get(column), quoteForMessage(row.getPaddedCell(column)), problem);
     }
 
     private String joinDateParts(Row row) {
@@ -222,7 +238,7 @@ final class RowLayout {
     }
 
     /** Names such as h1 or 02X are the labels. Other names, such as 00:30, are numbered in order. */
-    private List<String> getPeriodLabels(boolean areNamed, LoadOptions options) {
+    private List<String> getPeriodLabels(boolean areNamed) {
         List<String> names = unpivotedColumns.stream().map(fileColumnNames::get).toList();
         PeriodColumns.findMisplacedClockTime(names, options.periodMinutes).ifPresent(name -> {
             throw new InvalidInputException(

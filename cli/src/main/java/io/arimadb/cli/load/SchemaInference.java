@@ -57,7 +57,7 @@ final class SchemaInference {
         }
     }
 
-    /** A declared type holds, except that text may be the time of a file that declares none, or have a unit. */
+    /** A declared type holds, except that text may have a unit, or be a candidate for the time of a file that declares none. */
     private ColumnType chooseType(int column) {
         Optional<ColumnType> declaredType = file.findDeclaredType(column);
         if (declaredType.isPresent() && declaredType.get() != ColumnType.TEXT) {
@@ -80,6 +80,13 @@ final class SchemaInference {
 
     private TableSchema createSchema() {
         int timeIndex = file.options().isLookup ? types.size() : resolveTimeColumn();
+        for (int column = 0; column < types.size(); column++) {
+            if (column != timeIndex
+                    && types.get(column).isTemporal()
+                    && file.findDeclaredType(column).equals(Optional.of(ColumnType.TEXT))) {
+                types.set(column, ColumnType.TEXT);
+            }
+        }
         if (file.options().timeZone != null) {
             Collections.replaceAll(types, ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ);
         }
@@ -235,7 +242,9 @@ final class SchemaInference {
     }
 
     private boolean isInteger(int column) {
-        return !samples.get(column).isEmpty() && isMajority(samples.get(column), INTEGER.asMatchPredicate());
+        return !samples.get(column).isEmpty()
+                && !file.storesFloatingPoint(column)
+                && isMajority(samples.get(column), INTEGER.asMatchPredicate());
     }
 
     private boolean isConstant(int column) {

@@ -68,6 +68,7 @@ record SourceFile(
                 ? List.of()
                 : existingSchema.getNamedColumns().stream().map(Column::name).toList();
         List<String> names = FileColumnNames.chooseNames(input, givenNames, tableNames, noticeConsumer);
+        DeclaredTypeCheck.checkColumns(input, names, options);
         List<String> dateColumns = options.dateColumns;
         if (!options.isLookup
                 && dateColumns.isEmpty()
@@ -111,6 +112,11 @@ record SourceFile(
         return fileColumn < 0 || fileColumn >= input.getHeader().size()
                 ? Optional.empty()
                 : input.findColumnType(fileColumn);
+    }
+
+    /** Returns whether the file declares a floating-point type for {@code column}. Its integers are then no evidence of identifiers or times. */
+    boolean storesFloatingPoint(int column) {
+        return findDeclaredType(column).filter(ColumnType::isFloatingPoint).isPresent();
     }
 
     /** Returns a cell without the unit that --unit names. */
@@ -172,7 +178,11 @@ record SourceFile(
     }
 
     InvalidInputException createCellError(Row row, int column, String problem) {
-        return createCellError(row, columnNames().get(column), row.getCell(column), problem);
+        return createCellError(
+                row,
+                columnNames().get(column),
+                row.getCell(column),
+                row.hasDefect(column, Row.Defect.MISSING_RESULT) ? CellAdvice.MISSING_RESULT : problem);
     }
 
     InvalidInputException createCellError(Row row, String columnName, String value, String problem) {

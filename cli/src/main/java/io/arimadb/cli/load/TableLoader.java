@@ -7,11 +7,18 @@ import static java.util.stream.Collectors.joining;
 import io.arimadb.cli.client.Client;
 import io.arimadb.cli.load.file.InputFile;
 import io.arimadb.expression.token.SqlQuoting;
+import io.arimadb.storage.Column;
 import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.TableSchema;
 import java.io.IOException;
+import java.sql.ParameterMetaData;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 
@@ -19,6 +26,33 @@ import java.util.function.BiFunction;
 record TableLoader(Client client, String table, TableSchema schema) {
     /** What a COPY stored. */
     record Totals(long rowCount, long nullCount) {}
+
+    /** Unlike {@link Client#findSchema}, finds the columns that are declared {@code numeric}. Only the parameters of an INSERT show that type. */
+    static Optional<TableSchema> findSchema(Client client, String table) throws SQLException {
+        Optional<TableSchema> found = client.findSchema(table);
+        if (found.isEmpty()) {
+            return found;
+        }
+        TableSchema schema = found.get();
+        int columnCount = schema.getNamedColumns().size();
+        List<Column> columns = new ArrayList<>(schema.columns());
+        try (PreparedStatement insert = client.connection()
+                .prepareStatement("INSERT INTO %s VALUES (%s)"
+                        .formatted(quoteIdentifier(table), String.join(", ", Collections.nCopies(columnCount, "?"))))) {
+            ParameterMetaData parameters = insert.getParameterMetaData();
+            for (int index = 0; index < columnCount; index++) {
+                Column column = columns.get(index);
+                columns.set(
+                        index,
+                        new Column(
+                                column.name(),
+                                column.type(),
+                                column.notNull(),
+                                parameters.getParameterType(index + 1) == Types.NUMERIC));
+            }
+        }
+        return Optional.of(new TableSchema(columns, schema.timeColumnIndex(), schema.primaryKey()));
+    }
 
     /** Returns the statement that it ran. */
     String createTable() throws SQLException {

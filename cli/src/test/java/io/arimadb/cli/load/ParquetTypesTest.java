@@ -2,12 +2,14 @@ package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadedFile.loadIntoNewTable;
 import static io.arimadb.expression.token.SqlQuoting.quoteString;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arimadb.storage.Column;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.TableSchema;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -18,8 +20,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParquetTypesTest {
+    private static final String ZONE_OPTION = "--time-zone=Europe/Berlin";
+
     @TempDir
     Path directory;
 
@@ -74,6 +79,90 @@ class ParquetTypesTest {
         assertThatThrownBy(() -> LoadedFile.loadIntoTable(schema, file)).hasMessageContaining(location);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"--lookup", "--time-column=id"})
+    void textThatIsNotTheTimeStaysText(String option) throws Exception {
+        Path file = writeParquet(
+                "SELECT 1 AS id, '2021.3.15' AS firmware, '2024-05' AS batch, '2024-01-01 - 2024-03-31' AS contract");
+
+        assertThat(loadIntoNewTable(file, option).rows())
+                .containsExactly("1|2021.3.15|2024-05|2024-01-01 - 2024-03-31");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1000                | DECIMAL(10, 0)
+            1000                | DECIMAL(38, 9)
+            871687120000000011  | DECIMAL(38, 10)
+            1001                | DOUBLE
+            8716871200000011    | DOUBLE
+            1234567             | FLOAT
+            """)
+    void numberHasOneTextInEveryType(String id, String type) throws Exception {
+        Path file = writeParquet("SELECT %s::%s AS meter, DATE '2024-01-31' AS day, 2.5 AS v".formatted(id, type));
+
+        assertThat(LoadedFile.loadWithSeriesColumns(null, List.of(0), file).rows())
+                .containsExactly(id + "|2024-01-31|2.5");
+        assertThat(loadIntoNewTable(file, "--where=meter=" + id).rows()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"871687120000000011::DOUBLE", "16777217::FLOAT"})
+    void refusesRoundedIdentifier(String expression) throws Exception {
+        Path file = writeParquet("SELECT %s AS meter, DATE '2024-01-31' AS day".formatted(expression));
+
+        assertThatThrownBy(() -> LoadedFile.loadWithSeriesColumns(null, List.of(0), file))
+                .hasMessageContainingAll("row 1", "lost its last digits");
+    }
+
+    @Test
+    void refusesDecimalThatIsOnlyApproximated() throws Exception {
+        Path file =
+                writeParquet("SELECT DATE '2024-01-31' AS day, {'a': 1, 'b': [2]} AS nested, 12::DECIMAL(38, 0) AS v");
+        // DuckDB writes no higher precision. In the footer, these bytes are an integer field of 38 and of 40.
+        Files.writeString(file, Files.readString(file, ISO_8859_1).replace("\u0015L", "\u0015P"), ISO_8859_1);
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("column \"v\"", "precision above 38");
+        assertThat(LoadedFile.loadWithAdvice(file).rows().getFirst()).endsWith("|12");
+    }
+
+    @Test
+    void int96IsAnInstantOfSparkAndOtherwiseNeedsOption() throws Exception {
+        String query = "SELECT TIMESTAMP '2024-07-01 10:00' AS ts";
+        Path sparkFile = writeParquet(
+                query,
+                "(WRITE_TIMESTAMP_AS_INT96 true, KV_METADATA {'org.apache.spark.sql.parquet.row.metadata': '{}'})");
+        assertThat(loadIntoNewTable(sparkFile, ZONE_OPTION).rows()).containsExactly("2024-07-01 10:00:00+00");
+        assertThat(loadIntoNewTable(sparkFile).rows()).containsExactly("2024-07-01 10:00:00+00");
+
+        Path file = writeParquet("other.parquet", query, "(WRITE_TIMESTAMP_AS_INT96 true)");
+        assertThat(loadIntoNewTable(file).rows()).containsExactly("2024-07-01 10:00:00");
+        assertNeedsParquetTimes(file, "");
+    }
+
+    @Test
+    void timeOfDayIsLocalInArrowAndOtherwiseNeedsOption() throws Exception {
+        String query = "SELECT DATE '2024-07-01' AS day, TIMETZ '10:00:00+00' AS clock";
+        Path arrowFile = writeParquet(query, "(KV_METADATA {'ARROW:schema': ''})");
+        assertThat(loadIntoNewTable(arrowFile, ZONE_OPTION, "--time-of-day-column=clock")
+                        .rows())
+                .containsExactly("2024-07-01 08:00:00+00|10:00:00");
+
+        assertNeedsParquetTimes(writeParquet("other.parquet", query, ""), " --time-of-day-column=clock");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"871687120000000011", "12345678901234.56789", "'99999999999999.999'"})
+    void numericColumnRefusesWhatItsDoubleWouldChange(String expression) throws Exception {
+        TableSchema schema = new TableSchema(
+                List.of(new Column("ts", ColumnType.BIGINT), new Column("v", ColumnType.DOUBLE_PRECISION, false, true)),
+                0);
+        Path file = writeParquet("SELECT 1 AS ts, %s AS v".formatted(expression));
+
+        assertThatThrownBy(() -> LoadedFile.loadIntoTable(schema, file, "--decimal-separator=point"))
+                .hasMessageContainingAll("row 1", "would be rounded");
+    }
+
     /** The small row groups share parts, and the large one has several. */
     @ParameterizedTest
     @CsvSource({"2048", "400000"})
@@ -97,8 +186,27 @@ class ParquetTypesTest {
         return writeParquet(query, "");
     }
 
+    /** The only row of {@code file} is at 10:00 in summer. */
+    private static void assertNeedsParquetTimes(Path file, String otherOptions) throws Exception {
+        String options = ZONE_OPTION + otherOptions;
+        assertThatThrownBy(() -> loadIntoNewTable(file, options.split(" ")))
+                .hasMessageContainingAll("--parquet-times utc", "--parquet-times local");
+        assertThat(loadIntoNewTable(file, (options + " --parquet-times=utc").split(" "))
+                        .rows()
+                        .getFirst())
+                .startsWith("2024-07-01 10:00:00+00");
+        assertThat(loadIntoNewTable(file, (options + " --parquet-times=local").split(" "))
+                        .rows()
+                        .getFirst())
+                .startsWith("2024-07-01 08:00:00+00");
+    }
+
     private Path writeParquet(String query, String options) throws SQLException {
-        Path file = directory.resolve("data.parquet");
+        return writeParquet("data.parquet", query, options);
+    }
+
+    private Path writeParquet(String name, String query, String options) throws SQLException {
+        Path file = directory.resolve(name);
         try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
                 var statement = duckDb.createStatement()) {
             statement.execute("COPY (%s) TO %s %s".formatted(query, quoteString(file.toString()), options));

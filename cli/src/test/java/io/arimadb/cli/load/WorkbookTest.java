@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkbookTest {
     private static final LocalDateTime START = LocalDateTime.parse("2024-01-31T00:00");
@@ -79,7 +80,12 @@ class WorkbookTest {
         "1.10000000000000000002, 1.1",
         "100.000000000000000001, 100",
         "0.30000000000000004, 0.30000000000000004",
-        "1234567890123456789, 1234567890123456789"
+        "1234567890123456789, 1234567890123456789",
+        "1001.0, 1001",
+        "1.234567E7, 12345670",
+        "1.50, 1.5",
+        "0.0, 0",
+        "1E+20, 1E+20"
     })
     void readsFractionsAsTheShortestDecimalOfTheirDouble(String storedText, String expectedText) throws Exception {
         Path file = writeCells("<c r='A2'><v>1</v></c><c r='B2'><v>" + storedText + "</v></c>");
@@ -166,6 +172,73 @@ class WorkbookTest {
         assertThat(loadIntoNewTable(file).rows()).containsExactly("1|NULL");
         replaceText(file, "xl/workbook.xml", "</workbook>", "<calcPr fullCalcOnLoad='1'/></workbook>");
         assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("formula without its result");
+    }
+
+    @Test
+    void refusesResultsThatTheWorkbookMarksAsOutdated() throws Exception {
+        Path file = writeCells("<c r='A2'><v>1</v></c><c r='B2'><f>A2*2</f><v>0</v></c>");
+        replaceText(file, "xl/workbook.xml", "</workbook>", "<calcPr fullCalcOnLoad='1'/></workbook>");
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("row 2", "=A2*2", "--cached-results");
+        assertThat(loadIntoNewTable(file, "--cached-results").rows()).containsExactly("1|0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "<v></v>"})
+    void neitherStoresNorFiltersByTheSourceOfAFormula(String result) throws Exception {
+        Path file = writeCells("<c r='A2'><v>1</v></c><c r='B2'><f>TRIM(Z2)</f>" + result + "</c>");
+
+        for (String option : List.of("--column-type=v=text", "--where=v=North")) {
+            assertThatThrownBy(() -> loadIntoNewTable(file, option))
+                    .hasMessageContainingAll("row 2", "formula without its result");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            <f>TRIM(Z2)</f><v></v>           | NULL
+            <v>=B2</v>                       | =B2
+            <v>F1 </v>                       | `F1 `
+            <v>a_x0041__x005F_x0041_</v>     | aA_x0041_
+            """)
+    void storesTheCharactersOfAString(String content, String expectedText) throws Exception {
+        Path file = writeCells("<c r='A2'><v>1</v></c><c r='B2' t='str'>" + content + "</c>");
+
+        assertThat(loadIntoNewTable(file, "--column-type=v=text").rows()).containsExactly("1|" + expectedText);
+    }
+
+    @Test
+    void wholeDayInATimeOfDayNeedsOption() throws Exception {
+        Path file = writeWorkbook(workbook -> {
+            Worksheet sheet = workbook.newWorksheet("Load");
+            writeRow(sheet, 0, "date", "time", "v");
+            for (int index = 0; index < 3; index++) {
+                writeRow(sheet, 1 + index, index == 0 ? "2024-01-30" : "2024-01-31");
+                sheet.value(1 + index, 1, (47 + index) / 48.0);
+                sheet.style(1 + index, 1).format("h:mm").set();
+                sheet.value(1 + index, 2, index);
+            }
+        });
+        String option = "--time-of-day-column=time";
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, option))
+                .hasMessageContainingAll("row 3", "--midnight start", "--midnight end");
+        loadIntoNewTable(file, option, "--midnight=start").assertIsSeries("2024-01-30T23:30", 30, 3);
+        assertThat(loadIntoNewTable(file, option, "--midnight=end").rows().get(1))
+                .startsWith("2024-02-01 00:00:00");
+    }
+
+    @Test
+    void refusesMergedCellInALookupSheetOfTexts() throws Exception {
+        Path file = writeWorkbook(workbook -> {
+            Worksheet sheet = workbook.newWorksheet("Meters");
+            writeRow(sheet, 0, "feeder", "meter");
+            writeRow(sheet, 1, "North", "M-1");
+            writeRow(sheet, 2, "", "M-2");
+            sheet.range(1, 0, 2, 0).merge();
+        });
+
+        assertThatThrownBy(() -> loadIntoNewTable(file, "--lookup")).hasMessageContainingAll("row 3", "A2:A3");
     }
 
     @Test

@@ -64,6 +64,22 @@ class LoadCommandTest {
     }
 
     @Test
+    void numericColumnRefusesWhatCopyRefuses() throws Exception {
+        try (Client client = new Client(cluster.connect())) {
+            client.executeUpdate("CREATE TABLE load_numeric (ts bigint, register numeric, kwh float8)");
+            String header = "ts,register,kwh\n";
+            Programs.Result result = loadFiles("--table load_numeric", header + "1,12345678901234.56789,1.5\n");
+            assertThat(result.exitCode()).isEqualTo(1);
+            assertThat(result.stderr()).contains("line 2, column \"register\"", "would be rounded");
+
+            loadFiles("--table load_numeric", header + "1,0.30000000000000004,12345678901234.56789\n")
+                    .checkSuccess();
+            assertThat(client.executeQuery("SELECT * FROM load_numeric").getColumn("register", Double.class))
+                    .containsExactly(0.30000000000000004);
+        }
+    }
+
+    @Test
     void lookupTableIsCreatedAndUpserted() throws Exception {
         loadFiles("--table load_lookup --lookup --series-columns meter", "meter,feeder\nM-1,north\nM-2,north\n")
                 .checkSuccess();

@@ -1,9 +1,12 @@
 package io.arimadb.cli.load.file;
 
 import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.expression.type.Casts;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import java.util.AbstractList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 
@@ -30,21 +33,36 @@ public interface CellTable {
      */
     Optional<ColumnVector> findValues(int column, ColumnType type, DecimalSeparator separator);
 
+    /** Returns whether each number of a column has at most {@link Casts#DOUBLE_DIGIT_COUNT} digits, or is stored in a floating-point type. */
+    boolean hasOnlyShortNumbers(int column);
+
+    /** Returns the table of the {@linkplain Row#paddedCells cells with their padding}, if any has some. */
+    default Optional<CellTable> findPaddedCells() {
+        return Optional.empty();
+    }
+
     /** Returns a view, which keeps this table in memory unless it is {@linkplain Row#copyCells copied}. */
     default Row getRow(int row) {
+        Optional<CellTable> paddedCells = findPaddedCells();
         return new Row(
                 getFirstRowNumber() + row,
-                new AbstractList<>() {
-                    @Override
-                    public String get(int column) {
-                        return getText(column, row);
-                    }
+                getCells(row),
+                getNumericColumns(),
+                paddedCells.isEmpty() ? null : paddedCells.get().getCells(row),
+                Map.of());
+    }
 
-                    @Override
-                    public int size() {
-                        return getColumnCount();
-                    }
-                },
-                getNumericColumns());
+    private List<String> getCells(int row) {
+        return new AbstractList<>() {
+            @Override
+            public String get(int column) {
+                return getText(column, row);
+            }
+
+            @Override
+            public int size() {
+                return getColumnCount();
+            }
+        };
     }
 }

@@ -7,6 +7,7 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.DateTimeParser;
 import io.arimadb.expression.type.TextValues;
@@ -49,13 +50,21 @@ final class CsvCells implements CellTable {
     private final int[] ends;
     private final int columnCount;
     private final long firstRowNumber;
+    private final Optional<CellTable> paddedCells;
 
     /** By column, the text that was last returned and its cell. An equal cell shares the string. */
     private final String[] lastTexts;
 
     private final int[] lastCells;
 
-    CsvCells(byte[] bytes, int[] starts, int[] ends, int columnCount, long firstRowNumber) {
+    CsvCells(
+            byte[] bytes,
+            int[] starts,
+            int[] ends,
+            int columnCount,
+            long firstRowNumber,
+            Optional<CellTable> paddedCells) {
+        this.paddedCells = paddedCells;
         this.bytes = bytes;
         this.starts = starts;
         this.ends = ends;
@@ -119,6 +128,21 @@ final class CsvCells implements CellTable {
             return Optional.empty();
         }
         return Optional.of(values);
+    }
+
+    @Override
+    public boolean hasOnlyShortNumbers(int column) {
+        for (int cell = column; cell < starts.length; cell += columnCount) {
+            if (ends[cell] - starts[cell] > Casts.DOUBLE_DIGIT_COUNT) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public Optional<CellTable> findPaddedCells() {
+        return paddedCells;
     }
 
     boolean hasText(int column, String text) {

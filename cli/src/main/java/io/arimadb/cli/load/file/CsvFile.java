@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
-/** A CSV file, optionally compressed with gzip. Blank rows and the spaces around cells are dropped. */
+/** A CSV file, optionally compressed with gzip. Blank rows are dropped. */
 final class CsvFile implements InputFile {
     private static final int BLOCK_LENGTH = 1 << 19;
     private static final int BUFFER_BYTES = 1 << 16;
@@ -35,6 +35,7 @@ final class CsvFile implements InputFile {
     private final char delimiter;
     private final int trailingDelimiterCount;
     private final Header header;
+    private final boolean hasPaddedHeader;
     private final List<Row> sample;
     private final Optional<List<FilePart>> indexedParts;
 
@@ -48,6 +49,8 @@ final class CsvFile implements InputFile {
         List<Row> rows = readFirstRows();
         checkIsNotMeterData(rows);
         header = Header.find(path, rows, options);
+        hasPaddedHeader =
+                rows.stream().filter(row -> row.number() == header.line()).anyMatch(row -> row.paddedCells() != null);
         sample = rows.stream().filter(header::isDataRow).toList();
         indexedParts = compressed || !encoding.equals(UTF_8)
                 ? Optional.empty()
@@ -72,6 +75,11 @@ final class CsvFile implements InputFile {
     @Override
     public Optional<DecimalSeparator> findConventionalSeparator() {
         return Optional.of(delimiter == ';' ? DecimalSeparator.COMMA : DecimalSeparator.POINT);
+    }
+
+    @Override
+    public boolean hasPaddedHeader() {
+        return hasPaddedHeader;
     }
 
     @Override

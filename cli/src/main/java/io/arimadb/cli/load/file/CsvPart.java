@@ -11,6 +11,7 @@ import java.io.CharArrayReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -77,12 +78,12 @@ record CsvPart(Path path, char delimiter, CsvSplitter.Block block, Header header
 
         @Override
         protected void handleField(int fieldIndex, char[] buffer, int offset, int length, boolean quoted) {
-            cells.add(new String(buffer, offset, length).trim());
+            cells.add(new String(buffer, offset, length));
         }
 
         @Override
         protected Row buildRecord() {
-            return new Row(getLineNumber(), cells);
+            return Row.createTrimmed(getLineNumber(), cells, _ -> false, Map.of());
         }
 
         long getLineNumber() {

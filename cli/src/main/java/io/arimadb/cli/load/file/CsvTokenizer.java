@@ -24,6 +24,8 @@ final class CsvTokenizer {
     /** The quotes and carriage returns that no cell has explained yet. */
     private int specialCount;
 
+    private boolean hasPadding;
+
     private CsvTokenizer(byte[] bytes, byte delimiter) {
         this.bytes = bytes;
         this.delimiter = delimiter;
@@ -48,10 +50,16 @@ final class CsvTokenizer {
         tokenizer.findSeparators(start);
         int[] starts = new int[tokenizer.cellCount];
         if (tokenizer.cellCount != (long) tokenizer.lineCount * columnCount
-                || !tokenizer.trimCells(start, starts, columnCount)) {
+                || !tokenizer.delimitCells(start, starts, columnCount)) {
             return Optional.empty();
         }
-        CsvCells cells = new CsvCells(bytes, starts, tokenizer.ends, columnCount, lineNumber);
+        Optional<CellTable> paddedCells = Optional.empty();
+        if (tokenizer.hasPadding) {
+            paddedCells = Optional.of(new CsvCells(
+                    bytes, starts.clone(), tokenizer.ends.clone(), columnCount, lineNumber, Optional.empty()));
+            tokenizer.trimCells(starts);
+        }
+        CsvCells cells = new CsvCells(bytes, starts, tokenizer.ends, columnCount, lineNumber, paddedCells);
         return header.names().isEmpty() || !cells.hasText(0, header.names().getFirst())
                 ? Optional.of(cells)
                 : Optional.empty();
@@ -76,11 +84,11 @@ final class CsvTokenizer {
         }
     }
 
-    /** Excludes line ends, quotes and spaces from the cells. Returns whether they are regular. */
-    private boolean trimCells(int firstStart, int[] starts, int columnCount) {
+    /** Excludes line ends and quotes from the cells. Returns whether they are regular. */
+    private boolean delimitCells(int firstStart, int[] starts, int columnCount) {
         int nextStart = firstStart;
         for (int lineStart = 0; lineStart < cellCount; lineStart += columnCount) {
-            int textLength = 0;
+            boolean hasText = false;
             for (int cell = lineStart; cell < lineStart + columnCount; cell++) {
                 int start = nextStart;
                 int end = ends[cell];
@@ -99,20 +107,37 @@ final class CsvTokenizer {
                     end--;
                     specialCount -= 2;
                 }
-                while (start < end && Byte.toUnsignedInt(bytes[start]) <= ' ') {
-                    start++;
-                }
-                while (start < end && Byte.toUnsignedInt(bytes[end - 1]) <= ' ') {
-                    end--;
-                }
                 starts[cell] = start;
                 ends[cell] = end;
-                textLength += end - start;
+                int textStart = skipPadding(start, end);
+                hasText |= textStart < end;
+                hasPadding |= textStart > start || (start < end && isPadding(end - 1));
             }
-            if (textLength == 0) {
+            if (!hasText) {
                 return false;
             }
         }
         return specialCount == 0;
+    }
+
+    private void trimCells(int[] starts) {
+        for (int cell = 0; cell < cellCount; cell++) {
+            starts[cell] = skipPadding(starts[cell], ends[cell]);
+            while (starts[cell] < ends[cell] && isPadding(ends[cell] - 1)) {
+                ends[cell]--;
+            }
+        }
+    }
+
+    private int skipPadding(int start, int end) {
+        int offset = start;
+        while (offset < end && isPadding(offset)) {
+            offset++;
+        }
+        return offset;
+    }
+
+    private boolean isPadding(int offset) {
+        return Byte.toUnsignedInt(bytes[offset]) <= ' ';
     }
 }

@@ -7,8 +7,13 @@ import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Overrides for what is otherwise detected in a CSV file or a workbook. */
+/** Overrides for what is otherwise detected in a file. */
 public final class FileOptions {
+    enum ParquetTimes {
+        UTC,
+        LOCAL
+    }
+
     @Option(
             names = "--delimiter",
             paramLabel = "CHARACTER",
@@ -45,8 +50,25 @@ public final class FileOptions {
     @Nullable
     String sheet;
 
-    /** Takes the first line for the header, unless {@code --header-line} is given. */
-    public void disableHeaderDetection() {
+    @Option(
+            names = "--cached-results",
+            description = "Takes the stored results of formulas although the workbook requests their recalculation.")
+    boolean usesCachedResults;
+
+    @Option(
+            names = "--parquet-times",
+            paramLabel = "utc|local",
+            description =
+                    "The meaning of Parquet times whose type does not show it, such as INT96 (default: refused with --time-zone).")
+    @Nullable
+    ParquetTimes parquetTimes;
+
+    /** Whether a row without numbers or times is data, and not a title or a note. */
+    boolean isLookup;
+
+    /** Takes the first line for the header, unless {@code --header-line} is given, and every later row for data. */
+    public void enableLookup() {
+        isLookup = true;
         headerLine = requireNonNullElse(headerLine, 1);
     }
 }

@@ -27,7 +27,7 @@ public interface InputFile {
             magic = new String(input.readNBytes(4), StandardCharsets.ISO_8859_1);
         }
         return switch (magic) {
-            case "PAR1" -> new ParquetFile(path);
+            case "PAR1" -> new ParquetFile(path, options);
             case "PK\3\4" -> new WorkbookFile(path, options);
             case "\320\317\21\340" ->
                 throw new InvalidInputException(
@@ -53,6 +53,21 @@ public interface InputFile {
     /** Returns the type that holds the values of a column, if the file declares one. */
     default Optional<ColumnType> findColumnType(int column) {
         return Optional.empty();
+    }
+
+    /** Returns whether the reader only approximates the numbers of a column. */
+    default boolean isApproximated(int column) {
+        return false;
+    }
+
+    /** Returns whether a column has times that may be in UTC or local. */
+    default boolean hasUnknownZone(int column) {
+        return false;
+    }
+
+    /** Returns whether spaces surround a column name, as in a file that has one after each delimiter. */
+    default boolean hasPaddedHeader() {
+        return false;
     }
 
     /** Returns the decimal separator that files of this dialect normally use, if there is one. */

@@ -3,8 +3,8 @@ package io.arimadb.cli.load.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.math.LongMath;
-import com.google.common.primitives.Longs;
 import io.arimadb.cli.load.text.DecimalSeparator;
+import io.arimadb.expression.type.Casts;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
@@ -13,6 +13,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Rows of a Parquet file. A cell becomes text only for a message, a sample, or a conversion that has rules of its own. */
 final class ParquetCells implements CellTable {
@@ -62,8 +63,19 @@ final class ParquetCells implements CellTable {
         if (!ColumnTypes.isStorable(type, value)) {
             return "a time outside the years 1 to 9999";
         }
-        String text = ColumnTypes.toPgType(type).formatText(ColumnTypes.decodeValue(type, value), ZoneOffset.UTC);
-        return type.isFloatingPoint() && Longs.tryParse(text) != null ? text + ".0" : text;
+        if (type.isFloatingPoint() && isExactInteger(values.getDouble(row), type)) {
+            return Long.toString((long) values.getDouble(row));
+        }
+        return ColumnTypes.toPgType(type).formatText(ColumnTypes.decodeValue(type, value), ZoneOffset.UTC);
+    }
+
+    @Override
+    public boolean hasOnlyShortNumbers(int column) {
+        ColumnVector values = columns.get(column);
+        double limit = Math.pow(10, Casts.DOUBLE_DIGIT_COUNT);
+        return values.getType().isFloatingPoint()
+                || (values.getType().isInteger()
+                        && IntStream.range(0, values.size()).allMatch(row -> Math.abs(values.getDouble(row)) < limit));
     }
 
     /** The number of a value's decimals is left out, since no rule depends on it where the type is known. */
@@ -118,5 +130,10 @@ final class ParquetCells implements CellTable {
             }
         }
         return Optional.of(converted);
+    }
+
+    /** Returns whether {@code value} is an integer to which no other integer is rounded in {@code type}. A negative zero keeps its sign. */
+    private static boolean isExactInteger(double value, ColumnType type) {
+        return value != 0 && value == Math.rint(value) && Math.abs(value) < (type == ColumnType.REAL ? 0x1p24 : 0x1p53);
     }
 }

@@ -1,5 +1,6 @@
 package io.arimadb.cli.load.file;
 
+import io.arimadb.cli.load.file.FileOptions.ParquetTimes;
 import io.arimadb.expression.type.Casts;
 import io.arimadb.storage.ColumnType;
 import java.util.regex.Matcher;
@@ -11,9 +12,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param type the table's type for the file's, or null if none holds all its values. Such a column is read as text
  * @param expression of a bigint that is the stored form of an integer, a time or a boolean, of a double, or of a text
+ * @param isApproximated see {@link InputFile#isApproximated}
+ * @param hasUnknownZone see {@link InputFile#hasUnknownZone}
  */
-record ParquetColumn(@Nullable ColumnType type, boolean isNumeric, String expression) {
-    private static final Pattern DECIMAL = Pattern.compile("DECIMAL\\((?<precision>\\d+),\\d+\\)");
+record ParquetColumn(
+        @Nullable ColumnType type,
+        boolean isNumeric,
+        String expression,
+        boolean isApproximated,
+        boolean hasUnknownZone) {
+    private static final Pattern DECIMAL = Pattern.compile("DECIMAL\\((?<precision>\\d+),(?<scale>\\d+)\\)");
 
     /** An infinite time becomes one that no table can store. */
     private static final String TIME =
@@ -22,12 +30,25 @@ record ParquetColumn(@Nullable ColumnType type, boolean isNumeric, String expres
     private static final String ARRAY = """
             '{' || array_to_string(list_transform(%1$s, lambda element: coalesce('"' || replace(replace(element::VARCHAR, '\\', '\\\\'), '"', '\\"') || '"', 'NULL')), ',') || '}'""";
 
-    /** {@code position} counts from 1, and {@code typeName} is DuckDB's. */
-    static ParquetColumn of(int position, String typeName) {
+    /** {@code position} counts from 1, and {@code typeName} is DuckDB's. {@code givenTimes} is --parquet-times. */
+    static ParquetColumn of(int position, String typeName, ParquetSchema schema, @Nullable ParquetTimes givenTimes) {
+        boolean isLegacyTimestamp = typeName.startsWith("TIMESTAMP")
+                && !typeName.endsWith("]")
+                && schema.legacyTimestampPositions().contains(position);
+        boolean isAdjustedTime = typeName.equals("TIME WITH TIME ZONE");
+        // Spark writes only instants without a logical type. Arrow's times of day have no zone, although some versions
+        // mark them as UTC.
+        ParquetTimes times = givenTimes != null
+                ? givenTimes
+                : isLegacyTimestamp && schema.isFromSpark()
+                        ? ParquetTimes.UTC
+                        : isAdjustedTime && schema.isFromArrow() ? ParquetTimes.LOCAL : null;
         Matcher decimal = DECIMAL.matcher(typeName);
         ColumnType type = decimal.matches() && Integer.parseInt(decimal.group("precision")) <= Casts.DOUBLE_DIGIT_COUNT
                 ? ColumnType.DOUBLE_PRECISION
-                : findType(typeName);
+                : isLegacyTimestamp && times != null
+                        ? (times == ParquetTimes.UTC ? ColumnType.TIMESTAMPTZ : ColumnType.TIMESTAMP)
+                        : findType(typeName);
         String template = switch (type) {
             case SMALLINT, INTEGER, BIGINT, BOOLEAN -> "%1$s::BIGINT";
             // NaN is a missing value, as in CSV.
@@ -40,10 +61,21 @@ record ParquetColumn(@Nullable ColumnType type, boolean isNumeric, String expres
                                 : "epoch_us(%1$s)");
             case DOUBLE_ARRAY, INTEGER_ARRAY, TEXT_ARRAY -> ARRAY;
             case TEXT -> "%1$s";
-            case null -> "%1$s::VARCHAR";
+            case null -> {
+                if (decimal.matches() && !decimal.group("scale").equals("0")) {
+                    // A number has one text, whatever the scale of its column.
+                    yield "rtrim(rtrim(%1$s::VARCHAR, '0'), '.')";
+                }
+                yield isAdjustedTime && times == ParquetTimes.LOCAL ? "%1$s::TIME::VARCHAR" : "%1$s::VARCHAR";
+            }
         };
         boolean isNumeric = type == null ? decimal.matches() || typeName.endsWith("INT") : type.isNumeric();
-        return new ParquetColumn(type, isNumeric, template.formatted("#" + position));
+        return new ParquetColumn(
+                type,
+                isNumeric,
+                template.formatted("#" + position),
+                schema.wideDecimalPositions().contains(position),
+                (isLegacyTimestamp || isAdjustedTime) && times == null);
     }
 
     ColumnType getVectorType() {

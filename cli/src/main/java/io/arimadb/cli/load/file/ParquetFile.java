@@ -46,15 +46,17 @@ final class ParquetFile implements InputFile {
     private final long[] groupRowCounts;
     private final long rowCount;
 
-    ParquetFile(Path path) throws IOException {
+    ParquetFile(Path path, FileOptions options) throws IOException {
         this.path = path;
         source = EmbeddedDuckDb.quotePath(path) + ", hive_partitioning = false";
         byteCount = Files.size(path);
         List<ColumnVector> description =
                 readColumns("DESCRIBE FROM read_parquet(" + source + ")", List.of(ColumnType.TEXT, ColumnType.TEXT), 0);
+        ParquetSchema schema = ParquetSchema.read(path, (sql, types) -> readColumns(sql, types, 0));
         for (int index = 0; index < description.getFirst().size(); index++) {
             header.add(description.getFirst().getText(index));
-            columns.add(ParquetColumn.of(index + 1, description.getLast().getText(index)));
+            columns.add(
+                    ParquetColumn.of(index + 1, description.getLast().getText(index), schema, options.parquetTimes));
         }
         groupRowCounts = readColumns(
                         "SELECT row_group_num_rows::BIGINT FROM parquet_metadata(%s) WHERE column_id = 0 ORDER BY row_group_id"
@@ -98,6 +100,16 @@ final class ParquetFile implements InputFile {
     @Override
     public Optional<ColumnType> findColumnType(int column) {
         return Optional.ofNullable(columns.get(column).type());
+    }
+
+    @Override
+    public boolean isApproximated(int column) {
+        return columns.get(column).isApproximated();
+    }
+
+    @Override
+    public boolean hasUnknownZone(int column) {
+        return columns.get(column).hasUnknownZone();
     }
 
     @Override

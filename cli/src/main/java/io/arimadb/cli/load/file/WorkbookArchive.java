@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Scanner;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
@@ -39,10 +38,15 @@ import org.dhatim.fastexcel.reader.CellAddress;
  * @param sheets by the id of their relationship to the workbook
  */
 record WorkbookArchive(Path readablePath, boolean isCalculated, Map<String, SheetEntry> sheets) {
-    record SheetEntry(String name, boolean hasIsoDates, List<MergedRange> mergedRanges) {}
+    /** {@code hasEmptyPlaceholders} if a formula has an empty result that is no string, which no calculation gives. */
+    record SheetEntry(String name, boolean hasIsoDates, boolean hasEmptyPlaceholders, List<MergedRange> mergedRanges) {}
 
     /** A merged cell with a {@code reference} such as A2:A49. Rows count from 1, and columns from 0. */
     record MergedRange(String reference, Range<Long> rows, Range<Integer> columns) {}
+
+    private interface ElementVisitor {
+        void visitElement(XMLStreamReader element) throws XMLStreamException;
+    }
 
     private static final Pattern CELL_RANGE =
             Pattern.compile("(?<first>[A-Z]{1,3}\\d{1,9}):(?<last>[A-Z]{1,3}\\d{1,9})");
@@ -84,20 +88,32 @@ record WorkbookArchive(Path readablePath, boolean isCalculated, Map<String, Shee
         }
     }
 
-    List<MergedRange> getMergedRanges(String sheetId) throws IOException {
+    SheetEntry getSheet(String sheetId) throws IOException {
         SheetEntry sheet = sheets.get(sheetId);
         if (sheet == null) {
             throw new IOException("the relationship " + sheetId + " is not a worksheet");
         }
-        return sheet.mergedRanges;
+        return sheet;
     }
 
     private static SheetEntry scanSheet(ZipFile archive, String name) throws IOException {
         Set<String> cellTypes = new HashSet<>();
         List<MergedRange> mergedRanges = new ArrayList<>();
+        var state = new Object() {
+            boolean isString;
+            boolean hasFormula;
+            boolean hasEmptyPlaceholders;
+        };
         visitElements(archive, name, element -> {
             if (element.getLocalName().equals("c")) {
-                cellTypes.add(getAttribute(element, "t"));
+                String type = getAttribute(element, "t");
+                cellTypes.add(type);
+                state.isString = type.equals("str");
+                state.hasFormula = false;
+            } else if (element.getLocalName().equals("f")) {
+                state.hasFormula = true;
+            } else if (element.getLocalName().equals("v") && state.hasFormula && !state.isString) {
+                state.hasEmptyPlaceholders |= element.getElementText().isEmpty();
             } else if (element.getLocalName().equals("mergeCell")) {
                 Matcher range = CELL_RANGE.matcher(getAttribute(element, "ref").replace("$", ""));
                 if (range.matches()) {
@@ -110,11 +126,10 @@ record WorkbookArchive(Path readablePath, boolean isCalculated, Map<String, Shee
                 }
             }
         });
-        return new SheetEntry(name, cellTypes.contains("d"), mergedRanges);
+        return new SheetEntry(name, cellTypes.contains("d"), state.hasEmptyPlaceholders, mergedRanges);
     }
 
-    private static void visitElements(ZipFile archive, String name, Consumer<XMLStreamReader> visitor)
-            throws IOException {
+    private static void visitElements(ZipFile archive, String name, ElementVisitor visitor) throws IOException {
         ZipEntry entry = archive.getEntry(name);
         if (entry == null) {
             throw new IOException("the entry " + name + " is missing");
@@ -125,7 +140,7 @@ record WorkbookArchive(Path readablePath, boolean isCalculated, Map<String, Shee
             XMLStreamReader reader = factory.createXMLStreamReader(input);
             while (reader.hasNext()) {
                 if (reader.next() == XMLStreamConstants.START_ELEMENT) {
-                    visitor.accept(reader);
+                    visitor.visitElement(reader);
                 }
             }
         } catch (XMLStreamException e) {

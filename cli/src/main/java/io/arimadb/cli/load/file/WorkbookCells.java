@@ -8,10 +8,15 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.dhatim.fastexcel.reader.Cell;
-import org.dhatim.fastexcel.reader.CellType;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the cells of a worksheet to text. Only its number format distinguishes a date from a number. */
@@ -28,35 +33,66 @@ final class WorkbookCells {
     /** Every decimal of at most this many digits survives a conversion to a double and back. */
     private static final int DOUBLE_DIGIT_COUNT = 15;
 
-    private WorkbookCells() {}
+    /** From here on, different integers round to one double. */
+    private static final BigDecimal INTEGER_LIMIT = BigDecimal.valueOf(1L << 53);
+
+    /** How a workbook writes a character that XML cannot hold, such as a carriage return. */
+    private static final Pattern ESCAPE = Pattern.compile("_x(\\p{XDigit}{4})_");
+
+    private static final String WHOLE_DAY = "24:00";
+
+    private final boolean isCalculated;
+    private final boolean hasEmptyPlaceholders;
 
     /**
-     * Returns the stored value, whatever precision the cell displays. A formula without a result yields its text.
-     *
-     * @param isCalculated false if the workbook's writer left the formulas to the application that opens it
+     * @param isCalculated false if the stored results of formulas are placeholders, or outdated
+     * @param hasEmptyPlaceholders see {@link WorkbookArchive.SheetEntry}
      */
-    static String formatCell(@Nullable Cell cell, boolean isCalculated) {
-        if (cell == null) {
-            return "";
-        }
-        if (cell.getValue() instanceof BigDecimal number) {
-            return formatNumber(cell, number);
-        }
-        boolean lacksResult = cell.getType() == CellType.FORMULA
-                && cell.getValue() == null
-                && cell.getFormula() != null
-                && !(isCalculated && hasEmptyResult(cell));
-        return lacksResult ? "=" + cell.getFormula() : cell.getText().trim();
+    WorkbookCells(boolean isCalculated, boolean hasEmptyPlaceholders) {
+        this.isCalculated = isCalculated;
+        this.hasEmptyPlaceholders = hasEmptyPlaceholders;
     }
 
-    private static boolean hasEmptyResult(Cell cell) {
-        return cell.getRawValue() != null && cell.getFormula().contains("\"\"");
+    /** Returns the stored values, whatever precision the cells display. An absent cell is null. */
+    Row convertRow(long number, List<@Nullable Cell> cells) {
+        List<String> texts = new ArrayList<>();
+        BitSet numericCells = new BitSet();
+        Map<Integer, Row.Defect> defects = new HashMap<>();
+        for (Cell cell : cells) {
+            int index = texts.size();
+            if (cell == null) {
+                texts.add("");
+            } else if (lacksResult(cell)) {
+                texts.add("=" + cell.getFormula());
+                defects.put(index, Row.Defect.MISSING_RESULT);
+            } else if (cell.getValue() instanceof BigDecimal value) {
+                texts.add(formatNumber(cell, value));
+                numericCells.set(index);
+                if (texts.getLast().equals(WHOLE_DAY) && !getPlaceholders(cell).contains("[")) {
+                    defects.put(index, Row.Defect.WHOLE_DAY);
+                }
+            } else {
+                texts.add(ESCAPE.matcher(cell.getText())
+                        .replaceAll(escape ->
+                                Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16)))));
+            }
+        }
+        return Row.createTrimmed(number, texts, numericCells::get, defects);
+    }
+
+    private boolean lacksResult(Cell cell) {
+        return cell.getFormula() != null
+                && (!isCalculated || (cell.getValue() == null && (cell.getRawValue() == null || hasEmptyPlaceholders)));
+    }
+
+    private static String getPlaceholders(Cell cell) {
+        return Ascii.toLowerCase(FORMAT_LITERAL
+                .matcher(Strings.nullToEmpty(cell.getDataFormatString()))
+                .replaceAll(""));
     }
 
     private static String formatNumber(Cell cell, BigDecimal number) {
-        String format = Ascii.toLowerCase(FORMAT_LITERAL
-                .matcher(Strings.nullToEmpty(cell.getDataFormatString()))
-                .replaceAll(""));
+        String format = getPlaceholders(cell);
         boolean hasDate = CharMatcher.anyOf("yd").matchesAnyOf(format);
         boolean hasTime = CharMatcher.anyOf("hs").matchesAnyOf(format);
         if (format.contains("[")) {
@@ -73,12 +109,20 @@ final class WorkbookCells {
             boolean isMidnight = time.toLocalTime().equals(LocalTime.MIDNIGHT);
             if (!hasDate && number.doubleValue() < 2) {
                 return isMidnight && number.doubleValue() > 0.5
-                        ? "24:00"
+                        ? WHOLE_DAY
                         : time.toLocalTime().toString();
             }
             return time.toLocalDate() + (hasTime || !isMidnight ? " " + time.toLocalTime() : "");
         }
-        return shortenFraction(number).toString();
+        return normalizeNumber(shortenFraction(number)).toString();
+    }
+
+    /** Gives 1001, 1001.0 and 1.001E3 one scale. An integer beyond the exact ones of a double gains no digits that the file omits. */
+    private static BigDecimal normalizeNumber(BigDecimal number) {
+        BigDecimal stripped = number.stripTrailingZeros();
+        return stripped.scale() < 0 && (number.scale() >= 0 || number.abs().compareTo(INTEGER_LIMIT) < 0)
+                ? stripped.setScale(0)
+                : stripped;
     }
 
     /** A cell holds a double, which Excel writes with up to 17 digits: 1.1 as 1.1000000000000001. Integers keep all digits. */
@@ -90,8 +134,7 @@ final class WorkbookCells {
                 || Double.isInfinite(value)) {
             return number;
         }
-        BigDecimal shortest = BigDecimal.valueOf(value).stripTrailingZeros();
-        return shortest.setScale(Math.max(0, shortest.scale()));
+        return BigDecimal.valueOf(value);
     }
 
     /** Formats elapsed time, as in [h]:mm, with hours that continue past 24. */

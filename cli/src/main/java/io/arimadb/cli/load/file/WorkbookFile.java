@@ -8,7 +8,6 @@ import com.google.common.collect.TreeRangeMap;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -32,6 +31,7 @@ final class WorkbookFile implements InputFile {
     private static final ReadingOptions WITH_CELL_FORMATS = new ReadingOptions(true, false);
 
     private final Path path;
+    private final FileOptions options;
     private final WorkbookArchive archive;
     private final long byteCount;
     private final String sheetName;
@@ -60,6 +60,7 @@ final class WorkbookFile implements InputFile {
 
     WorkbookFile(Path path, FileOptions options) throws IOException {
         this.path = path;
+        this.options = options;
         byteCount = Files.size(path);
         try {
             archive = WorkbookArchive.open(path);
@@ -76,8 +77,9 @@ final class WorkbookFile implements InputFile {
         header = Header.find(path, rows.stream().map(row -> alignRow(row, 0)).toList(), options);
         Range<Integer> tableColumns = Range.closed(
                 firstColumn, rows.stream().mapToInt(Row::getWidth).max().orElseThrow() - 1);
-        for (WorkbookArchive.MergedRange range : openWorkbook(workbook -> archive.getMergedRanges(
-                workbook.findSheet(sheetName).orElseThrow().getId()))) {
+        for (WorkbookArchive.MergedRange range : openWorkbook(workbook -> archive.getSheet(
+                        workbook.findSheet(sheetName).orElseThrow().getId())
+                .mergedRanges())) {
             // The value of a range that starts in or above the header belongs to no row.
             if (range.columns().isConnected(tableColumns) && range.rows().lowerEndpoint() > header.line()) {
                 mergedRanges.put(
@@ -152,7 +154,7 @@ final class WorkbookFile implements InputFile {
     /** Only the first row of a merged cell stores its value, which may be a label of all its rows or their total. */
     private void checkIsNotMerged(Row row) {
         String range = mergedRanges.get(row.number());
-        if (range != null && row.hasValues()) {
+        if (range != null && (options.isLookup || row.hasValues())) {
             throw new InvalidInputException(
                     "%s: the cells %s are merged; unmerge them, and write a value in each row",
                     describeLocation(row), range);
@@ -161,12 +163,11 @@ final class WorkbookFile implements InputFile {
 
     /** Drops the columns left of the table, and restores the empty cells that a worksheet omits. */
     private Row alignRow(Row row, int minWidth) {
-        return new Row(
-                row.number(),
+        return row.replaceCells(
                 IntStream.range(firstColumn, Math.max(row.getWidth(), firstColumn + minWidth))
                         .mapToObj(row::getCell)
                         .toList(),
-                index -> row.numericCells().test(firstColumn + index));
+                index -> firstColumn + index);
     }
 
     /** Beside a sheet with rows of several values, such as a time and a reading, the other sheets are notes. */
@@ -224,17 +225,12 @@ final class WorkbookFile implements InputFile {
     }
 
     private Stream<Row> streamRows(ReadableWorkbook workbook, String name) throws IOException {
-        return workbook.findSheet(name)
-                .orElseThrow()
-                .openStream()
-                .map(row -> new Row(
-                        row.getRowNum(),
-                        row.stream()
-                                .map(cell -> WorkbookCells.formatCell(cell, archive.isCalculated()))
-                                .toList(),
-                        index -> row.getOptionalCell(index)
-                                .filter(cell -> cell.getValue() instanceof BigDecimal)
-                                .isPresent()))
+        Sheet sheet = workbook.findSheet(name).orElseThrow();
+        WorkbookArchive.SheetEntry entry = archive.sheets().get(sheet.getId());
+        WorkbookCells cells = new WorkbookCells(
+                archive.isCalculated() || options.usesCachedResults, entry != null && entry.hasEmptyPlaceholders());
+        return sheet.openStream()
+                .map(row -> cells.convertRow(row.getRowNum(), row.stream().toList()))
                 .filter(row -> row.getWidth() > 0);
     }
 

@@ -124,6 +124,9 @@ class CsvTokenizerTest {
     }
 
     private static String formatRow(Row row) {
-        return row.number() + ":" + String.join("|", row.cells());
+        return row.number() + ":" + String.join("|", row.cells())
+                + IntStream.range(0, row.cells().size())
+                        .mapToObj(row::getPaddedCell)
+                        .toList();
     }
 }
