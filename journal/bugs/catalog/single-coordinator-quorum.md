@@ -18,8 +18,8 @@ Let N be the witnesses of a log, and W = min(`replication_factor`, ceil(N / 2)).
 | Coordinators | A commit is acknowledged when | An old disk is noticed because |
 |---|---|---|
 | 1 | A quorum has saved it | Its survey reaches one of them, before it serves or logs anything of its own accord |
-| 3 or 5, more than a majority has it | At once | Without the old disk, a majority still has it, and every election needs one of them |
-| 3 or 5, a bare majority has it | A quorum has saved it, and the majority still has it | It votes only after all peers, an intact majority or a complete survey have answered |
+| 3 or 5, all have it | At once | Without a minority of old disks, a majority still has it, and every election needs one of them |
+| 3 or 5, only a majority has it | A quorum has saved it, and the majority still has it | It votes only after all peers, an intact majority or a complete survey have answered |
 | During a change | The change's record is confirmed by the rule of the old set before the new set starts | An old disk follows the rule of the old set, so it finds that record or a later one |
 | Unequal zones | With three or more zones and coordinators, the quorum also spans two zones | The survey uses the same definition of a quorum, whatever the zones' sizes ([zones](../../witness-zones.md)) |
 | Workers join | The commit has a quorum among the workers of each log since the last confirmation | The survey of a single coordinator must be complete for each of those sets too |

@@ -133,8 +133,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
     private CoordinatorConfig createConfig() throws IOException {
         List<CoordinatorConfig.Peer> peers = CoordinatorConfig.parsePeers(node.coordinators, raftAddresses, raftPort);
         Arguments.checkRange("--index", index, 0, peers.size() - 1);
-        int initialChunkRows = requireNonNullElse(chunkRows, ChunkBoundaries.DEFAULT_CHUNK_ROWS);
-        Arguments.checkRange("--chunk-rows", initialChunkRows, 1, ChunkLimits.MAX_ROW_COUNT);
+        if (chunkRows != null) {
+            Arguments.checkRange("--chunk-rows", chunkRows, 1, ChunkLimits.MAX_ROW_COUNT);
+        }
         String password = Files.readString(passwordFile).lines().findFirst().orElse("");
         if (password.isEmpty()) {
             throw new InvalidInputException("the first line of --password-file %s is empty", passwordFile);
@@ -147,7 +148,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 raftPort,
                 peers,
                 replicationFactor,
-                initialChunkRows,
+                requireNonNullElse(chunkRows, 0),
                 ScramVerifier.createVerifier(password),
                 Duration.ofSeconds(fitWaitTimeoutSeconds),
                 node.getTlsFiles(),

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param peers all 1, 3 or 5 coordinators, in the same order on each of them
  * @param replicationFactor used only when the cluster is created; likewise {@code chunkRows} and {@code administratorVerifier}, the SCRAM
  *     verifier of the first administrator
+ * @param chunkRows 0 for the default
  * @param fitWaitTimeout how long a fit waits for unreachable blocks or for capacity before it fails
  * @param overridesAddresses whether {@code peers} apply even after {@code arimadb_set_coordinators} has stored others
  */

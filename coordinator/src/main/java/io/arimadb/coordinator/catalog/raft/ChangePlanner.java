@@ -4,11 +4,14 @@ import com.google.errorprone.annotations.FormatMethod;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.Blocking;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.CatalogState;
 import io.arimadb.coordinator.catalog.CoordinatorSet;
 import io.arimadb.coordinator.catalog.CoordinatorSet.Member;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.coordinator.config.CoordinatorConfig.Peer;
+import io.arimadb.rpc.ClusterVersion;
 import io.arimadb.rpc.RpcCalls;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.CoordinatorProfile;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,15 +26,19 @@ import java.util.stream.Stream;
  * Checks a requested list of coordinators against the processes at its addresses, so that a mistake cannot start a generation without a majority.
  *
  * @param currentPeers the addresses that are in use
+ * @param state has the settings that a new coordinator must accept
  * @param profileFetcher takes a coordinator id and its requested addresses
  */
 record ChangePlanner(
         int ownId,
         List<Peer> currentPeers,
         CoordinatorSet current,
+        CatalogState state,
         BiFunction<Integer, Peer, Future<CoordinatorProfile>> profileFetcher) {
     private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(200);
     private static final int MAX_LOG_POLL_COUNT = 100;
+    private static final VersionRange UNREPORTED_VERSIONS =
+            new VersionRange(ClusterVersion.FIRST.number(), ClusterVersion.SECOND.number());
 
     /** Returns the members of the next generation, or throws. */
     List<Member> planMembers(List<Peer> peers) {
@@ -44,6 +51,9 @@ record ChangePlanner(
         for (int id = 0; id < peers.size(); id++) {
             Peer peer = peers.get(id);
             Optional<CoordinatorProfile> profile = waitForProfile(id, peer, replies.get(id));
+            if (profile.isPresent()) {
+                checkSettings(id, peer, profile.get());
+            }
             boolean isVoter = id < currentPeers.size()
                     && profile.filter(found -> found.getIsVoter() && found.getGeneration() == current.getGeneration())
                             .isPresent();
@@ -78,6 +88,19 @@ record ChangePlanner(
             throw createRefusal(
                     "the list lacks this session's coordinator, %s, at position %d; connect to a coordinator that stays",
                     currentPeers.get(ownId).rpcAddress(), ownId);
+        }
+    }
+
+    private void checkSettings(int id, Peer peer, CoordinatorProfile profile) {
+        String name = "coordinator %d at %s".formatted(id, peer.rpcAddress());
+        VersionRange versions = profile.hasSupportedVersions()
+                ? VersionRange.fromMessage(profile.getSupportedVersions())
+                : UNREPORTED_VERSIONS;
+        versions.checkSupport(name, state.getClusterVersion());
+        if (profile.getChunkRows() != 0 && profile.getChunkRows() != state.getChunkRows()) {
+            throw createRefusal(
+                    "%s has --chunk-rows %d, but the cluster has %d; restart it without that option",
+                    name, profile.getChunkRows(), state.getChunkRows());
         }
     }
 

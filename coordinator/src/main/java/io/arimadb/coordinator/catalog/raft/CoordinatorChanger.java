@@ -35,7 +35,8 @@ public final class CoordinatorChanger {
 
     /** Commits {@code peers} as the coordinators, unless they already are. Statements then wait for an election among them. */
     public void changeCoordinators(UserIdentity actor, List<CoordinatorConfig.Peer> peers) {
-        CoordinatorChanges.checkChange(catalog.read(), actor);
+        CatalogState state = catalog.read();
+        CoordinatorChanges.checkChange(state, actor);
         RaftNode current = catalog.getNode();
         CoordinatorSet stored = current.getHistory().getCoordinators();
         if (!peers.equals(stored.getGeneration() == 0 ? commandLinePeers : stored.getPeers())) {
@@ -43,6 +44,7 @@ public final class CoordinatorChanger {
                     catalog.getCoordinatorId(),
                     current.getConfig().peers(),
                     stored,
+                    state,
                     (id, peer) -> id == catalog.getCoordinatorId()
                             ? Futures.immediateFuture(generations.getProfile())
                             : generations.fetchProfile(id, peer));

@@ -16,6 +16,7 @@ import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.NodeIdCheck;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.RpcChannels;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.CoordinatorProfile;
 import io.arimadb.rpc.proto.CoordinatorSetMessage;
 import io.arimadb.rpc.proto.CoordinatorSetServiceGrpc;
@@ -85,6 +86,8 @@ final class GenerationMonitor extends CoordinatorSetServiceGrpc.CoordinatorSetSe
                 .setLatestSet(getLatestSet().toMessage())
                 .setRpcAddress(getOwnAddress().toString())
                 .setBootId(host.getBootId())
+                .setSupportedVersions(VersionRange.SUPPORTED.toMessage())
+                .setChunkRows(config.chunkRows())
                 .setGeneration(node.getGeneration());
         node.getServer().findDivision().ifPresent(division -> {
             CoordinatorStatus status = node.createReadStatus(division).build();

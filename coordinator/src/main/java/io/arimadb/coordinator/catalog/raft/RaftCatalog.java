@@ -18,6 +18,7 @@ import io.arimadb.coordinator.catalog.raft.admission.Admission;
 import io.arimadb.coordinator.catalog.raft.witness.CommitConfirmation;
 import io.arimadb.coordinator.catalog.raft.witness.WorkerWitnesses;
 import io.arimadb.coordinator.config.CoordinatorConfig;
+import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.NodeAddress;
 import io.arimadb.rpc.RpcCalls;
 import io.arimadb.rpc.proto.CatalogPosition;
@@ -379,7 +380,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
     private String describeMissingConfirmation() {
         String format = getNode().getConfig().peers().size() == 1
                 ? "a single coordinator needs witnesses, and fewer than %s saved its position within %d s, not counting those that have just joined; start or decommission the missing workers"
-                : "only a bare majority of coordinators has it, and fewer than %s saved its position within %d s, not counting those that have just joined or changed their zone; start the missing coordinators or workers";
+                : "not all coordinators have it, and fewer than %s saved its position within %d s, not counting those that have just joined or changed their zone; start the missing coordinators or workers";
         return format.formatted(getNode().getWitnesses().describeConfirmation(getLocalState()), timeout.toSeconds());
     }
 
@@ -519,7 +520,7 @@ public final class RaftCatalog extends AbstractCatalog implements AutoCloseable 
                     CatalogCommands.createCluster(
                             UUID.randomUUID().toString(),
                             config.replicationFactor(),
-                            config.chunkRows(),
+                            config.chunkRows() == 0 ? ChunkBoundaries.DEFAULT_CHUNK_ROWS : config.chunkRows(),
                             config.administratorVerifier()));
         }
         getNode().getVersionGuard().checkCurrentVersion(getLocalState().getClusterVersion());

@@ -348,6 +348,7 @@ final class CatalogSimulation {
                 leader.id,
                 leader.getPeers(),
                 leader.getSet(),
+                leader.state,
                 (_, peer) -> findReachable(leader, peer)
                         .map(machine -> CompletableFuture.completedFuture(machine.getProfile()))
                         .orElseGet(() -> CompletableFuture.failedFuture(

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.arimadb.coordinator.catalog.CoordinatorSet;
+import io.arimadb.coordinator.catalog.InMemoryCatalog;
 import io.arimadb.coordinator.config.CoordinatorConfig;
 import io.arimadb.coordinator.config.CoordinatorConfig.Peer;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.CoordinatorProfile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Replaces the last of three coordinators by a process that has opened its log by the third request. */
@@ -19,6 +22,7 @@ class ChangePlannerTest {
     private static final List<Peer> NEXT = CoordinatorConfig.parsePeers(List.of("a", "b", "d"), List.of(), 7401);
 
     private final Multiset<Integer> requestedIds = ConcurrentHashMultiset.create();
+    private Consumer<CoordinatorProfile.Builder> newProfileEditor = _ -> {};
 
     @Test
     void waitsUntilANewCoordinatorHasOpenedItsLog() {
@@ -33,14 +37,31 @@ class ChangePlannerTest {
                 .hasMessageContaining("must start with an empty data directory");
     }
 
+    @Test
+    void refusesANewCoordinatorOfAReleaseWithoutTheClusterVersion() {
+        newProfileEditor = CoordinatorProfile.Builder::clearSupportedVersions;
+        assertThatThrownBy(() -> createPlanner(true).planMembers(NEXT))
+                .hasMessageContaining("supports cluster versions 1 to 2");
+    }
+
+    @Test
+    void refusesANewCoordinatorWithOtherChunkRows() {
+        newProfileEditor = profile -> profile.setChunkRows(7);
+        assertThatThrownBy(() -> createPlanner(true).planMembers(NEXT)).hasMessageContaining("has --chunk-rows 7");
+    }
+
     private ChangePlanner createPlanner(boolean isNewLogEmpty) {
-        return new ChangePlanner(0, CURRENT, CoordinatorSet.ORIGINAL, (id, peer) -> {
+        return new ChangePlanner(0, CURRENT, CoordinatorSet.ORIGINAL, new InMemoryCatalog(1).read(), (id, peer) -> {
             CoordinatorProfile.Builder profile = CoordinatorProfile.newBuilder()
-                    .setRpcAddress(peer.rpcAddress().toString());
+                    .setRpcAddress(peer.rpcAddress().toString())
+                    .setSupportedVersions(VersionRange.SUPPORTED.toMessage());
             if (CURRENT.contains(peer)) {
                 profile.setIsVoter(true).setHasEmptyLog(false);
             } else if (requestedIds.add(id, 1) >= 2) {
                 profile.setHasEmptyLog(isNewLogEmpty);
+            }
+            if (!CURRENT.contains(peer)) {
+                newProfileEditor.accept(profile);
             }
             return CompletableFuture.completedFuture(profile.build());
         });

@@ -12,6 +12,7 @@ import io.arimadb.coordinator.catalog.raft.witness.Quorum;
 import io.arimadb.coordinator.catalog.raft.witness.WitnessQuorums;
 import io.arimadb.coordinator.config.CoordinatorConfig.Peer;
 import io.arimadb.rpc.CatalogPositions;
+import io.arimadb.rpc.VersionRange;
 import io.arimadb.rpc.proto.CatalogCommand;
 import io.arimadb.rpc.proto.CatalogPosition;
 import io.arimadb.rpc.proto.CatalogRecord;
@@ -157,6 +158,7 @@ final class ModelCoordinator {
         return CoordinatorProfile.newBuilder()
                 .setRpcAddress(address.rpcAddress().toString())
                 .setBootId(bootId)
+                .setSupportedVersions(VersionRange.SUPPORTED.toMessage())
                 .setGeneration(getGeneration())
                 .setIsVoter(isVoter())
                 .setHasEmptyLog(log.getIndex() < 0)
@@ -261,7 +263,7 @@ final class ModelCoordinator {
                 .filter(peer -> peer.hasApplied(position))
                 .count();
         boolean isConfirmed = position.getLogIndex() > 0
-                && (Quorum.isMajority(peerCount, size)
+                && (Quorum.confirmsWithoutWorkers(peerCount, size)
                         || (getQuorums()
                                         .confirmsCommit(
                                                 state, history.getConfirmedCommit(), simulation.savePosition(this))

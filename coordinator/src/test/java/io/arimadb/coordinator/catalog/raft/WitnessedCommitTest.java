@@ -2,10 +2,12 @@ package io.arimadb.coordinator.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.arimadb.common.ArimadbException;
 import io.arimadb.coordinator.catalog.CatalogCommands;
 import io.arimadb.coordinator.catalog.CatalogFixture;
 import io.arimadb.coordinator.catalog.CatalogState;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits that only a bare majority holds, in a cluster with one worker that sends no heartbeats. */
 class WitnessedCommitTest extends RaftCatalogTestBase {
@@ -501,6 +504,40 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
                 assertUserExists("earlier", 0);
             }
         }
+    }
+
+    @Test
+    void commitOnFourOfFiveCoordinatorsNeedsTheWorker() throws IOException {
+        startClusterWithWorker(5);
+        cluster.stopNodes(4);
+        worker.isDown = true;
+
+        var commit = startCommit("witnessed");
+
+        assertStaysUnconfirmed(commit);
+        assertThat(commit.join()).isTrue();
+    }
+
+    @ExpectedToFail("the old worker's answer completes the survey")
+    @Test
+    void oldDisksOfACoordinatorAndOfTheWitnessLoseNoCommit() throws IOException {
+        startClusterWithWorker(3);
+        cluster.stopNodes(1, 2);
+        Map<Path, byte[]> oldDisk = cluster.copyDisk(1);
+        CatalogPosition oldPosition = worker.savedPosition;
+        cluster.startNodes(1);
+        createUser(0, "acknowledged");
+        cluster.stopNodes(0, 1);
+        cluster.restoreDisk(1, oldDisk);
+        worker.savedPosition = oldPosition;
+
+        cluster.startNodes(1, 2);
+
+        // A refusal to serve would be right too.
+        assertThat(catchThrowable(() -> assertUserExists("acknowledged", 1)))
+                .satisfiesAnyOf(
+                        failure -> assertThat(failure).isNull(),
+                        failure -> assertThat(failure).isInstanceOf(ArimadbException.class));
     }
 
     @Test

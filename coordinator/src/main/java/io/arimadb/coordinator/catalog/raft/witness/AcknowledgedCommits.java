@@ -7,8 +7,8 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Confirms a leader's commits from the followers' acknowledgements alone. An entry of the leader's term that one coordinator more than
- * a majority has synced is still on a majority after the rollback of one disk, so every later leader has it and all earlier entries.
+ * Confirms a leader's commits from the followers' acknowledgements alone. An entry of the leader's term that all coordinators
+ * have synced is still on a majority after the rollback of a minority of disks, so every later leader has it and all earlier entries.
  * Thread-safe.
  */
 public final class AcknowledgedCommits {
@@ -41,7 +41,7 @@ public final class AcknowledgedCommits {
             long logIndex = pending.commit().getLogIndex();
             long followerCount =
                     syncedIndexes.stream().filter(index -> index >= logIndex).count();
-            if (pending.term() > term || !Quorum.isMajority(followerCount, coordinatorCount)) {
+            if (pending.term() > term || !Quorum.confirmsWithoutWorkers(followerCount, coordinatorCount)) {
                 return;
             }
             history.recordConfirmation(pending.commit());

@@ -21,8 +21,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
- * The attempts to make one commit outlast the rollback of any one disk, which a bare majority does not. Either one more
- * coordinator than a majority has applied it, or enough {@link WorkerWitnesses} have saved its position. In the second
+ * The attempts to make one commit outlast the rollback of a minority of the disks. Either all
+ * coordinators have applied it, or enough {@link WorkerWitnesses} have saved its position. In the second
  * case a majority must still have it afterwards, since a disk that was rolled back earlier may have surveyed the workers too soon.
  */
 public final class CommitConfirmation {
@@ -153,7 +153,7 @@ public final class CommitConfirmation {
             reconfirmingPeerIds.add(peerId);
         }
         int coordinatorCount = peers.listPeerIds().size() + 1;
-        if (Quorum.isMajority(confirmingPeerIds.size(), coordinatorCount)) {
+        if (Quorum.confirmsWithoutWorkers(confirmingPeerIds.size(), coordinatorCount)) {
             arePeersLate.set(false);
             completeConfirmation();
         } else if (Quorum.isMajority(reconfirmingPeerIds.size() + 1L, coordinatorCount)) {

@@ -12,6 +12,11 @@ public final class Quorum {
         return count > coordinatorCount / 2;
     }
 
+    /** Returns whether a commit that {@code peerCount} other coordinators have too is still on a majority after a minority of old disks. */
+    public static boolean confirmsWithoutWorkers(long peerCount, int coordinatorCount) {
+        return peerCount > 0 && peerCount == coordinatorCount - 1;
+    }
+
     /**
      * Returns a leader whose commit index covers everything committed before the statuses were requested. A commit in a
      * later term needs a majority in that term, which a majority of voters in no later term rules out.

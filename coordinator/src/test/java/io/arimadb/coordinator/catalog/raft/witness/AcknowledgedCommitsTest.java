@@ -22,11 +22,12 @@ class AcknowledgedCommitsTest {
         "2, 5 4, 4",
         "2, 5 -1, 0",
         "1, 5 5, 3",
-        "2, 5 5 4 -1, 4",
+        "2, 5 5 4 5, 4",
+        "2, 5 5 4 -1, 0",
         "2, 5 5 -1 -1, 0",
     })
-    void confirmsWhatOneCoordinatorMoreThanAMajorityHas(
-            long term, String followerIndexes, long expectedIndex, @TempDir Path directory) throws IOException {
+    void confirmsWhatAllCoordinatorsHave(long term, String followerIndexes, long expectedIndex, @TempDir Path directory)
+            throws IOException {
         List<Long> syncedIndexes =
                 Stream.of(followerIndexes.split(" ")).map(Long::valueOf).toList();
         DiskHistoryStore history = new DiskHistoryStore(directory.resolve("history"), 0, syncedIndexes.size() + 1);
