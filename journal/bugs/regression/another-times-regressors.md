@@ -29,5 +29,6 @@ So an interval starts at the whole minute, or else earlier by the table's jitter
 **Tests.** `RegressorTimesTest` compares the bits of fits, forecasts, fills, backtests and anomalies with those of punctual rows. `RegressorTableTest` checks the alignment on local, weekday
 and monthly grids. `MixedReleasesTest` has such rows now, and checks that version 2 keeps its bits.
 
-**Cost.** A series with rows off its grid copies the table once for each fit. A keyed `future_table` is read for a series' whole range. A table of weekdays at 17:00 no longer serves Monday 09:00
+**Cost.** A series with rows off its grid copies the table once for each fit. With 600,000 late readings and as many table rows, repeated fits took 0.81, 0.58 and 0.49 s in 0.6.0, and take 0.82, 0.55 and 0.50 s.
+A keyed `future_table` is read for a series' whole range. A table of weekdays at 17:00 no longer serves Monday 09:00
 with Friday's row; the fit fails and names that time.

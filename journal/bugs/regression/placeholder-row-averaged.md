@@ -12,4 +12,6 @@ The change is part of a chunk's id, and applies from cluster version 3.
 
 **Tests.** `RegressorTimesTest.rowWithoutAValueGivesNoRegressorsToAReading`, as one task and on chunks, and `repeatedFutureRowsFollowOnDuplicate`.
 
-**Cost.** In a table without a primary key, a short search and a chunk that has NULL values read the value column once more for each regressor.
+**Cost.** In a table without a primary key, a short search and a chunk that has NULL values read the value column once more for each regressor, through the slower reader of whole series.
+A cold fit of 2 million rows with two regressors and 0.1% NULL values took 1.1, 1.4 and 1.5 s in 0.6.0, and takes 2.1, 3.1 and 3.6 s (two workers, alternately, after one warm-up, 32 shared cores
+under load). The two builds differ in other fixes too. Chunks without NULL values are built as before.
