@@ -145,7 +145,7 @@ final class SequentialSearch {
         });
         MergedSeries merged =
                 new MergedSeries(Lists.transform(parts, SeriesSpan::of), List.copyOf(series.keySet())::get, mode);
-        MergedRows rows = merged.describeRows();
+        MergedRows rows = merged.describeRows(columns);
         PreparedSeries prepared = PreparedSeries.create(
                 merged.mergeReadings(parts),
                 MergedRows.toPositionOptions(key.toRowOptions(), mode),

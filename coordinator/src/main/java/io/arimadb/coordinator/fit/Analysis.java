@@ -260,6 +260,7 @@ final class Analysis {
     /** Opens the readings alone, without filled rows. */
     private TableSeries openSeries(TableSnapshot table, long lastTime) {
         SeriesDescriptor key = selection.series().withLastTime(lastTime).withOnGap(getOnGap());
+        key = key.withSelection(key.selection().omitLaterSeries(request.getFit().getMergedSeriesCount()));
         TimeGrid modelGrid = request.getFit().hasGrid() ? getFit().rows().grid() : null;
         return seriesSource.open(new SeriesRequest(
                 table,

@@ -375,19 +375,19 @@ public final class CatalogFitService implements FitService {
         return buildAnalysis(user, fit, getRangeEnd(fit));
     }
 
-    /** Returns the fit's {@code time_to}, or without one the time of its last reading. Merged series have no such time. */
     private static long getRangeEnd(FitRow fit) {
-        long timeTo = fit.request().series().timeRange().lastTime();
-        return timeTo == Long.MAX_VALUE && fit.request().series().selection().mode() == null
-                ? requireNonNull(fit.result()).rows().lastKey()
-                : timeTo;
+        return fit.request().getFittedRange(requireNonNull(fit.result()).rows()).lastTime();
     }
 
     /** Selects the rows from the start of the fit's range to {@code lastTime}. */
     private AnalysisRequest.Builder buildAnalysis(UserIdentity user, FitRow fit, long lastTime) {
         TableSnapshot table = getSourceTable(fit);
         SearchDefinition.Builder series = SearchDefinitions.createDefinition(
-                        pinEstimatorVersion(getModelRequest(fit)).withArgument(SearchOptions.TIME_TO, lastTime), table)
+                        pinEstimatorVersion(getModelRequest(fit))
+                                .withArgument(SearchOptions.TIME_TO, lastTime)
+                                .withSelection(
+                                        fit.request().series().selection().resolveOnlySeries(table)),
+                        table)
                 .toBuilder()
                 .setOwner(user.name())
                 .setOwnerId(user.id())

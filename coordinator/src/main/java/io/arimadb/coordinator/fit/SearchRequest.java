@@ -11,7 +11,9 @@ import io.arimadb.model.FitOptions;
 import io.arimadb.model.Order;
 import io.arimadb.model.OrderList;
 import io.arimadb.model.grid.GridOptions;
+import io.arimadb.model.grid.TimeInterval;
 import io.arimadb.model.regression.RegressionSpec;
+import io.arimadb.model.search.FittedRows;
 import io.arimadb.model.search.OrderFitter;
 import io.arimadb.model.selection.OrderSelector;
 import io.arimadb.rpc.ClusterVersion;
@@ -89,6 +91,20 @@ public record SearchRequest(
                 owner, tableName, valueColumn, orders, options.withoutDefault(option), estimatorVersion);
     }
 
+    public <T> SearchRequest withDefault(SearchOption<T> option, T value) {
+        return new SearchRequest(
+                owner, tableName, valueColumn, orders, options.withDefault(option, value), estimatorVersion);
+    }
+
+    /** Returns the times of the fit of this request that has stored {@code rows}. Without {@code time_to}, they end at its last reading, if that is stored. */
+    public TimeRange getFittedRange(FittedRows rows) {
+        SeriesDescriptor series = series();
+        boolean hasLastTime = series.selection().mode() == null || rows.mergedSeriesCount() > 0;
+        return series.timeRange().lastTime() == Long.MAX_VALUE && hasLastTime
+                ? series.timeRange().withLastTime(rows.lastKey())
+                : series.timeRange();
+    }
+
     public <T> SearchRequest withArgument(SearchOption<T> option, T value) {
         return new SearchRequest(
                 owner, tableName, valueColumn, orders, options.withArgument(option, value), estimatorVersion);
@@ -116,12 +132,14 @@ public record SearchRequest(
 
     private GridOptions getGridOptions() {
         ZoneId zone = options.findValue(SearchOptions.TIME_ZONE).orElse(null);
+        TimeInterval interval = options.findValue(SearchOptions.TIME_INTERVAL).orElse(null);
         return new GridOptions(
                 zone,
                 options.hasArgument(SearchOptions.TIME_ZONE),
-                options.findValue(SearchOptions.TIME_INTERVAL).orElse(null),
+                interval,
                 options.findValue(SearchOptions.TIME_ORIGIN).orElse(null),
                 /* requiresGrid= */ zone != null,
-                estimatorVersion);
+                estimatorVersion,
+                /* isModelInterval= */ interval != null && !options.hasArgument(SearchOptions.TIME_INTERVAL));
     }
 }

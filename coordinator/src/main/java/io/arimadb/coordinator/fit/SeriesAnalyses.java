@@ -2,7 +2,9 @@ package io.arimadb.coordinator.fit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.batch.SeriesBatches;
@@ -16,6 +18,7 @@ import io.arimadb.coordinator.layout.SeriesDescriptor;
 import io.arimadb.coordinator.layout.SeriesSchemas;
 import io.arimadb.coordinator.layout.SeriesSelection;
 import io.arimadb.coordinator.option.SearchOptions;
+import io.arimadb.coordinator.option.TimeIntervals;
 import io.arimadb.model.FittedModel;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.EstimatePage;
@@ -24,6 +27,7 @@ import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.RecentVariance;
 import io.arimadb.model.forecast.VarianceMode;
+import io.arimadb.model.grid.TimeInterval;
 import io.arimadb.model.readings.OnGap;
 import io.arimadb.model.search.FitResult;
 import io.arimadb.model.search.FittedRows;
@@ -50,12 +54,15 @@ import io.arimadb.storage.TableSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -96,21 +103,34 @@ public final class SeriesAnalyses {
         }
     }
 
-    /** The column that an analysis reads, on behalf of {@code user}. */
-    public record Source(UserIdentity user, TableSnapshot table, String valueColumn, BatchRegressors regressors) {
-        /** For models without a regression. */
+    /**
+     * The column that an analysis reads, on behalf of {@code user}.
+     *
+     * @param regressors those of all models of that column
+     */
+    public record Source(
+            UserIdentity user,
+            TableSnapshot table,
+            String valueColumn,
+            Map<BatchRegressors.Key, BatchRegressors> regressors) {
+        /** For models without regressor columns. */
         public Source(UserIdentity user, TableSnapshot table, String valueColumn) {
-            this(user, table, valueColumn, new BatchRegressors(SeriesDescriptor.of(table.name(), valueColumn), null));
+            this(user, table, valueColumn, Map.of());
         }
     }
 
-    /** The estimates of a series, and the model that has made them. */
-    public record ModelEstimates(Estimates estimates, Supplier<FittedModel> model) {}
+    /** The estimates of a series, and the model that has made them with the options of {@code request}. */
+    public record ModelEstimates(Estimates estimates, SearchRequest request, Supplier<FittedModel> model) {}
 
     private sealed interface Target {}
 
-    /** @param request selects the rows, and has the model's order */
-    private record Series(Object seriesId, SearchRequest request, SeriesItem item) implements Target {}
+    /**
+     * @param request selects the rows, and has the model's order
+     * @param regressorKey empty unless the model has regressor columns
+     */
+    private record Series(
+            Object seriesId, SearchRequest request, SeriesItem item, Optional<BatchRegressors.Key> regressorKey)
+            implements Target {}
 
     private record Refusal(Object seriesId, String error) implements Target {}
 
@@ -212,6 +232,7 @@ public final class SeriesAnalyses {
                                                 .setEstimates(message)
                                                 .build())
                                         .getResult()),
+                        series.request,
                         () -> StoredFits.toResult(
                                         Order.parse(series.item.getModel().getOrder()),
                                         series.item.getModel().getFit())
@@ -246,7 +267,8 @@ public final class SeriesAnalyses {
                 .<Target>mapToObj(ordinal -> new Series(
                         SeriesSelection.getId(table, ordinal),
                         pinned,
-                        SeriesItem.newBuilder().setOrdinal(ordinal).build()))
+                        SeriesItem.newBuilder().setOrdinal(ordinal).build(),
+                        Optional.empty()))
                 .iterator();
         return analyzeSeries(
                 source,
@@ -280,36 +302,51 @@ public final class SeriesAnalyses {
             Iterator<Target> targets,
             BiFunction<Series, SeriesResult, T> decoder) {
         SeriesContext context = new SeriesContext(source.table, source.user, waitTimeout, _ -> {});
-        SeriesBatches.Operation operation = new SeriesBatches.Operation(
-                context,
-                source.regressors.addTable(batches, context, template).build(),
-                BYTES_PER_SERIES + resultBytes);
+        long seriesBytes = BYTES_PER_SERIES + resultBytes;
+        SeriesBatches.Operation operation = new SeriesBatches.Operation(context, template.build(), seriesBytes);
+        Map<Optional<BatchRegressors.Key>, SeriesBatches.Operation> operations = new HashMap<>();
+        operations.put(Optional.empty(), operation);
+        source.regressors.forEach((key, regressors) -> operations.put(
+                Optional.of(key),
+                new SeriesBatches.Operation(
+                        context,
+                        regressors.addTable(batches, context, template.clone()).build(),
+                        seriesBytes)));
         return batches.mapBatches(
                         operation,
                         Iterators.partition(targets, batches.chooseBatchSize(operation)),
                         true,
-                        batch -> analyzeBatch(operation, source, batch, decoder))
+                        batch -> analyzeBatch(operation, source, batch, runTasks(operations, batch), decoder))
                 .flatMap(List::stream);
+    }
+
+    /** Runs one task for each kind of regressors among {@code targets}, and returns its results in their order. */
+    private Map<Optional<BatchRegressors.Key>, Iterator<SeriesResult>> runTasks(
+            Map<Optional<BatchRegressors.Key>, SeriesBatches.Operation> operations, List<Target> targets) {
+        Map<Optional<BatchRegressors.Key>, Iterator<SeriesResult>> results = new HashMap<>();
+        Streams.stream(Iterables.filter(targets, Series.class))
+                .collect(Collectors.groupingBy(
+                        Series::regressorKey, Collectors.mapping(Series::item, Collectors.toList())))
+                .forEach((key, items) -> results.put(
+                        key,
+                        batches.runBatch(requireNonNull(operations.get(key)), items)
+                                .iterator()));
+        return results;
     }
 
     private <T> List<Result<T>> analyzeBatch(
             SeriesBatches.Operation operation,
             Source source,
             List<Target> targets,
+            Map<Optional<BatchRegressors.Key>, Iterator<SeriesResult>> responses,
             BiFunction<Series, SeriesResult, T> decoder) {
-        Iterator<SeriesResult> responses = batches.runBatch(
-                        operation,
-                        targets.stream()
-                                .filter(Series.class::isInstance)
-                                .map(target -> ((Series) target).item)
-                                .toList())
-                .iterator();
         List<Result<T>> results = new ArrayList<>();
         for (Target target : targets) {
             switch (target) {
                 case Refusal refusal -> results.add(new Result<>(refusal.seriesId, null, refusal.error));
                 case Series series -> {
-                    SeriesResult response = responses.next();
+                    SeriesResult response =
+                            requireNonNull(responses.get(series.regressorKey)).next();
                     if (response.getRowCount() > 0) {
                         SeriesResult result = response.getIsTooLong()
                                 ? SeriesResult.newBuilder()
@@ -343,9 +380,10 @@ public final class SeriesAnalyses {
                         series.request.withSelection(SeriesSelection.ofOrdinal(table, series.item.getOrdinal())),
                         table));
         SeriesModel model = series.item.getModel();
-        if (model.hasRegression() && source.regressors.table() instanceof TableSnapshot regressorTable) {
-            request.setRegressorTable(new TableCodec().encodeTable(regressorTable));
-        }
+        series.regressorKey
+                .map(source.regressors::get)
+                .map(BatchRegressors::table)
+                .ifPresent(regressorTable -> request.setRegressorTable(new TableCodec().encodeTable(regressorTable)));
         if (model.hasFit()) {
             request.setFit(
                     model.getInfersGrid()
@@ -400,19 +438,19 @@ public final class SeriesAnalyses {
         StoredFit fit = StoredFits.parseOutcome(stored.getOutcome());
         SearchRequest fitted = SearchDefinitions.toRequest(definition);
         SeriesDescriptor series = fitted.series();
-        if (!source.regressors.canServe(series)) {
-            return new Refusal(
-                    model.seriesId, "the model has another regression or time_zone than the first one of model_table");
-        }
         boolean isMerged = series.selection().mode() != null;
-        long timeTo = series.timeRange().lastTime();
-        long rangeEnd = timeTo == Long.MAX_VALUE && !isMerged ? fit.getLastKey() : timeTo;
+        long rangeEnd = fitted.getFittedRange(StoredFits.toRows(fit)).lastTime();
         // A fit's gap policy is for its estimation.
         SearchRequest request = fits.pinEstimatorVersion(new SearchRequest(
                         source.user, fitted.tableName(), fitted.valueColumn(), fitted.orders(), fitted.options()))
                 .withArgument(SearchOptions.TIME_TO, readsNewestRows ? Long.MAX_VALUE : rangeEnd)
                 .withArgument(
                         SearchOptions.ON_GAP, series.onGap() == OnGap.CONSECUTIVE ? OnGap.CONSECUTIVE : OnGap.DEFAULT);
+        if (isMerged && series.onGap() != OnGap.CONSECUTIVE) {
+            Optional<TimeInterval> interval = TimeIntervals.findStoredInterval(
+                    fit.getTimeInterval(), ColumnType.fromCode(definition.getTimeTypeCode()));
+            request = interval.isPresent() ? request.withDefault(SearchOptions.TIME_INTERVAL, interval.get()) : request;
+        }
         SeriesItem.Builder item = SeriesItem.newBuilder().setOrdinal(ordinal);
         item.getModelBuilder()
                 .setOrder(definition.getOrders(0))
@@ -423,7 +461,7 @@ public final class SeriesAnalyses {
         Optional.ofNullable(series.regression())
                 .map(RegressionMessages::toMessage)
                 .ifPresent(item.getModelBuilder()::setRegression);
-        return new Series(model.seriesId, request, item.build());
+        return new Series(model.seriesId, request, item.build(), BatchRegressors.Key.of(series));
     }
 
     private static Forecast scaleIntervals(

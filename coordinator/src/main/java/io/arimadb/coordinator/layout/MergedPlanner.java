@@ -12,6 +12,7 @@ import io.arimadb.model.readings.SeriesMode;
 import io.arimadb.model.series.ChunkBoundaries;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.DerivedChunk;
+import io.arimadb.rpc.search.SeriesMessages;
 import io.arimadb.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,7 @@ final class MergedPlanner {
                             .formatted(
                                     merged.getRowCount(), chunkRows, (long) chunkRows * ChunkPlanner.MAX_CHUNK_COUNT));
         }
-        MergedRows rows = merged.describeRows();
+        MergedRows rows = merged.describeRows(SeriesMessages.toColumns(template.getColumns()));
         ChunkBoundaries defaultBoundaries = merged.findDefaultChunks();
         return new DerivedLayout(
                 listIntervals(merged.getPieces(), merged.listLastPositions(chunkRows), template, ordinals, extents),

@@ -20,6 +20,8 @@ import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.model.Order;
 import io.arimadb.model.plan.SeriesSpan;
+import io.arimadb.model.readings.TimeGrid;
+import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.AnalysisResponse;
 import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
@@ -47,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SeriesExtents {
     /** A description, with an error or a warning in some. */
-    static final long BYTES_PER_SERIES = 208;
+    static final long BYTES_PER_SERIES = 224;
 
     /** A task reads a series as a whole, and its rows must fit in one message. */
     private static final int MAX_ROW_COUNT = 1 << 22;
@@ -57,6 +59,8 @@ final class SeriesExtents {
 
     private static final int MIN_TASK_SERIES_COUNT = 64;
     private static final int MAX_TASK_SERIES_COUNT = 4096;
+
+    private static final Interner<TimeGrid> CALENDARS = Interners.newWeakInterner();
 
     private final SeriesBatches batches;
     private final BudgetedCache cache;
@@ -251,7 +255,9 @@ final class SeriesExtents {
                         extent.getPositionCount(),
                         extent.getGapCount(),
                         intervals.intern(extent.getInterval()),
-                        extent.getWarning()),
+                        extent.getWarning(),
+                        extent.hasCalendar() ? CALENDARS.intern(GridMessages.toGrid(extent.getCalendar())) : null,
+                        extent.getLastTime()),
                 result.hasAnalysis() ? result.getAnalysis() : null,
                 table.version(),
                 ownerId);

@@ -19,10 +19,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ids as text; null for all
  * @param mode null for one series at its own times
+ * @param ordinalLimit without {@code ids}, only lower ordinals are selected. A table gives each new id the next ordinal
  */
 public record SeriesSelection(
-        @Nullable List<String> ids, @Nullable SeriesMode mode) {
+        @Nullable List<String> ids, @Nullable SeriesMode mode, int ordinalLimit) {
     public static final SeriesSelection NONE = new SeriesSelection(null, null);
+
+    public SeriesSelection(@Nullable List<String> ids, @Nullable SeriesMode mode) {
+        this(ids, mode, Integer.MAX_VALUE);
+    }
+
+    /** Returns this selection of a complete fit of {@code table}. One that names no series and no mode has read the table's only id, which is its first. */
+    public SeriesSelection resolveOnlySeries(TableSnapshot table) {
+        return equals(NONE) && table.series().size() > 0 ? ofOrdinal(table, 0) : this;
+    }
+
+    /** Returns this selection of a fit that stored {@code mergedSeriesCount}, without the series that its table has got since. */
+    public SeriesSelection omitLaterSeries(int mergedSeriesCount) {
+        return ids == null && mergedSeriesCount > 0 ? new SeriesSelection(null, mode, mergedSeriesCount) : this;
+    }
 
     /** Throws unless the selection gives one series of values on {@code table}. */
     public void checkSingleSequence(TableSnapshot table) {
@@ -59,7 +74,8 @@ public record SeriesSelection(
     /** Returns the selected ordinals in ascending order, or throws for an id that the table has never had. */
     public int[] listOrdinals(TableSnapshot table) {
         return ids == null
-                ? IntStream.range(0, table.series().size()).toArray()
+                ? IntStream.range(0, Math.min(ordinalLimit, table.series().size()))
+                        .toArray()
                 : ids.stream()
                         .mapToInt(id -> getOrdinal(table, id))
                         .sorted()

@@ -99,12 +99,11 @@ public record OptionValues(ImmutableMap<String, String> arguments, ImmutableMap<
     }
 
     public <T> OptionValues withArgument(SearchOption<T> option, T value) {
-        return new OptionValues(
-                ImmutableMap.<String, String>builder()
-                        .putAll(arguments)
-                        .put(option.name(), option.type().encoder().apply(value))
-                        .buildKeepingLast(),
-                defaults);
+        return new OptionValues(putValue(arguments, option, value), defaults);
+    }
+
+    public <T> OptionValues withDefault(SearchOption<T> option, T value) {
+        return new OptionValues(arguments, putValue(defaults, option, value));
     }
 
     public OptionValues withoutArgument(SearchOption<?> option) {
@@ -122,6 +121,14 @@ public record OptionValues(ImmutableMap<String, String> arguments, ImmutableMap<
         return SearchOptions.ALL.stream()
                 .filter(option -> hasArgument(option) || other.hasArgument(option))
                 .allMatch(option -> findValue(option).equals(other.findValue(option)));
+    }
+
+    private static <T> ImmutableMap<String, String> putValue(
+            Map<String, String> texts, SearchOption<T> option, T value) {
+        return ImmutableMap.<String, String>builder()
+                .putAll(texts)
+                .put(option.name(), option.type().encoder().apply(value))
+                .buildKeepingLast();
     }
 
     private void checkSeries() {

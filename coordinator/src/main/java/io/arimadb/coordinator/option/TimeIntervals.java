@@ -16,9 +16,10 @@ import io.arimadb.model.readings.TimeGrid.Kind;
 import io.arimadb.storage.ColumnType;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 
 /** The type of {@code time_interval}. It takes every regular interval that {@code arima_fits} shows. */
-final class TimeIntervals {
+public final class TimeIntervals {
     static final OptionType<TimeInterval> TYPE = new OptionType<>(
             PgType.TEXT,
             "INTERVAL",
@@ -28,13 +29,28 @@ final class TimeIntervals {
             text -> new TimeInterval(
                     Kind.valueOf(text.substring(0, text.indexOf(' '))),
                     Long.parseLong(text.substring(text.indexOf(' ') + 1))),
-            (interval, timeType) -> new SeriesColumns(SeriesSchemas.toKeyType(timeType), timeType::formatKey, List.of())
-                    .formatInterval(new TimeGrid(interval.kind(), interval.step(), 0, 0, 0, "")));
+            TimeIntervals::formatInterval);
 
     /** Keeps the grid times around any row within the range of the keys. */
     private static final int MAX_YEAR_COUNT = 1000;
 
     private TimeIntervals() {}
+
+    /** Returns the interval that a fit has stored as {@code text}; nothing if its times had none. */
+    public static Optional<TimeInterval> findStoredInterval(String text, ColumnType timeType) {
+        try {
+            // A merged fit of release 0.6.0 stored the step of its positions, 1, instead of no interval.
+            return Optional.of(parseInterval(SearchOptions.TIME_INTERVAL.name(), text, timeType))
+                    .filter(interval -> formatInterval(interval, timeType).equals(text));
+        } catch (ArimadbException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static String formatInterval(TimeInterval interval, ColumnType timeType) {
+        return new SeriesColumns(SeriesSchemas.toKeyType(timeType), timeType::formatKey, List.of())
+                .formatInterval(new TimeGrid(interval.kind(), interval.step(), 0, 0, 0, ""));
+    }
 
     private static TimeInterval parseInterval(String name, String text, ColumnType timeType) {
         String requirement = "%s must be %s, got %s"

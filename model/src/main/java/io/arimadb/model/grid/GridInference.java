@@ -56,14 +56,20 @@ public final class GridInference {
         if (rows.keyCount() < (options.interval() == null ? 2 : 1)) {
             return TimeGrid.createIrregular(1);
         }
-        Optional<TimeGrid> plainGrid = findPlainGrid();
-        if (plainGrid.isPresent() && options.interval() == null && options.origin() == null) {
+        Optional<TimeGrid> plainGrid = findPlainGrid()
+                .filter(grid -> options.interval() == null
+                        || (options.isModelInterval() && TimeInterval.of(grid).equals(options.interval())));
+        if (plainGrid.isPresent() && options.origin() == null) {
             return plainGrid.get();
         }
         KeySample sample = readSample();
 
         GridFitter fitter =
                 new GridFitter(sample.getKeys(), keysPerDay, columns.zone(), options.origin(), options.version());
+        if (options.interval() != null && options.isModelInterval()) {
+            // As with a modelGrid, the rows are never refused.
+            return fitInterval(fitter, options.interval()).grid();
+        }
         Optional<TimeGrid> grid = options.interval() == null
                 ? findLongestGrid(fitter, sample.getSpacings())
                 : Optional.of(fitInterval(fitter, options.interval()))

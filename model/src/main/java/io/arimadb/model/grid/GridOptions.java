@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin the key of any grid time
  * @param requiresGrid whether rows without a regular interval are refused, unless they count as consecutive
  * @param version selects the rules that place the rows and their regressors on the grid. All nodes that read a series must apply the same ones
+ * @param isModelInterval whether {@code interval} is not declared, but that of a merged series' model which is applied to the rows
  */
 public record GridOptions(
         @Nullable ZoneId zone,
@@ -20,9 +21,20 @@ public record GridOptions(
         @Nullable TimeInterval interval,
         @Nullable Long origin,
         boolean requiresGrid,
-        EstimatorVersion version) {
+        EstimatorVersion version,
+        boolean isModelInterval) {
     /** Declares and refuses nothing, as the searches of releases up to 0.5.2 did. */
     public static final GridOptions NONE = new GridOptions(null, false, null, null, false);
+
+    public GridOptions(
+            @Nullable ZoneId zone,
+            boolean isZoneDeclared,
+            @Nullable TimeInterval interval,
+            @Nullable Long origin,
+            boolean requiresGrid,
+            EstimatorVersion version) {
+        this(zone, isZoneDeclared, interval, origin, requiresGrid, version, false);
+    }
 
     /** Has the latest version. */
     public GridOptions(
@@ -39,6 +51,6 @@ public record GridOptions(
     }
 
     public GridOptions withoutRequiredGrid() {
-        return new GridOptions(zone, isZoneDeclared, interval, origin, false, version);
+        return new GridOptions(zone, isZoneDeclared, interval, origin, false, version, isModelInterval);
     }
 }

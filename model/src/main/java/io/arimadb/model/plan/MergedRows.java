@@ -17,10 +17,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a fit reports of the series that it has merged. The chunks alone cannot tell it, since their keys are positions.
  *
- * @param interval that of all series; null if they have none, or their rows count as consecutive
+ * @param interval that of all series; null if they have none, or if their rows count as consecutive and their intervals differ
+ * @param calendar that of all series; null if they share none
  * @param gapCount the gaps inside the series
+ * @param seriesCount the selected series, with or without readings
+ * @param lastKey the time of the last reading of any series
  */
-public record MergedRows(@Nullable String interval, long gapCount, String warning) {
+public record MergedRows(
+        @Nullable String interval,
+        @Nullable TimeGrid calendar,
+        long gapCount,
+        String warning,
+        int seriesCount,
+        long lastKey) {
     public static final SeriesColumns COLUMNS =
             new SeriesColumns(SeriesColumns.KeyType.INTEGER, position -> position + " of the merged series", List.of());
 
@@ -33,7 +42,13 @@ public record MergedRows(@Nullable String interval, long gapCount, String warnin
                 OnDuplicate.ERROR,
                 mode == SeriesMode.POOL ? pooledPolicy : options.onGap(),
                 options.fill(),
-                new GridOptions(null, false, new TimeInterval(TimeGrid.Kind.FIXED, 1), 0L, false));
+                new GridOptions(
+                        null,
+                        false,
+                        new TimeInterval(TimeGrid.Kind.FIXED, 1),
+                        0L,
+                        false,
+                        options.grid().version()));
     }
 
     /** Returns {@code plan}, which was made for the positions, in the terms of the series. */
@@ -52,8 +67,9 @@ public record MergedRows(@Nullable String interval, long gapCount, String warnin
                         rows.runs()),
                 plan.onGap(),
                 plan.fill(),
-                plan.columns().withIntervalName(interval),
+                plan.columns(),
                 warning,
-                plan.version());
+                plan.version(),
+                this);
     }
 }

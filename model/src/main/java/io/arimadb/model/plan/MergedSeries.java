@@ -4,11 +4,14 @@ import com.google.common.math.LongMath;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.readings.Readings;
+import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.model.readings.SeriesMode;
+import io.arimadb.model.readings.TimeGrid;
 import io.arimadb.model.series.ChunkBoundaries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,7 @@ public final class MergedSeries {
 
     private final IntFunction<Object> idGetter;
     private final List<Piece> pieces = new ArrayList<>();
+    private final int seriesCount;
     private long rowCount;
 
     /**
@@ -41,6 +45,7 @@ public final class MergedSeries {
     /** @param spans in the order of their series' ids, which {@code idGetter} returns by index */
     public MergedSeries(List<SeriesSpan> spans, IntFunction<Object> idGetter, SeriesMode mode) {
         this.idGetter = idGetter;
+        seriesCount = spans.size();
         boolean isPooled = mode == SeriesMode.POOL;
         long position = 1;
         for (int index = 0; index < spans.size(); index++) {
@@ -103,11 +108,21 @@ public final class MergedSeries {
     }
 
     /** Throws {@code INVALID_SERIES} unless a lag of one position is the same time in every series. */
-    public MergedRows describeRows() {
+    public MergedRows describeRows(SeriesColumns columns) {
+        String interval = findInterval();
+        List<TimeGrid> calendars = pieces.stream()
+                .flatMap(piece -> Stream.ofNullable(piece.span.calendar()))
+                .distinct()
+                .limit(2)
+                .toList();
+        TimeGrid calendar = calendars.size() == 1 ? calendars.getFirst() : null;
         return new MergedRows(
-                findInterval(),
+                calendar == null ? interval : columns.formatInterval(calendar),
+                calendar,
                 pieces.stream().mapToLong(piece -> piece.span.gapCount()).sum(),
-                describeWarnings());
+                describeWarnings(),
+                seriesCount,
+                pieces.stream().mapToLong(piece -> piece.span.lastKey()).max().orElse(0));
     }
 
     private @Nullable String findInterval() {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param statistics with the filled count of {@code fill}
  * @param warning names the gaps and the rows off the grid; empty if there are none
  * @param version that of the {@code GridOptions}
+ * @param merged null unless the keys are the positions of a merged series
  */
 public record SeriesPlan(
         TimeGrid grid,
@@ -38,7 +39,8 @@ public record SeriesPlan(
         GapFill fill,
         SeriesColumns columns,
         String warning,
-        EstimatorVersion version) {
+        EstimatorVersion version,
+        @Nullable MergedRows merged) {
     /** Fewer equal spacings in succession are common among random gaps. */
     private static final int MIN_SPACINGS_OF_INTERVAL_CHANGE = 5;
 
@@ -69,7 +71,7 @@ public record SeriesPlan(
             }
             String warning = irregular ? defect + ", so the rows count as consecutive" : "";
             return new SeriesPlan(
-                    grid, GridStatistics.createComplete(rows), onGap, GapFill.NONE, columns, warning, version);
+                    grid, GridStatistics.createComplete(rows), onGap, GapFill.NONE, columns, warning, version, null);
         }
         GapFill fill = options.fill().withReadingCount(rows.keyCount());
         GridStatistics statistics = scanner.apply(grid, fill);
@@ -78,7 +80,7 @@ public record SeriesPlan(
             throw createException(warning + "; set on_gap => 'likelihood'");
         }
         if (statistics.filledCount() <= statistics.readingCount()) {
-            return new SeriesPlan(grid, statistics, onGap, fill, columns, warning, version);
+            return new SeriesPlan(grid, statistics, onGap, fill, columns, warning, version, null);
         }
         String advice = "narrow time_from and time_to, or set on_gap => 'consecutive' if nothing is missing";
         if (onGap == OnGap.LIKELIHOOD) {
@@ -89,7 +91,8 @@ public record SeriesPlan(
                     fill,
                     columns,
                     warning + "; most readings are missing; " + advice,
-                    version);
+                    version,
+                    null);
         }
         if (onGap == OnGap.INTERPOLATE || !fill.seasons().periods().isEmpty()) {
             throw createException(warning + "; at most half of a series can be filled, so " + advice);
@@ -101,7 +104,8 @@ public record SeriesPlan(
                 GapFill.NONE,
                 columns,
                 warning + "; most readings are missing, so the estimation joins the rows across the gaps; " + advice,
-                version);
+                version,
+                null);
     }
 
     /** Returns the time after which a forecast starts. Rows that count as consecutive can end on a weekend, which precedes Monday's times. */

@@ -4,21 +4,15 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the grid inference and the messages about a series need to know of its table.
  *
  * @param labelColumns the other columns, which may tell rows of one time apart; the likeliest first
  * @param zone the clock of the times; UTC unless they are of type timestamptz
- * @param intervalName null unless the keys count the intervals of other times
  */
 public record SeriesColumns(
-        KeyType keyType,
-        LongFunction<String> keyFormatter,
-        List<String> labelColumns,
-        ZoneId zone,
-        @Nullable String intervalName) {
+        KeyType keyType, LongFunction<String> keyFormatter, List<String> labelColumns, ZoneId zone) {
     public static final SeriesColumns INTEGER_KEYS = new SeriesColumns(KeyType.INTEGER, Long::toString, List.of());
 
     public static final String WEEKDAYS_SUFFIX = ", Monday to Friday";
@@ -49,17 +43,11 @@ public record SeriesColumns(
     }
 
     public SeriesColumns(KeyType keyType, LongFunction<String> keyFormatter, List<String> labelColumns) {
-        this(keyType, keyFormatter, labelColumns, ZoneOffset.UTC, null);
+        this(keyType, keyFormatter, labelColumns, ZoneOffset.UTC);
     }
 
     public SeriesColumns withZone(ZoneId value) {
-        return keyType == KeyType.TIMESTAMPTZ
-                ? new SeriesColumns(keyType, keyFormatter, labelColumns, value, intervalName)
-                : this;
-    }
-
-    public SeriesColumns withIntervalName(@Nullable String value) {
-        return new SeriesColumns(keyType, keyFormatter, labelColumns, zone, value);
+        return keyType == KeyType.TIMESTAMPTZ ? new SeriesColumns(keyType, keyFormatter, labelColumns, value) : this;
     }
 
     public String formatKey(long key) {
@@ -80,16 +68,14 @@ public record SeriesColumns(
 
     /** Returns the interval of {@code grid} as the option {@code time_interval} takes it. */
     public String formatInterval(TimeGrid grid) {
-        return intervalName != null
-                ? intervalName
-                : switch (grid.kind()) {
-                    case NONE -> "irregular, typically " + formatDistance(grid.step());
-                    case FIXED -> formatDistance(grid.step());
-                    case WEEKDAYS -> formatDistance(grid.step()) + WEEKDAYS_SUFFIX;
-                    case MONTHS -> formatMonths(grid.step());
-                    case HALF_MONTHS -> HALF_MONTH;
-                    case BUSINESS_MONTHS -> formatMonths(grid.step()) + WEEKDAYS_SUFFIX;
-                };
+        return switch (grid.kind()) {
+            case NONE -> "irregular, typically " + formatDistance(grid.step());
+            case FIXED -> formatDistance(grid.step());
+            case WEEKDAYS -> formatDistance(grid.step()) + WEEKDAYS_SUFFIX;
+            case MONTHS -> formatMonths(grid.step());
+            case HALF_MONTHS -> HALF_MONTH;
+            case BUSINESS_MONTHS -> formatMonths(grid.step()) + WEEKDAYS_SUFFIX;
+        };
     }
 
     private static String formatMonths(long count) {

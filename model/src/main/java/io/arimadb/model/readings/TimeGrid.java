@@ -65,6 +65,11 @@ public record TimeGrid(Kind kind, long step, long phase, long keysPerDay, long o
         return new TimeGrid(Kind.FIXED, 1, 0, keysPerDay, 0, zoneId);
     }
 
+    /** Returns a grid that has only this one's interval, so that it is equal for series of any phase and zone. */
+    public TimeGrid toCalendar() {
+        return new TimeGrid(kind, step, 0, keysPerDay, 0, "");
+    }
+
     /** Returns the index of the grid time that is nearest to {@code key}; of two, the earlier. */
     public long getIndex(long key) {
         long index = getLocalIndex(toLocalKey(key));

@@ -96,6 +96,7 @@ public final class SeriesMessages {
                 .setOnDuplicate(options.onDuplicate().name())
                 .setOnGap(options.onGap().name())
                 .setIsZoneDeclared(grid.isZoneDeclared())
+                .setIsModelInterval(grid.isModelInterval())
                 .setRequiresGrid(grid.requiresGrid());
         Optional.ofNullable(grid.zone()).map(ZoneId::getId).ifPresent(message::setZoneId);
         Optional.ofNullable(grid.interval())
@@ -125,6 +126,7 @@ public final class SeriesMessages {
                                 : null,
                         message.hasOrigin() ? message.getOrigin() : null,
                         message.getRequiresGrid(),
-                        EstimatorVersion.fromMessage(message.getEstimatorVersion())));
+                        EstimatorVersion.fromMessage(message.getEstimatorVersion()),
+                        message.getIsModelInterval()));
     }
 }

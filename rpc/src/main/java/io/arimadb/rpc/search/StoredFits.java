@@ -1,7 +1,6 @@
 package io.arimadb.rpc.search;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.base.Strings;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.ImmutableDoubleArray;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -54,12 +53,13 @@ public final class StoredFits {
                 .setChunkCount(result.chunkCount())
                 .setBytesRedistributed(result.bytesRedistributed())
                 .setLastKey(rows.lastKey())
+                .setMergedSeriesCount(rows.mergedSeriesCount())
                 .setKeyStep(rows.grid().step());
         if (rows.onGap() != null) {
             fit.setGrid(GridMessages.toMessage(rows.grid()))
                     .setOnGap(rows.onGap().name())
                     .setReadingCount(rows.readingCount())
-                    .setTimeInterval(requireNonNull(rows.interval()))
+                    .setTimeInterval(Strings.nullToEmpty(rows.interval()))
                     .setWarning(rows.warning());
         }
         if (rows.onGap() == OnGap.DRAW) {
@@ -118,17 +118,18 @@ public final class StoredFits {
                 : FitSums.ofCompleteRows(order, fit.getRowCount(), fit.getSumOfSquares());
     }
 
-    private static FittedRows toRows(StoredFit fit) {
+    public static FittedRows toRows(StoredFit fit) {
         boolean hasGrid = fit.hasGrid();
         return new FittedRows(
                 hasGrid ? GridMessages.toGrid(fit.getGrid()) : TimeGrid.createIrregular(fit.getKeyStep()),
                 fit.hasSchedule() ? GridMessages.toSchedule(fit.getSchedule()) : null,
-                hasGrid ? fit.getTimeInterval() : null,
+                Strings.emptyToNull(fit.getTimeInterval()),
                 hasGrid ? OnGap.valueOf(fit.getOnGap()) : null,
                 fit.getLastKey(),
                 hasGrid ? fit.getReadingCount() : fit.getRowCount(),
                 fit.getGapCount(),
-                fit.getWarning());
+                fit.getWarning(),
+                fit.getMergedSeriesCount());
     }
 
     public static RecentVarianceMessage toMessage(RecentVariance variance) {

@@ -4,17 +4,21 @@ import static io.arimadb.sql.function.ForecastFunctions.FIT_ID;
 import static io.arimadb.sql.function.ForecastFunctions.getFitId;
 import static java.util.Objects.requireNonNull;
 
+import io.arimadb.coordinator.fit.FitRow;
+import io.arimadb.coordinator.layout.SeriesSelection;
 import io.arimadb.coordinator.option.SearchOption.Scope;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.Order;
 import io.arimadb.model.diagnostics.CorrelogramLag;
 import io.arimadb.model.diagnostics.Root;
 import io.arimadb.model.diagnostics.Roots;
+import io.arimadb.model.search.FittedRows;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.sql.query.relation.RowType;
 import io.arimadb.sql.query.relation.SqlFunction;
+import io.arimadb.sql.query.relation.StatementScope;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -104,7 +108,7 @@ final class DiagnosticFunctions {
                 maxLag -> call.scope()
                         .getFits()
                         .computeSeriesCorrelogram(
-                                SearchArguments.createRequest(call, differencing), maxLag, warningListener));
+                                SearchArguments.createSequenceRequest(call, differencing), maxLag, warningListener));
         lags.stream()
                 .filter(lag -> Double.isNaN(lag.pacf()))
                 .findFirst()
@@ -119,12 +123,30 @@ final class DiagnosticFunctions {
     }
 
     private static List<CorrelogramLag> computeResidualCorrelogram(FunctionCall call) {
-        return computeLags(
+        StatementScope scope = call.scope();
+        long fitId = getFitId(call);
+        List<CorrelogramLag> lags = computeLags(
                 call,
-                maxLag -> call.scope()
-                        .getFits()
-                        .computeResidualCorrelogram(
-                                call.scope().getContext().getUserIdentity(), getFitId(call), maxLag));
+                maxLag -> scope.getFits()
+                        .computeResidualCorrelogram(scope.getContext().getUserIdentity(), fitId, maxLag));
+        FitRow fit = scope.getFits().getCompleteFit(fitId);
+        SeriesSelection selection = fit.request().series().selection();
+        // A merged fit does not store where each series ends, so an append can lie in its range.
+        if (selection.mode() != null) {
+            FittedRows rows = requireNonNull(fit.result()).rows();
+            scope.getTablesForFit(fit)
+                    .findUnconfirmedTable(fit.request().tableName())
+                    .filter(table -> ForecastWarnings.hasChangedRows(
+                            table,
+                            fit,
+                            selection.omitLaterSeries(rows.mergedSeriesCount()),
+                            fit.request().getFittedRange(rows)))
+                    .ifPresent(table -> scope.getContext()
+                            .sendWarning(
+                                    "table \"%s\" has changed in the range of fit_id %d, and the residuals are those of its current rows"
+                                            .formatted(table.name(), fitId)));
+        }
+        return lags;
     }
 
     private static List<CorrelogramLag> computeLags(FunctionCall call, IntFunction<List<CorrelogramLag>> computation) {

@@ -2,11 +2,12 @@ package io.arimadb.sql.function;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
+import io.arimadb.coordinator.fit.BatchRegressors;
 import io.arimadb.coordinator.fit.Estimates;
 import io.arimadb.coordinator.fit.FitRow;
-import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.fit.SeriesAnalyses;
 import io.arimadb.coordinator.option.OptionValues;
 import io.arimadb.coordinator.option.SearchOptions;
@@ -92,16 +93,18 @@ final class EstimateFunctions {
         StatementScope scope = call.scope();
         FitRow fit = scope.getFits().getCompleteFit(ForecastFunctions.getFitId(call));
         EstimateQuery query = createQuery(kind, call, fit.timeColumnType(), ReadingEstimates.PAGE_LENGTH);
-        EstimateRows rows =
-                new EstimateRows(scope, scope.getTablesForFit(fit), query, fit.request(), fit.timeColumnType());
+        EstimateRows rows = new EstimateRows(
+                scope, scope.getTablesForFit(fit), query, List.of(fit.request()), fit.timeColumnType());
         Estimates estimates = scope.getPinnedFits(fit).estimateReadings(call.getActor(), fit.fitId(), query);
         findGapWarning(estimates).ifPresent(scope.getContext()::sendWarning);
         EstimatePage page = estimates.firstPage();
+        Object seriesId = SourceRegressors.findSeriesId(scope.getTablesForFit(fit), fit);
         return new SqlFunction.Rows<>(
                 page.keys().length + (long) page.laterPages().size() * ReadingEstimates.PAGE_LENGTH,
                 () -> Streams.stream(rows.iterateRows(
                         estimates,
-                        SourceRegressors.findSeriesId(fit.request()),
+                        seriesId,
+                        fit.request(),
                         () -> requireNonNull(fit.result()).model())));
     }
 
@@ -114,9 +117,12 @@ final class EstimateFunctions {
         }
         ColumnType timeType = source.table().schema().getTimeColumn().type();
         EstimateQuery query = createQuery(kind, call, timeType, MAX_BATCHED_COUNT);
-        SearchRequest request =
-                new SeriesAnalyses.Model("", models.findFirstModel().orElseThrow()).readRequest();
-        EstimateRows rows = new EstimateRows(scope, models.view(), query, request, timeType);
+        EstimateRows rows = new EstimateRows(
+                scope,
+                models.view(),
+                query,
+                Iterables.transform(source.regressors().values(), BatchRegressors::request),
+                timeType);
         SeriesAnalyses analyses = scope.getCoordinator().getSeriesAnalyses();
         return new SqlFunction.Rows<>(source.table().sumStoredRows() / 1000, () -> {
             Stream<SeriesAnalyses.Result<SeriesAnalyses.ModelEstimates>> results =
@@ -137,7 +143,7 @@ final class EstimateFunctions {
                 value == null
                         ? Collections.emptyIterator()
                         : Iterators.transform(
-                                rows.iterateRows(value.estimates(), result.seriesId(), value.model()),
+                                rows.iterateRows(value.estimates(), result.seriesId(), value.request(), value.model()),
                                 row -> new SeriesRow(result.seriesId(), row, null)),
                 error.map(message -> new SeriesRow(result.seriesId(), null, message)).stream()
                         .iterator());

@@ -28,28 +28,29 @@ import org.jspecify.annotations.Nullable;
 final class EstimateRows {
     private final Kind kind;
     private final double quantile;
-    private final Transform transform;
     private final TimeConverter converter;
-    private final SearchRequest request;
     private final ColumnType timeType;
-    private final @Nullable RegressorReader regressors;
+    private final RegressorReader regressors;
 
     /** @param score the prediction error of an anomaly, in standard errors */
     record Row(long key, TimeConverter converter, double reading, ForecastStep estimate, double score) {}
 
-    /** {@code request} is that of the call's models, which have one regression. */
+    /** {@code requests} have all regressor columns of the call's models. */
     EstimateRows(
-            StatementScope scope, ReadView tables, EstimateQuery query, SearchRequest request, ColumnType timeType) {
+            StatementScope scope,
+            ReadView tables,
+            EstimateQuery query,
+            Iterable<SearchRequest> requests,
+            ColumnType timeType) {
         kind = query.kind();
         quantile = EstimateTask.computeQuantile(query.level());
-        RegressionSpec regression = request.regression();
-        transform = regression == null ? Transform.NONE : regression.transform();
         converter = new TimeConverter(timeType, scope.getContext().getTimeZone());
-        this.request = request;
         this.timeType = timeType;
-        regressors = kind == Kind.FILL && regression != null ? new RegressorReader(scope, tables, null) : null;
-        if (regressors != null) {
-            regressors.prepareTable(request, timeType);
+        regressors = new RegressorReader(scope, tables, null);
+        for (SearchRequest request : requests) {
+            if (kind == Kind.FILL && request.regression() != null) {
+                regressors.prepareTable(request, timeType);
+            }
         }
         scope.reserveBytes(
                 "a page of estimates", (long) EstimatePage.BYTES_PER_ESTIMATE * ReadingEstimates.PAGE_LENGTH);
@@ -69,10 +70,13 @@ final class EstimateRows {
         return kind == Kind.FILL ? intervals : intervals.withColumn("score", PgType.FLOAT8, Row::score);
     }
 
-    /** Computes the pages as their rows are read. */
-    Iterator<Row> iterateRows(Estimates estimates, @Nullable Object seriesId, Supplier<FittedModel> model) {
+    /** Computes the pages as their rows are read. {@code request} is that of {@code model}. */
+    Iterator<Row> iterateRows(
+            Estimates estimates, @Nullable Object seriesId, SearchRequest request, Supplier<FittedModel> model) {
+        RegressionSpec regression = request.regression();
+        Transform transform = regression == null ? Transform.NONE : regression.transform();
         return Iterators.concat(Iterators.transform(estimates.iteratePages(), page -> {
-            double[] pageEffects = regressors == null || page.keys().length == 0
+            double[] pageEffects = kind != Kind.FILL || regression == null || page.keys().length == 0
                     ? new double[page.keys().length]
                     : regressors.computeEffects(
                             new RegressorReader.Series(
@@ -84,12 +88,12 @@ final class EstimateRows {
                             page.keys(),
                             RegressionForecast.MissingListener.NONE);
             return IntStream.range(0, pageEffects.length)
-                    .mapToObj(index -> createRow(page, index, pageEffects[index]))
+                    .mapToObj(index -> createRow(page, index, pageEffects[index], transform))
                     .iterator();
         }));
     }
 
-    private Row createRow(EstimatePage page, int index, double effect) {
+    private Row createRow(EstimatePage page, int index, double effect, Transform transform) {
         double estimate = page.estimates()[index];
         double error = page.standardErrors()[index];
         double center = kind == Kind.FILL ? estimate : transform.apply(page.readings()[index]) - estimate;

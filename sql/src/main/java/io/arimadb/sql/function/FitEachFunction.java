@@ -97,7 +97,7 @@ final class FitEachFunction {
                         request,
                         source,
                         new BatchRegressors(
-                                request.series(),
+                                request,
                                 RegressionForecasts.pinRegressorTable(scope, scope.getTables(), request.regression())),
                         callDigest);
     }

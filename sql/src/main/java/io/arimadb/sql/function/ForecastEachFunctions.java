@@ -9,14 +9,12 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.fit.Forecast;
 import io.arimadb.coordinator.fit.SeriesAnalyses;
-import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.expression.type.ColumnTypes;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.model.forecast.Backtest;
 import io.arimadb.model.forecast.BacktestResult;
 import io.arimadb.model.forecast.Forecaster;
 import io.arimadb.model.forecast.VarianceMode;
-import io.arimadb.rpc.proto.StoredSeriesModel;
 import io.arimadb.sql.query.relation.FunctionAccess;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
@@ -104,15 +102,17 @@ final class ForecastEachFunctions {
         if (readsRows(call)) {
             SeriesAnalyses.Source source = models.pinSource(scope).orElse(null);
             boolean fromNewestRows = ForecastFunctions.isFromNewestRows(call);
+            if (!fromNewestRows && models instanceof MergedFitModels merged) {
+                ForecastWarnings.findLaterRowsWarning(merged.table(), merged.fit())
+                        .ifPresent(scope.getContext()::sendWarning);
+            }
             analysis = rows -> source == null
                     ? Stream.empty()
                     : scope.getCoordinator()
                             .getSeriesAnalyses()
                             .forecastFromRows(source, rows, fromNewestRows, stepCount, level, varianceMode);
         } else {
-            models.findFirstModel()
-                    .flatMap(first -> findChangeWarning(models.view(), first))
-                    .ifPresent(scope.getContext()::sendWarning);
+            ForecastWarnings.listWarnings(models).forEach(scope.getContext()::sendWarning);
             analysis = rows -> Streams.stream(rows)
                     .map(model -> SeriesAnalyses.forecastFromFit(model, stepCount, level, varianceMode));
         }
@@ -215,16 +215,6 @@ final class ForecastEachFunctions {
         return SeriesIds.appendColumn(new RowType<GroupRow>(), idType, GroupRow::seriesId)
                 .withColumns(BacktestFunctions.createScoreType(timeType), _ -> true, GroupRow::scores)
                 .withColumn("error", PgType.TEXT, GroupRow::error);
-    }
-
-    private static Optional<String> findChangeWarning(ReadView tables, StoredSeriesModel model) {
-        return tables.findUnconfirmedTable(model.getDefinition().getTableName())
-                .filter(table -> !table.isSourceOf(model.getDefinition())
-                        || !table.getRowRangesChangedSince(model.getSnapshotVersion())
-                                .isEmpty())
-                .map(table ->
-                        "table \"%s\" has changed since the fits, and the forecasts continue the rows as they were; set from_newest_rows => true, or fit again"
-                                .formatted(table.name()));
     }
 
     /** Puts {@code model_table} in the position of {@code fit_id}, which becomes the last parameter. */

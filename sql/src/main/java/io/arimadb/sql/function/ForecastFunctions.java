@@ -192,7 +192,7 @@ final class ForecastFunctions {
         return new RegressionForecasts(scope, scope.getTablesForFit(fit), futureTableName)
                 .addRegression(
                         fit.request(),
-                        SourceRegressors.findSeriesId(fit.request()),
+                        SourceRegressors.findSeriesId(scope.getTablesForFit(fit), fit),
                         () -> requireNonNull(fit.result()).model(),
                         forecast);
     }

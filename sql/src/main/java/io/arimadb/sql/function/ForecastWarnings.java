@@ -1,5 +1,7 @@
 package io.arimadb.sql.function;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.RangeMap;
 import com.google.common.primitives.Ints;
 import io.arimadb.common.ArimadbException;
@@ -8,9 +10,11 @@ import io.arimadb.coordinator.catalog.SeriesBlockIndex;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.fit.Forecast;
-import io.arimadb.coordinator.layout.SeriesDescriptor;
+import io.arimadb.coordinator.layout.SeriesSelection;
 import io.arimadb.coordinator.table.Aggregates;
 import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.rpc.proto.SearchDefinition;
+import io.arimadb.rpc.proto.StoredSeriesModel;
 import io.arimadb.rpc.search.SeriesRanges;
 import io.arimadb.storage.KeyCodec;
 import io.arimadb.storage.KeyRange;
@@ -19,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Compares the origin of a forecast with its table's current rows. */
 final class ForecastWarnings {
@@ -37,7 +42,7 @@ final class ForecastWarnings {
                             .formatted(table.name(), fit.fitId()));
         }
         TimeRange fittedRange = fit.request().series().timeRange();
-        if (!fromNewestRows && hasChangedRows(table, fit)) {
+        if (!fromNewestRows && hasChangedRows(table, fit, getSelection(table, fit), fittedRange)) {
             return Optional.of(
                     "table \"%s\" has changed since fit_id %d, and the forecast continues the rows as they were; set from_newest_rows => true, or fit again"
                             .formatted(table.name(), fit.fitId()));
@@ -70,16 +75,62 @@ final class ForecastWarnings {
                                         forecast.timeColumnType().formatKey(firstTime)));
     }
 
-    private static boolean hasChangedRows(TableSnapshot table, FitRow fit) {
-        SeriesDescriptor series = fit.request().series();
+    /** Returns why the forecasts of {@code models} do not continue their source tables' current rows, once for each table. */
+    static List<String> listWarnings(SeriesModels models) {
+        try (Stream<StoredSeriesModel> definitions = models.scanDefinitions()) {
+            return definitions
+                    .map(model -> StoredSeriesModel.newBuilder()
+                            .setSnapshotVersion(model.getSnapshotVersion())
+                            .setDefinition(SearchDefinition.newBuilder()
+                                    .setTableName(model.getDefinition().getTableName())
+                                    .setTableId(model.getDefinition().getTableId())
+                                    .setTableIdentity(model.getDefinition().getTableIdentity()))
+                            .build())
+                    .distinct()
+                    .flatMap(model -> models
+                            .view()
+                            .findUnconfirmedTable(model.getDefinition().getTableName())
+                            .filter(table -> !table.isSourceOf(model.getDefinition())
+                                    || !table.getRowRangesChangedSince(model.getSnapshotVersion())
+                                            .isEmpty())
+                            .stream())
+                    .map(TableSnapshot::name)
+                    .distinct()
+                    .map(name ->
+                            "table \"%s\" has changed since the fits, and the forecasts continue the rows as they were; set from_newest_rows => true, or fit again"
+                                    .formatted(name))
+                    .toList();
+        }
+    }
+
+    /** Returns a warning if the series of a merged {@code fit} have got readings after its last one, where their forecasts end. */
+    static Optional<String> findLaterRowsWarning(TableSnapshot table, FitRow fit) {
+        TimeRange requested = fit.request().series().timeRange();
+        long lastTime = fit.request()
+                .getFittedRange(requireNonNull(fit.result()).rows())
+                .lastTime();
+        return lastTime < requested.lastTime()
+                        && hasChangedRows(
+                                table, fit, getSelection(table, fit), new TimeRange(lastTime + 1, requested.lastTime()))
+                ? Optional.of(
+                        "table \"%s\" has changed since fit_id %d, and the forecasts omit the readings after its last one; set from_newest_rows => true, or fit again"
+                                .formatted(table.name(), fit.fitId()))
+                : Optional.empty();
+    }
+
+    /** Returns whether the series of {@code selection} may have changed at {@code times} since {@code fit}. */
+    static boolean hasChangedRows(TableSnapshot table, FitRow fit, SeriesSelection selection, TimeRange times) {
         if (!table.schema().hasSeriesColumn()) {
-            return table.hasChangedRowsSince(fit.snapshotVersion(), series.timeRange());
+            return table.hasChangedRowsSince(fit.snapshotVersion(), times);
         }
         RangeMap<Integer, Long> changed = SeriesRanges.findFirstPartitions(
-                table.schema().getKeyCodec(),
-                table.getRowRangesChangedSince(fit.snapshotVersion()),
-                series.timeRange());
-        return Arrays.stream(series.selection().listOrdinals(table)).anyMatch(ordinal -> changed.get(ordinal) != null);
+                table.schema().getKeyCodec(), table.getRowRangesChangedSince(fit.snapshotVersion()), times);
+        return table.hasChangedRowsSince(fit.snapshotVersion(), times)
+                && Arrays.stream(selection.listOrdinals(table)).anyMatch(ordinal -> changed.get(ordinal) != null);
+    }
+
+    private static SeriesSelection getSelection(TableSnapshot table, FitRow fit) {
+        return fit.request().series().selection().resolveOnlySeries(table);
     }
 
     private static long countNulls(ReadView tables, TableSnapshot table, FitRow fit, TimeRange times) {
@@ -88,7 +139,7 @@ final class ForecastWarnings {
                 ? SeriesRanges.listRanges(
                         codec,
                         SeriesBlockIndex.of(table).getExtents(),
-                        Ints.asList(fit.request().series().selection().listOrdinals(table)),
+                        Ints.asList(getSelection(table, fit).listOrdinals(table)),
                         times)
                 : codec.encodeRange(times).ranges();
         return ranges.stream()

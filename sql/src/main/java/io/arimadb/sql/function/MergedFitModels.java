@@ -16,13 +16,12 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** One model with a {@code series_mode}, for each series of {@code table} that its {@code selection} has, in the order of their ids. */
-record MergedFitModels(ReadView view, TableSnapshot table, SeriesSelection selection, StoredSeriesModel model)
+/** One model with a {@code series_mode}, for each series of {@code table} that its {@code fit} selects, in the order of their ids. */
+record MergedFitModels(ReadView view, TableSnapshot table, FitRow fit, StoredSeriesModel model)
         implements SeriesModels {
     static MergedFitModels open(StatementScope scope, long fitId) {
         FitRow fit = scope.getFits().getCompleteFit(fitId);
-        SeriesSelection selection = fit.request().series().selection();
-        if (selection.mode() == null) {
+        if (fit.request().series().selection().mode() == null) {
             throw new ArimadbException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "fit_id %d has no series_mode, so it is the model of one series; use arima_forecast or arima_backtest"
@@ -37,10 +36,7 @@ record MergedFitModels(ReadView view, TableSnapshot table, SeriesSelection selec
                             .formatted(fitId, fit.request().tableName()));
         }
         return new MergedFitModels(
-                view,
-                SeriesModels.pinSourceTable(view, search.definition()),
-                selection,
-                SeriesAnalyses.toModel(search, fit));
+                view, SeriesModels.pinSourceTable(view, search.definition()), fit, SeriesAnalyses.toModel(search, fit));
     }
 
     @Override
@@ -59,8 +55,13 @@ record MergedFitModels(ReadView view, TableSnapshot table, SeriesSelection selec
     }
 
     @Override
+    public Stream<StoredSeriesModel> scanDefinitions() {
+        return Stream.of(model);
+    }
+
+    @Override
     public Stream<SeriesAnalyses.Model> scanModels() {
-        return Arrays.stream(selection.listOrdinalsById(table))
+        return Arrays.stream(fit.request().series().selection().listOrdinalsById(table))
                 .mapToObj(ordinal -> new SeriesAnalyses.Model(SeriesSelection.getId(table, ordinal), model));
     }
 }

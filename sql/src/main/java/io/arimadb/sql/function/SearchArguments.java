@@ -8,20 +8,33 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.fit.FitService;
 import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.coordinator.layout.SeriesSelection;
 import io.arimadb.coordinator.option.OptionContext;
 import io.arimadb.coordinator.option.OptionValues;
 import io.arimadb.coordinator.option.SearchOption;
 import io.arimadb.coordinator.option.SearchOption.Scope;
 import io.arimadb.coordinator.option.SearchOptions;
+import io.arimadb.coordinator.table.ReadView;
+import io.arimadb.coordinator.table.RowCursor;
+import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.sql.query.plan.KeySelection;
 import io.arimadb.sql.query.relation.FunctionCall;
 import io.arimadb.sql.query.relation.Parameter;
 import io.arimadb.storage.ColumnType;
+import io.arimadb.storage.KeyRangeSet;
+import io.arimadb.storage.RankRange;
+import io.arimadb.storage.TableSchema;
+import io.arimadb.storage.TimeRange;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -85,6 +98,52 @@ final class SearchArguments {
                 call.getArgument(VALUE_COLUMN.name(), String.class),
                 orders,
                 parseOptions(call, Suppliers.memoize(() -> getTimeType(call))));
+    }
+
+    /** As {@link #createRequest}, for a function of one sequence. It selects the only series with rows of a table that has had others. */
+    static SearchRequest createSequenceRequest(FunctionCall call, String orders) {
+        SearchRequest request = createRequest(call, orders);
+        return request.series().selection().equals(SeriesSelection.NONE)
+                        && call.scope()
+                                .getTables()
+                                .findUnconfirmedTable(request.tableName())
+                                .filter(table -> table.series().size() > 1)
+                                .isPresent()
+                ? findOnlySeries(call.scope().getTables(), request.tableName())
+                        .map(id -> request.withDefault(SearchOptions.SERIES_IDS, List.of(id)))
+                        .orElse(request)
+                : request;
+    }
+
+    /** Returns the id of the series that has all rows of a keyed table, if there is one. */
+    private static Optional<String> findOnlySeries(ReadView tables, String tableName) {
+        TableSchema schema = tables.getTable(tableName).schema();
+        TableSnapshot table = tables.findUnconfirmedTable(tableName).orElseThrow();
+        return findAnyId(tables, table, new KeySelection(KeyRangeSet.ALL, List.of()))
+                .filter(id -> {
+                    int ordinal = SeriesSelection.findOrdinal(table.series(), schema, id);
+                    List<RankRange> others = new ArrayList<>();
+                    if (ordinal > 0) {
+                        others.add(new RankRange(0, ordinal - 1));
+                    }
+                    if (ordinal + 1 < table.series().size()) {
+                        others.add(new RankRange(ordinal + 1, table.series().size() - 1));
+                    }
+                    return findAnyId(tables, table, KeySelection.selectSeries(table, others, List.of(TimeRange.ALL)))
+                            .isEmpty();
+                });
+    }
+
+    private static Optional<String> findAnyId(ReadView tables, TableSnapshot table, KeySelection rows) {
+        if (rows.keys().isEmpty()) {
+            return Optional.empty();
+        }
+        int columnIndex =
+                table.schema().getColumnIndex(table.schema().getSeriesColumn().name());
+        try (RowCursor cursor = tables.scanRows(new ScanRequest(
+                table.name(), List.of(columnIndex), rows.keys(), rows.filters(), ScanRequest.RowOrder.UNORDERED, 1))) {
+            return Optional.ofNullable(cursor.readBatch()).map(batch -> String.valueOf(batch.getValue(0, 0)));
+        }
     }
 
     /** Returns the arguments of {@code call} that are options of a search. */

@@ -50,7 +50,7 @@ final class SearchFunctions {
                 FitColumns.ROW_TYPE,
                 call -> {
                     SearchRequest request =
-                            SearchArguments.createRequest(call, call.getArgument("orders", String.class));
+                            SearchArguments.createSequenceRequest(call, call.getArgument("orders", String.class));
                     Optional.ofNullable(request.regression())
                             .map(RegressionSpec::tableName)
                             .ifPresent(tableName -> FunctionAccess.checkCommitted(name, call, tableName));

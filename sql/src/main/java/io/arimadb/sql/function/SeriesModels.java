@@ -1,18 +1,22 @@
 package io.arimadb.sql.function;
 
+import com.google.common.collect.Maps;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.catalog.TableSnapshot;
 import io.arimadb.coordinator.fit.BatchRegressors;
+import io.arimadb.coordinator.fit.SearchRequest;
 import io.arimadb.coordinator.fit.SeriesAnalyses;
-import io.arimadb.coordinator.layout.SeriesDescriptor;
+import io.arimadb.coordinator.option.SearchOptions;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.rpc.proto.SearchDefinition;
 import io.arimadb.rpc.proto.StoredSeriesModel;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.storage.TableSchema;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -39,17 +43,33 @@ interface SeriesModels {
         return findFirstModel().map(model -> model.getDefinition().getTableName());
     }
 
-    /** Returns the current table and column of the first model, and keeps the table pinned until the statement ends. */
+    /** Returns models among which each of these has one with its definition and its snapshot. The stream must be closed. */
+    default Stream<StoredSeriesModel> scanDefinitions() {
+        return scanModels().map(SeriesAnalyses.Model::stored);
+    }
+
+    /** Returns the current table and column of the first model, with the regressors of all its models. Their tables stay pinned until the statement ends. */
     default Optional<SeriesAnalyses.Source> pinSource(StatementScope scope) {
-        return findFirstModel().map(stored -> {
-            SeriesDescriptor series =
-                    new SeriesAnalyses.Model("", stored).readRequest().series();
+        return findFirstModel().map(StoredSeriesModel::getDefinition).map(first -> {
+            TableSnapshot table = pinSourceTable(view(), first);
+            Map<BatchRegressors.Key, SearchRequest> requests = new HashMap<>();
+            try (Stream<StoredSeriesModel> models = scanDefinitions()) {
+                models.filter(model -> model.getDefinition().containsArguments(SearchOptions.REGRESSORS.name()))
+                        .map(model -> new SeriesAnalyses.Model("", model).readRequest())
+                        .filter(request -> request.tableName().equals(first.getTableName())
+                                && request.valueColumn().equals(first.getValueColumn()))
+                        .forEach(request -> BatchRegressors.Key.of(request.series())
+                                .ifPresent(key -> requests.putIfAbsent(key, request)));
+            }
             return new SeriesAnalyses.Source(
                     scope.getContext().getUserIdentity(),
-                    pinSourceTable(view(), stored.getDefinition()),
-                    series.valueColumn(),
-                    new BatchRegressors(
-                            series, RegressionForecasts.pinRegressorTable(scope, view(), series.regression())));
+                    table,
+                    first.getValueColumn(),
+                    Map.copyOf(Maps.transformValues(
+                            requests,
+                            request -> new BatchRegressors(
+                                    request,
+                                    RegressionForecasts.pinRegressorTable(scope, view(), request.regression())))));
         });
     }
 

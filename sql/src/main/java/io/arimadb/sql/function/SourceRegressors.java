@@ -1,6 +1,6 @@
 package io.arimadb.sql.function;
 
-import io.arimadb.coordinator.fit.SearchRequest;
+import io.arimadb.coordinator.fit.FitRow;
 import io.arimadb.coordinator.layout.SeriesSelection;
 import io.arimadb.coordinator.table.ReadView;
 import io.arimadb.coordinator.table.RowCursor;
@@ -12,6 +12,7 @@ import io.arimadb.storage.RowBatch;
 import io.arimadb.storage.SeriesDictionary;
 import io.arimadb.storage.TimeRange;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Scans some times of one series, for its own regressors. */
@@ -28,9 +29,14 @@ final class SourceRegressors {
 
     private SourceRegressors() {}
 
-    /** Returns the id of the one series that {@code request} selects, or null if it names none. */
-    static @Nullable Object findSeriesId(SearchRequest request) {
-        return request.series().selection().ids() instanceof List<String> ids && !ids.isEmpty() ? ids.getFirst() : null;
+    /** Returns the id of the one series of {@code fit}. It is null if that has none, or if the fit names none and its table is dropped. */
+    static @Nullable Object findSeriesId(ReadView tables, FitRow fit) {
+        SeriesSelection named = fit.request().series().selection();
+        SeriesSelection selection = tables.findUnconfirmedTable(fit.request().tableName())
+                .filter(table -> Objects.equals(fit.sourceTableId(), table.id()))
+                .map(named::resolveOnlySeries)
+                .orElse(named);
+        return selection.ids() instanceof List<String> ids && !ids.isEmpty() ? ids.getFirst() : null;
     }
 
     /**

@@ -6,6 +6,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.model.EstimatorVersion;
 import io.arimadb.model.Order;
 import io.arimadb.model.gaps.RowOptions;
 import io.arimadb.model.plan.PlannedReadings;
@@ -14,6 +15,7 @@ import io.arimadb.model.readings.Readings;
 import io.arimadb.model.readings.SeriesColumns;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.chunk.ChunkClient;
+import io.arimadb.rpc.chunk.GridMessages;
 import io.arimadb.rpc.proto.RowOptionsMessage;
 import io.arimadb.rpc.proto.RowSource;
 import io.arimadb.rpc.proto.SeriesBatchRequest;
@@ -165,13 +167,18 @@ final class ExtentBatch {
         PlannedReadings planned = PlannedReadings.create(readings, options, columns);
         copy.rememberPositions(request.getModel().getRowOptions(), planned);
         SeriesSpan span = SeriesSpan.of(planned);
-        return SeriesExtent.newBuilder()
+        SeriesExtent.Builder extent = SeriesExtent.newBuilder()
                 .setReadingCount(span.readingCount())
                 .setPositionCount(span.positionCount())
                 .setGapCount(span.gapCount())
                 .setInterval(span.interval())
                 .setWarning(span.warning())
-                .build();
+                .setLastTime(span.lastKey());
+        // Otherwise a fit's interval would depend on the release of each series' worker.
+        if (span.calendar() != null && options.grid().version().isAtLeast(EstimatorVersion.THIRD)) {
+            extent.setCalendar(GridMessages.toMessage(span.calendar()));
+        }
+        return extent.build();
     }
 
     private static SeriesResult.Builder createResult(int ordinal, long rowCount) {
