@@ -8,11 +8,11 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.coordinator.chunk.SeriesContext;
+import io.arimadb.coordinator.membership.WorkerLosses;
 import io.arimadb.rpc.proto.RowSource;
 import io.arimadb.rpc.scheduler.Attempt;
 import io.arimadb.rpc.scheduler.Job;
 import io.arimadb.rpc.scheduler.JobState;
-import io.arimadb.rpc.scheduler.NoResponseException;
 import io.arimadb.storage.KeyRange;
 import java.time.Duration;
 import java.util.HashSet;
@@ -30,9 +30,6 @@ final class SeriesJob<R> implements Job {
     private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
     private static final long MAX_IDLE_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** Failures of machines rarely hit one task this often, even in a fault test. */
-    private static final int MAX_LOST_WORKER_COUNT = 8;
-
     /** A hedge of an owner fetches all its series again, and so does the build of its chunks. */
     private static final long MAX_OWNER_SILENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -48,9 +45,8 @@ final class SeriesJob<R> implements Job {
     private final int ownerId;
     private final SeriesWorkers.Call<R> call;
     private final Set<Integer> runningWorkerIds = new HashSet<>();
+    private final WorkerLosses losses;
     private @Nullable R result;
-    private boolean hasLostContact;
-    private int lostWorkerCount;
 
     SeriesJob(
             SeriesWorkers workers,
@@ -63,6 +59,7 @@ final class SeriesJob<R> implements Job {
         this.context = context;
         this.keys = keys;
         this.call = call;
+        losses = new WorkerLosses(workers.getMembership());
     }
 
     R getResult() {
@@ -87,6 +84,7 @@ final class SeriesJob<R> implements Job {
     @Override
     public List<SeriesAttempt> assignTasks(List<Integer> taskIndexes, JobState state) {
         try {
+            losses.checkSpareWorker();
             // Without another worker, the task is offered again when a straggler ends.
             return workers
                     .assignWorker(context, keys, ownerId, runningWorkerIds, state.getAvoidedWorkerIds())
@@ -125,10 +123,9 @@ final class SeriesJob<R> implements Job {
         @Override
         public ListenableFuture<R> startCall() {
             runningWorkerIds.add(getWorkerId());
-            if (!hasLostContact) {
+            if (!losses.needsProbe()) {
                 return workers.startTask(getWorkerId(), stub -> call.startCall(stub, rows));
             }
-            // A worker that was down already, as after the loss of a zone, must not count against the task.
             return workers.startTask(
                     getWorkerId(),
                     stub -> Futures.transformAsync(
@@ -152,18 +149,7 @@ final class SeriesJob<R> implements Job {
                 // The spares of the task's block were full too.
                 throw failure;
             }
-            if (failure instanceof NoResponseException) {
-                lostWorkerCount += wasWorkerReachable || !hasLostContact ? 1 : 0;
-                hasLostContact = true;
-            }
-            if (lostWorkerCount >= MAX_LOST_WORKER_COUNT) {
-                throw new ArimadbException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        ("workers stopped responding %d times while they ran the same task, last worker %d, so it is not retried again;"
-                                        + " check that a worker's heap and --memory-budget fit in its container, or lower the orders")
-                                .formatted(lostWorkerCount, getWorkerId()),
-                        failure);
-            }
+            losses.recordFailure(getWorkerId(), wasWorkerReachable, failure);
         }
 
         @Override

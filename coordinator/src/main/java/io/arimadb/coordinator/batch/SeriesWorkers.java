@@ -16,6 +16,7 @@ import io.arimadb.coordinator.chunk.BlockSources;
 import io.arimadb.coordinator.chunk.ChunkCluster;
 import io.arimadb.coordinator.chunk.SeriesContext;
 import io.arimadb.coordinator.chunk.WorkerSet;
+import io.arimadb.coordinator.membership.Membership;
 import io.arimadb.coordinator.membership.WorkerStatus;
 import io.arimadb.rpc.block.BlockMessages;
 import io.arimadb.rpc.proto.ActivityRequest;
@@ -82,6 +83,10 @@ public final class SeriesWorkers {
         SeriesJob<R> job = new SeriesJob<>(this, context, keys, ownerId, call);
         cluster.getScheduler().runJob(job, context.getRetryPolicy());
         return job.getResult();
+    }
+
+    Membership getMembership() {
+        return cluster.membership();
     }
 
     /** Returns nothing if all live workers are in {@code runningIds}. Throws {@code UNAVAILABLE} if the rows are unreachable. */
