@@ -58,7 +58,7 @@ public final class BudgetedCache implements AutoCloseable {
         reservation.close();
     }
 
-    private synchronized void removeValue(Object key) {
+    public synchronized void removeValue(Object key) {
         if (entries.remove(key) instanceof Entry entry) {
             reservation.tryResize(reservation.getByteCount() - entry.byteCount);
         }

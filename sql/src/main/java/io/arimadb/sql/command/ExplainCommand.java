@@ -17,7 +17,8 @@ public record ExplainCommand(QueryEngine engine, QueryContext context) {
         PreparedQuery query = engine.prepare(explain.query().sql(), declaredTypes, context);
         return new Plan(query.getParameterTypes(), List.of(new ResultColumn("QUERY PLAN", PgType.TEXT)), _ -> {
             query.refreshPlan(context);
-            List<String> lines = query.explainPlan(explain.tableName(), findSelection(explain.statement(), query));
+            List<String> lines =
+                    query.explainPlan(explain.tableName(), findSelection(explain.statement(), query), context);
             return new Result(
                     "EXPLAIN",
                     Scan.ofRows(lines.stream().map(List::<@Nullable Object>of)).toCursor());

@@ -33,12 +33,13 @@ public record ViewCommands(QueryEngine engine, QueryContext context) {
                 "the length of a view's query", create.query().sql().length(), MAX_QUERY_CHARS);
         PreparedQuery query = engine.prepare(create.query().sql(), List.of(), context);
         Plan.checkNoParameters(query.getParameterTypes());
-        query.getColumnNamesByRelation().keySet().forEach(TableName::checkPermanent);
+        Map<String, List<String>> columnNamesByRelation = query.getColumnNamesByRelation(context);
+        columnNamesByRelation.keySet().forEach(TableName::checkPermanent);
         StoredView view = StoredView.newBuilder()
                 .setName(name)
                 .setQuery(create.query().sql())
                 .addAllColumns(describeColumns(create.columnNames(), query.getColumns()))
-                .addAllRelations(describeRelations(query))
+                .addAllRelations(describeRelations(columnNamesByRelation))
                 .setTimeZone(context.getTimeZone().getId())
                 .setCreationDay(
                         Math.toIntExact(LocalDate.now(context.getTimeZone()).toEpochDay()))
@@ -82,8 +83,8 @@ public record ViewCommands(QueryEngine engine, QueryContext context) {
         return Set.copyOf(Lists.transform(view.getColumnsList(), StoredView.Column::getName));
     }
 
-    private static List<StoredView.Relation> describeRelations(PreparedQuery query) {
-        return query.getColumnNamesByRelation().entrySet().stream()
+    private static List<StoredView.Relation> describeRelations(Map<String, List<String>> columnNamesByRelation) {
+        return columnNamesByRelation.entrySet().stream()
                 .filter(entry -> !entry.getValue().isEmpty())
                 .map(entry -> StoredView.Relation.newBuilder()
                         .setName(entry.getKey())

@@ -1,7 +1,5 @@
 package io.arimadb.sql.engine;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.common.KeyedSemaphore;
@@ -13,12 +11,14 @@ import io.arimadb.expression.SqlLimits;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.sql.query.BoundQuery;
+import io.arimadb.sql.query.PlanningMemory;
 import io.arimadb.sql.query.PreparedQuery;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.QueryEngine;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.SignalUse;
+import io.arimadb.sql.query.plan.ParameterScales;
 import io.arimadb.sql.query.plan.QueryPlan;
 import io.arimadb.sql.query.process.QueryProcessPool;
 import io.arimadb.sql.query.process.RemoteDatabase;
@@ -36,48 +36,39 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs queries with DuckDB, in child processes, as their parser and last stage. DuckDB stores no rows and fits no models. */
 public final class DuckDbQueryEngine implements QueryEngine {
-    private static final int PLAN_CACHE_CHARS = 4 << 20;
-    private static final int PLAN_OVERHEAD_CHARS = 2_000;
-
-    /** A token's syntax tree takes about 2 KiB. A longer query than this has long tokens, or is refused for their number. */
-    private static final int MAX_TREE_CHARS = 100_000;
-
-    private static final int TREE_BYTES_PER_CHAR = 1 << 10;
-    private static final int MAX_UNRESERVED_CHARS = 1_000;
-
     private final Coordinator coordinator;
     private final MemoryBudget budget;
     private final QueryProcessPool processes;
     private final KeyedSemaphore<UserIdentity> planningPermits = new KeyedSemaphore<>(SqlLimits.ADMISSION_PERMIT_COUNT);
 
-    private final Cache<QueryText, QueryPlan> permanentPlans = CacheBuilder.newBuilder()
-            .maximumWeight(PLAN_CACHE_CHARS)
-            .<QueryText, QueryPlan>weigher(
-                    (text, _) -> PLAN_OVERHEAD_CHARS + text.sql().length())
-            .build();
+    private final PlanCache plans;
 
+    /** The key of a plan that all sessions share. */
     private record QueryText(String sql, List<PgType> parameterTypes) {}
 
     public DuckDbQueryEngine(Coordinator coordinator, MemoryBudget budget, Path dataDirectory) {
         processes = new QueryProcessPool(
                 QueryProcessMain.class, Path.of(System.getProperty("java.io.tmpdir")), dataDirectory);
         this.budget = budget;
+        plans = new PlanCache(budget);
         this.coordinator = coordinator;
     }
 
     @Override
     public PreparedQuery prepare(String sql, List<PgType> parameterTypes, QueryContext context) {
         QueryText text = new QueryText(sql, List.copyOf(parameterTypes));
-        QueryPlan plan = permanentPlans.getIfPresent(text);
         try (StatementScope scope = new StatementScope(coordinator, context)) {
-            if (plan == null || !plan.isCurrent(scope)) {
-                plan = compilePlan(sql, parameterTypes, Map.of(), scope);
-                if (plan.isPermanent()) {
-                    permanentPlans.put(text, plan);
-                }
+            Optional<PlanCache.Entry> shared =
+                    plans.findEntry(text).filter(entry -> entry.plan().isCurrent(scope));
+            PlanCache.Entry entry = shared.orElseGet(() -> compilePlan(sql, parameterTypes, Map.of(), scope));
+            PlannedQuery query = new PlannedQuery(text, entry.plan());
+            if (!entry.plan().isPermanent()) {
+                query.storePlan(entry);
+            } else if (shared.isEmpty()) {
+                plans.putEntry(text, entry);
             }
+            return query;
         }
-        return new PlannedQuery(sql, plan);
     }
 
     @Override
@@ -87,66 +78,72 @@ public final class DuckDbQueryEngine implements QueryEngine {
 
     @Override
     public void close() {
+        plans.close();
         processes.close();
     }
 
-    private QueryPlan compilePlan(
+    private PlanCache.Entry compilePlan(
             String sql, List<PgType> parameterTypes, Map<Integer, Integer> scalesByParameter, StatementScope scope) {
         QueryContext context = scope.getContext();
-        long treeBytes = sql.length() <= MAX_UNRESERVED_CHARS
-                ? 0
-                : (long) Math.min(sql.length(), MAX_TREE_CHARS) * TREE_BYTES_PER_CHAR;
-        try (var _ = budget.reserveBytes(
-                        context.getUserIdentity(),
-                        "planning a query",
-                        Math.min(treeBytes, budget.getMaxShareBytes() / 4),
-                        SqlLimits.MEMORY_TIMEOUT);
-                var _ = planningPermits.acquireExpiringPermit(
-                        context.getUserIdentity(), SqlLimits.ADMISSION_PERMIT_TIMEOUT)) {
-            return new QueryPlan(
-                    sql,
-                    parameterTypes,
-                    scalesByParameter,
-                    new RemoteDatabase(processes, budget, context, false),
-                    scope);
-        }
+        return PlanningMemory.runCompilation(budget, context.getUserIdentity(), memory -> {
+            try (var _ = planningPermits.acquireExpiringPermit(
+                    context.getUserIdentity(), SqlLimits.ADMISSION_PERMIT_TIMEOUT)) {
+                RemoteDatabase database =
+                        new RemoteDatabase(processes, budget, context, /* readsTables= */ false, memory);
+                return new PlanCache.Entry(
+                        new QueryPlan(sql, parameterTypes, scalesByParameter, database, scope, memory),
+                        scalesByParameter);
+            }
+        });
     }
 
+    /** Keeps only what the client has been told about the plan, which is in {@link #plans} unless it runs. */
     private final class PlannedQuery implements PreparedQuery {
         private final String sql;
-        private QueryPlan plan;
-        private Map<Integer, Integer> compiledScales = Map.of();
+        private final List<PgType> parameterTypes;
+        private final ParameterScales parameterScales;
+        private final SignalUse signalUse;
+        private Object key;
+        private List<ResultColumn> columns;
+        private boolean callsFunctions;
 
-        PlannedQuery(String sql, QueryPlan plan) {
-            this.sql = sql;
-            this.plan = plan;
+        PlannedQuery(QueryText text, QueryPlan plan) {
+            sql = text.sql();
+            key = text;
+            parameterTypes = plan.getParameterTypes();
+            parameterScales = plan.getParameterScales();
+            signalUse = plan.getSignalUse();
+            columns = plan.getColumns();
+            callsFunctions = plan.callsFunctions();
         }
 
         @Override
         public List<PgType> getParameterTypes() {
-            return plan.getParameterTypes();
+            return parameterTypes;
         }
 
         @Override
         public List<ResultColumn> getColumns() {
-            return plan.getColumns();
+            return columns;
         }
 
         @Override
         public SignalUse getSignalUse() {
-            return plan.getSignalUse();
+            return signalUse;
         }
 
         @Override
-        public Map<String, List<String>> getColumnNamesByRelation() {
-            return plan.getColumnNamesByRelation();
+        public Map<String, List<String>> getColumnNamesByRelation(QueryContext context) {
+            try (StatementScope scope = new StatementScope(coordinator, context)) {
+                return acquirePlan(getCompiledScales(), scope).getColumnNamesByRelation();
+            }
         }
 
         @Override
         public void refreshPlan(QueryContext context) {
             try (StatementScope scope = new StatementScope(coordinator, context)) {
-                if (!plan.isCurrent(scope)) {
-                    plan = compilePlan(sql, getParameterTypes(), compiledScales, scope);
+                if (findCurrentEntry(scope).isEmpty()) {
+                    storePlan(compilePlan(sql, parameterTypes, getCompiledScales(), scope));
                 }
             }
         }
@@ -154,7 +151,7 @@ public final class DuckDbQueryEngine implements QueryEngine {
         @Override
         public BoundQuery bindParameters(List<@Nullable Object> parameters, QueryContext context) {
             // A function reads the rows that are committed when it runs, and the tables must agree with it.
-            return plan.callsFunctions()
+            return callsFunctions
                     ? new DeferredQuery(() -> takeSnapshot(parameters, context))
                     : takeSnapshot(parameters, context);
         }
@@ -166,7 +163,9 @@ public final class DuckDbQueryEngine implements QueryEngine {
                 @Nullable UpsertEditor upsert,
                 List<@Nullable Object> parameters,
                 QueryContext context) {
-            if (!plan.canInsertOnWorkers(selection)) {
+            if (plans.findEntry(key)
+                    .filter(entry -> !entry.plan().canInsertOnWorkers(selection))
+                    .isPresent()) {
                 return OptionalLong.empty();
             }
             try (BoundPlan bound = takeSnapshot(parameters, context)) {
@@ -176,17 +175,17 @@ public final class DuckDbQueryEngine implements QueryEngine {
         }
 
         @Override
-        public List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection) {
-            return plan.explainPlan(tableName, selection);
+        public List<String> explainPlan(
+                @Nullable String tableName, @Nullable ColumnSelection selection, QueryContext context) {
+            try (StatementScope scope = new StatementScope(coordinator, context)) {
+                return acquirePlan(getCompiledScales(), scope).explainPlan(tableName, selection);
+            }
         }
 
         private BoundPlan takeSnapshot(List<@Nullable Object> parameters, QueryContext context) {
             StatementScope scope = new StatementScope(coordinator, context);
             try {
-                Map<Integer, Integer> scales = plan.findParameterScales(parameters);
-                if (!plan.isCurrent(scope) || !scales.equals(compiledScales)) {
-                    recompilePlan(scales, scope);
-                }
+                QueryPlan plan = acquirePlan(parameterScales.findScales(parameterTypes, parameters), scope);
                 return new BoundPlan(
                         plan, parameters, new RemoteDatabase(processes, budget, context, plan.readsTables()), scope);
             } catch (RuntimeException | Error e) {
@@ -195,13 +194,43 @@ public final class DuckDbQueryEngine implements QueryEngine {
             }
         }
 
-        private void recompilePlan(Map<Integer, Integer> scales, StatementScope scope) {
-            QueryPlan newPlan = compilePlan(sql, getParameterTypes(), scales, scope);
-            if (!newPlan.getColumns().equals(getColumns())) {
+        /** Returns a current plan for {@code scales}, which is charged to the user until {@code scope} is closed. */
+        private QueryPlan acquirePlan(Map<Integer, Integer> scales, StatementScope scope) {
+            PlanCache.Entry entry = findCurrentEntry(scope)
+                    .filter(found -> found.scalesByParameter().equals(scales))
+                    .orElseGet(() -> recompilePlan(scales, scope));
+            scope.chargeBytes(budget, "a running query's plan", entry.heapBytes());
+            return entry.plan();
+        }
+
+        /** Another session may have replaced a shared plan by one for other names. */
+        private Optional<PlanCache.Entry> findCurrentEntry(StatementScope scope) {
+            return plans.findEntry(key)
+                    .filter(entry -> entry.plan().isCurrent(scope)
+                            && entry.plan().getColumns().equals(columns));
+        }
+
+        private Map<Integer, Integer> getCompiledScales() {
+            return plans.findEntry(key).map(PlanCache.Entry::scalesByParameter).orElse(Map.of());
+        }
+
+        private PlanCache.Entry recompilePlan(Map<Integer, Integer> scales, StatementScope scope) {
+            PlanCache.Entry entry = compilePlan(sql, parameterTypes, scales, scope);
+            if (!entry.plan().getColumns().equals(columns)) {
                 throw new ArimadbException(ErrorCode.RESULT_TYPE_CHANGED, "cached plan must not change result type");
             }
-            plan = newPlan;
-            compiledScales = scales;
+            storePlan(entry);
+            return entry;
+        }
+
+        /** Makes {@code entry} the plan of only this query. */
+        private void storePlan(PlanCache.Entry entry) {
+            if (key instanceof QueryText) {
+                key = plans.createKey(this);
+            }
+            plans.putEntry(key, entry);
+            columns = entry.plan().getColumns();
+            callsFunctions = entry.plan().callsFunctions();
         }
     }
 

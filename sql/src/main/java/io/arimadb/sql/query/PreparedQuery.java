@@ -21,7 +21,7 @@ public interface PreparedQuery {
      * Returns the tables and views that the query's own text names, by their names in the catalog. Each has the names of its
      * columns, or none if it is only a function's argument.
      */
-    Map<String, List<String>> getColumnNamesByRelation();
+    Map<String, List<String>> getColumnNamesByRelation(QueryContext context);
 
     /** Plans the query again if one of its tables was replaced. Unlike an execution, this may change its columns. */
     void refreshPlan(QueryContext context);
@@ -53,5 +53,5 @@ public interface PreparedQuery {
             QueryContext context);
 
     /** Returns the lines of EXPLAIN. {@code tableName} and {@code selection} are null unless the result is appended to a table. */
-    List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection);
+    List<String> explainPlan(@Nullable String tableName, @Nullable ColumnSelection selection, QueryContext context);
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A session's prepared statements or portals, within limits. A new unnamed object replaces the previous one. */
@@ -20,10 +21,13 @@ public final class NamedObjects<T> {
     private static final int TINY_OBJECT_BYTES = 32;
     /** A session's first small objects do not wait either. */
     private static final int MAX_UNRESERVED_BYTES = 64 << 10;
-    /** A plan and its entry, apart from the text. */
-    private static final int OBJECT_OVERHEAD_BYTES = 1 << 10;
+    /** An entry of {@link #entries}, with its name. */
+    private static final int ENTRY_BYTES = 256;
 
-    private record Entry<T>(T value, int byteCount, long heapBytes, long sequenceNumber) {}
+    /** A short text can have a large plan, as {@code TABLE name} with many columns. */
+    private static final int MAX_TINY_HEAP_BYTES = 2 << 10;
+
+    private record Entry<T>(T value, int byteCount, long heapBytes, long reservedBytes, long sequenceNumber) {}
 
     private final Map<String, Entry<T>> entries = new HashMap<>();
     private final String kind;
@@ -31,8 +35,9 @@ public final class NamedObjects<T> {
     private final ErrorCode undefinedCode;
     private final Consumer<T> closer;
     private final MemoryBudget.Reservation reservation;
-    private final int heapBytesPerByte;
+    private final ToLongFunction<T> sizeMeasurer;
     private long totalByteCount;
+    private long totalHeapBytes;
     private long createdCount;
 
     NamedObjects(
@@ -41,8 +46,8 @@ public final class NamedObjects<T> {
             ErrorCode undefinedCode,
             Consumer<T> closer,
             MemoryBudget.Reservation reservation,
-            int heapBytesPerByte) {
-        this.heapBytesPerByte = heapBytesPerByte;
+            ToLongFunction<T> sizeMeasurer) {
+        this.sizeMeasurer = sizeMeasurer;
         this.reservation = reservation;
         this.kind = kind;
         this.duplicateCode = duplicateCode;
@@ -65,12 +70,17 @@ public final class NamedObjects<T> {
                     totalByteCount + byteCount,
                     SqlLimits.MAX_SESSION_OBJECT_BYTES);
         }
-        long heapBytes = estimateHeapBytes(name, byteCount);
-        if (heapBytes > 0) {
-            reservation.resize(reservation.getByteCount() + heapBytes, SqlLimits.MEMORY_TIMEOUT);
+        // A session has only one unnamed object.
+        long heapBytes = name.isEmpty() && byteCount <= StatementMemory.SMALL_BYTES
+                ? 0
+                : ENTRY_BYTES + sizeMeasurer.applyAsLong(value);
+        long reservedBytes = isExempt(byteCount, heapBytes) ? 0 : heapBytes;
+        if (reservedBytes > 0) {
+            reservation.resize(reservation.getByteCount() + reservedBytes, SqlLimits.MEMORY_TIMEOUT);
         }
-        entries.put(name, new Entry<>(value, byteCount, heapBytes, createdCount++));
+        entries.put(name, new Entry<>(value, byteCount, heapBytes, reservedBytes, createdCount++));
         totalByteCount += byteCount;
+        totalHeapBytes += heapBytes;
     }
 
     public T get(String name) {
@@ -92,7 +102,8 @@ public final class NamedObjects<T> {
         Entry<T> entry = entries.remove(name);
         if (entry != null) {
             totalByteCount -= entry.byteCount();
-            reservation.shrinkTo(reservation.getByteCount() - entry.heapBytes());
+            totalHeapBytes -= entry.heapBytes();
+            reservation.shrinkTo(reservation.getByteCount() - entry.reservedBytes());
             closer.accept(entry.value());
         }
     }
@@ -114,14 +125,10 @@ public final class NamedObjects<T> {
         }
     }
 
-    /** Returns 0 for a small object that must not wait. A session has only one unnamed object. */
-    private long estimateHeapBytes(String name, int byteCount) {
-        long sessionBytes =
-                (entries.size() + 1L) * OBJECT_OVERHEAD_BYTES + (totalByteCount + byteCount) * heapBytesPerByte;
-        boolean isExempt = byteCount <= TINY_OBJECT_BYTES
-                || (byteCount <= StatementMemory.SMALL_BYTES
-                        && (name.isEmpty() || sessionBytes <= MAX_UNRESERVED_BYTES));
-        return isExempt ? 0 : OBJECT_OVERHEAD_BYTES + (long) byteCount * heapBytesPerByte;
+    /** Returns whether an object is small enough that it must not wait. */
+    private boolean isExempt(int byteCount, long heapBytes) {
+        return (byteCount <= TINY_OBJECT_BYTES && heapBytes <= MAX_TINY_HEAP_BYTES)
+                || (byteCount <= StatementMemory.SMALL_BYTES && totalHeapBytes + heapBytes <= MAX_UNRESERVED_BYTES);
     }
 
     /** Returns an action that closes the objects that are created from now on. */

@@ -8,9 +8,11 @@ import io.arimadb.sql.command.Result;
 import io.arimadb.sql.query.BoundQuery;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
+import io.arimadb.sql.query.duckdb.Scan;
 import io.arimadb.sql.statement.Statement;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A prepared statement with parameter values. It runs once, and its rows may be fetched in several parts. */
@@ -133,7 +135,10 @@ public final class Portal {
     private void closeRows() {
         if (!isExhausted && result != null && result.rows() != null) {
             isExhausted = true;
-            result.rows().close();
+            RowCursor rows = result.rows();
+            // A closed cursor still refers to its plan, which is no longer charged.
+            result = new Result(result.commandTag(), Scan.ofRows(Stream.empty()).toCursor());
+            rows.close();
         }
     }
 

@@ -15,6 +15,7 @@ import io.arimadb.sql.command.Plan;
 import io.arimadb.sql.command.Result;
 import io.arimadb.sql.protocol.ClientChannel;
 import io.arimadb.sql.protocol.Severity;
+import io.arimadb.sql.query.HeapSize;
 import io.arimadb.sql.query.InputRows;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.SessionControl;
@@ -43,11 +44,6 @@ import org.jspecify.annotations.Nullable;
 public final class Session implements QueryContext, AutoCloseable {
     private static final String SUCCESS_SQL_STATE = "00000";
     private static final String WARNING_SQL_STATE = "01000";
-
-    /** A prepared statement keeps its text. A portal keeps its parameter values and its syntax tree. */
-    private static final int HEAP_BYTES_PER_TEXT_BYTE = 2;
-
-    private static final int HEAP_BYTES_PER_PORTAL_BYTE = 8;
 
     private static final int MAX_REMOVAL_ATTEMPT_COUNT = 100;
 
@@ -89,14 +85,19 @@ public final class Session implements QueryContext, AutoCloseable {
                 ErrorCode.UNDEFINED_PREPARED_STATEMENT,
                 _ -> {},
                 backend.budget().openReservation(user, "keeping prepared statements"),
-                HEAP_BYTES_PER_TEXT_BYTE);
+                this::measureBytes);
         portals = new NamedObjects<>(
                 "portal",
                 ErrorCode.DUPLICATE_CURSOR,
                 ErrorCode.UNDEFINED_CURSOR,
                 Portal::close,
                 backend.budget().openReservation(user, "keeping portals"),
-                HEAP_BYTES_PER_PORTAL_BYTE);
+                this::measureBytes);
+    }
+
+    /** Returns the heap that a prepared statement or a portal keeps. The query engine accounts for the plans of its queries. */
+    private long measureBytes(Object value) {
+        return HeapSize.measureBytes(value, channel, settings, backend, backend.budget());
     }
 
     public NamedObjects<StoredStatement> getPreparedStatements() {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ViewTest extends SqlTestBase {
     @BeforeEach
@@ -97,6 +98,15 @@ class ViewTest extends SqlTestBase {
         execute("CREATE TEMP TABLE t AS SELECT * FROM public.t WHERE i < 9");
 
         assertThat(queryRows("TABLE v")).containsExactly("4");
+    }
+
+    @Test
+    @ExpectedToFail("a regclass literal is resolved when the query runs")
+    void bindsARegclassLiteral() throws SQLException {
+        execute("CREATE VIEW v AS SELECT relpersistence FROM pg_class WHERE oid = 't'::regclass");
+        execute("CREATE TEMP TABLE t (i integer)");
+
+        assertThat(queryRows("TABLE v")).containsExactly("p");
     }
 
     @Test

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
 
 /** Small versions of {@code arimadb bench overload}: an analyst is at a limit, and the administrator is not affected. */
 class OverloadTest extends SqlTestBase {
@@ -67,7 +68,7 @@ class OverloadTest extends SqlTestBase {
         analyst.close();
         connection.close();
         try (Connection cleanup = cluster.connect()) {
-            execute(cleanup, "DROP TABLE IF EXISTS t");
+            execute(cleanup, "DROP TABLE IF EXISTS t; DROP VIEW IF EXISTS tariffs");
         }
         await().atMost(TIMEOUT).until(() -> budget.getUserBytes("(chunks)") <= initialChunkBytes);
         await().atMost(TIMEOUT)
@@ -99,6 +100,75 @@ class OverloadTest extends SqlTestBase {
             await().atMost(TIMEOUT).until(() -> budget.getWaitingCount() == 1);
         }
         assertThat(queued.get()).isEqualTo(5000);
+    }
+
+    @Test
+    void shortQueryOfALargeViewQueuesWithoutHoldingMemory() throws Exception {
+        createLargeView();
+        FutureTask<List<String>> queued = new FutureTask<>(() -> queryRows(analyst, "SELECT count(*) FROM tariffs"));
+        try (var filler = fillShare()) {
+            Thread.startVirtualThread(queued);
+            await().atMost(TIMEOUT).until(() -> budget.getWaitingCount() == 1 || queued.isDone());
+            assertThat(queued).isNotDone();
+            assertThat(budget.getUserBytes(identity)).isEqualTo(filler.getByteCount());
+        }
+        assertThat(queued.get()).containsExactly("3000");
+    }
+
+    @Test
+    void planIsChargedWhileItsCursorIsOpen() throws SQLException {
+        createLargeView();
+        execute(analyst, "BEGIN; DECLARE c CURSOR FOR SELECT count(*) FROM tariffs");
+        assertThat(budget.getUserBytes(identity)).isPositive();
+        execute(analyst, "CLOSE c");
+        assertThat(budget.getUserBytes(identity)).isZero();
+    }
+
+    @Test
+    void shortPreparedQueriesWithManyColumnsAreReserved() throws SQLException {
+        execute(IntStream.range(0, 1000)
+                .mapToObj(index -> "c" + index + " int")
+                .collect(joining(",", "CREATE TABLE t (", ")")));
+        for (int index = 0; index < 5; index++) {
+            try (var statement = analyst.prepareStatement("TABLE t LIMIT " + index)) {
+                statement.unwrap(PGStatement.class).setPrepareThreshold(1);
+                statement.execute();
+            }
+        }
+        assertThat(budget.getUserBytes(identity)).isPositive();
+    }
+
+    @Test
+    void idlePlanIsEvictedAndCompiledAgain() throws SQLException {
+        execute("CREATE TABLE t AS SELECT 7 AS ts");
+        try (var statement = analyst.prepareStatement("SELECT ts + 1 FROM t")) {
+            statement.unwrap(PGStatement.class).setPrepareThreshold(1);
+            for (int round = 0; round < 2; round++) {
+                evictCaches();
+                long cachedBytes = budget.getUserBytes("(caches)");
+                try (var result = statement.executeQuery()) {
+                    assertThat(result.next()).isTrue();
+                    assertThat(result.getInt(1)).isEqualTo(8);
+                }
+                assertThat(budget.getUserBytes("(caches)")).isGreaterThan(cachedBytes);
+            }
+        }
+    }
+
+    /** Asks for the share that the user would have without the caches. */
+    private void evictCaches() {
+        await().atMost(TIMEOUT).until(() -> {
+            try (var reservation = budget.openReservation(identity, "a test")) {
+                var _ = reservation.tryResizeByEviction(budget.getMaxShareBytes());
+                return budget.getUserBytes("(caches)") == 0;
+            }
+        });
+    }
+
+    private void createLargeView() throws SQLException {
+        execute(IntStream.range(0, 3000)
+                .mapToObj(id -> "(%d, %d)".formatted(id, id % 97))
+                .collect(joining(",", "CREATE VIEW tariffs AS VALUES ", "")));
     }
 
     @Test

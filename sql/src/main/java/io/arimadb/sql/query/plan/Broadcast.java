@@ -140,6 +140,9 @@ record Broadcast(
     }
 
     Compiled compile(Compiler compiler) {
-        return new Compiled(this, compiler.compileResolved(query.copyTree()));
+        // The plan keeps no syntax tree.
+        return new Compiled(
+                new Broadcast(kind, Node.create(), names, types, firstColumnIndex, keys),
+                compiler.compileResolved(query.copyTree()));
     }
 }

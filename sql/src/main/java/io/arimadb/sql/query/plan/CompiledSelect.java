@@ -21,16 +21,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A query whose tables are all {@link Source}s.
  *
- * @param query what the coordinator computes from the sources
+ * @param outline what the coordinator computes from the sources
  * @param wholeQuery the source of the same rows in any order, if the workers can compute all of them
  */
 record CompiledSelect(
-        Node query,
+        SelectOutline outline,
         List<ResultColumn> columns,
         Function<Execution, RowCursor> executor,
         Optional<FragmentSource> wholeQuery) {
     CompiledSelect(Node query, List<ResultColumn> columns, Function<Execution, RowCursor> executor) {
-        this(query, columns, executor, Optional.empty());
+        this(SelectOutline.describeQuery(query), columns, executor, Optional.empty());
     }
 
     /**

@@ -11,6 +11,8 @@ import io.arimadb.expression.bound.Value;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.base.BaseViews;
+import io.arimadb.sql.query.HeapSize;
+import io.arimadb.sql.query.PlanningMemory;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Database;
@@ -18,6 +20,7 @@ import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.relation.StatementScope;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.Nodes;
+import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.query.syntax.ViewLiterals;
 import io.arimadb.sql.query.translate.Environment;
 import io.arimadb.sql.query.translate.FromTranslator;
@@ -41,6 +44,7 @@ final class Compiler implements Environment {
 
     private final Database database;
     private final StatementScope scope;
+    private final PlanningMemory memory;
     private final List<PgType> parameterTypes;
     private final Map<String, Source> sources = new LinkedHashMap<>();
     private final Map<String, String> sourceNamesByLocation = new HashMap<>();
@@ -53,13 +57,15 @@ final class Compiler implements Environment {
     Compiler(
             Database database,
             StatementScope scope,
+            PlanningMemory memory,
             Node query,
             List<PgType> declaredTypes,
             Map<Integer, Integer> scalesByParameter) {
         this.scalesByParameter = scalesByParameter;
         this.database = database;
         this.scope = scope;
-        views = new ViewExpansion(database);
+        this.memory = memory;
+        views = new ViewExpansion(new SqlParser(database, memory));
         names = new NameResolver(scope);
         this.parameterTypes = new ArrayList<>(declaredTypes);
         for (Node parameter : query.findAll(node -> node.hasClass("PARAMETER"))) {
@@ -73,21 +79,28 @@ final class Compiler implements Environment {
      * decides. A compilation visits the uses in another order, since it pushes conditions down first.
      */
     static List<PgType> inferParameterTypes(
-            Database database, StatementScope scope, Node query, List<PgType> declaredTypes) {
-        Compiler compiler = new Compiler(database, scope, query, declaredTypes, Map.of());
+            Database database, StatementScope scope, PlanningMemory memory, Node query, List<PgType> declaredTypes) {
+        Compiler compiler = new Compiler(database, scope, memory, query, declaredTypes, Map.of());
         if (compiler.parameterTypes.contains(PgType.UNKNOWN)) {
+            long keptBytes = memory.getKeptBytes();
             Node copy = query.copyTree();
             // The compilation reports an error.
             var _ = tryCompile(() -> {
                 Analyzer.resolveQuery(copy, compiler, /* pushesDown= */ false);
                 return QueryTranslator.translateStatement(copy, compiler);
             });
+            memory.addBytes(keptBytes - memory.getKeptBytes());
         }
         return compiler.parameterTypes;
     }
 
     StatementScope getScope() {
         return scope;
+    }
+
+    @Override
+    public PlanningMemory getMemory() {
+        return memory;
     }
 
     ViewExpansion getViews() {
@@ -152,7 +165,7 @@ final class Compiler implements Environment {
     CompiledSelect compileResolved(Node query) {
         Optional<CompiledSelect> projection = CompiledSelect.findProjection(query, sources);
         if (projection.isPresent()) {
-            return FragmentPlanner.moveWork(projection.get(), Optional.empty(), this);
+            return FragmentPlanner.moveWork(query, projection.get(), Optional.empty(), this);
         }
         QueryTranslator.Translation translation = QueryVariants.translateWithTextTimes(query, this);
         // DuckDB checks the rest, such as the use of ungrouped columns, before any source has a side effect.
@@ -160,8 +173,10 @@ final class Compiler implements Environment {
             var _ = describeQuery(Literals.replaceParametersWithNull(translation.sql()));
         }
         QueryVariants variants = QueryVariants.translateVariants(query, translation, this);
+        memory.addBytes(HeapSize.measureBytes(variants));
         return CompiledSelect.findIntegerRow(query, translation.columns())
                 .orElseGet(() -> FragmentPlanner.moveWork(
+                        query,
                         new CompiledSelect(query, translation.columns(), variants::executeQuery),
                         Optional.of(variants),
                         this));

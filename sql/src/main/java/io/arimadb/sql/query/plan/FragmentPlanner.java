@@ -32,15 +32,16 @@ final class FragmentPlanner {
     /**
      * Returns a plan with the same result as {@code plain}, in which the workers do what they can.
      *
+     * @param plainQuery the query of {@code plain}
      * @param plainVariants empty if {@code plain} only selects columns
      */
-    static CompiledSelect moveWork(CompiledSelect plain, Optional<QueryVariants> plainVariants, Compiler compiler) {
-        if (!plain.query()
-                .containsMatch(node ->
-                        compiler.findTableSource(node).filter(compiler::isLarge).isPresent())) {
+    static CompiledSelect moveWork(
+            Node plainQuery, CompiledSelect plain, Optional<QueryVariants> plainVariants, Compiler compiler) {
+        if (!plainQuery.containsMatch(
+                node -> compiler.findTableSource(node).filter(compiler::isLarge).isPresent())) {
             return plain;
         }
-        Node query = plain.query().copyTree();
+        Node query = plainQuery.copyTree();
         FragmentPlanner planner = new FragmentPlanner(compiler);
         inlineCommonTables(query);
         planner.rewriteTree(query, /* isRoot= */ true);
@@ -50,7 +51,7 @@ final class FragmentPlanner {
                 .filter(rewritten -> rewritten.columns().equals(plain.columns()))
                 .orElse(plain);
         return new CompiledSelect(
-                select.query(), select.columns(), select.executor(), Optional.ofNullable(planner.wholeQuery));
+                select.outline(), select.columns(), select.executor(), Optional.ofNullable(planner.wholeQuery));
     }
 
     private CompiledSelect compileRemainder(Node query, CompiledSelect plain, QueryVariants plainVariants) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the scales that depend on a query's parameter values. A numeric is exact only if its scale is known at compile
  * time, so a query is compiled again for the scales of its values.
  */
-final class ParameterScales {
+public final class ParameterScales {
     private final ImmutableSet<Integer> usedNumbers;
 
     /** The parameters in the second argument of {@code round} or {@code trunc}. */
@@ -34,7 +34,7 @@ final class ParameterScales {
     }
 
     /** Returns the scales by parameter number. A numeric that cannot be exact has none, and must fit in a double. */
-    Map<Integer, Integer> findScales(List<PgType> types, List<@Nullable Object> values) {
+    public Map<Integer, Integer> findScales(List<PgType> types, List<@Nullable Object> values) {
         Map<Integer, Integer> scales = new HashMap<>();
         for (int number : usedNumbers) {
             PgType type = types.get(number - 1);

@@ -5,10 +5,8 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import io.arimadb.coordinator.table.ScanRequest;
 import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.bound.BoundExpression.And;
@@ -32,15 +30,12 @@ import io.arimadb.expression.plan.Operator.Window;
 import io.arimadb.expression.plan.WindowCall;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.type.SqlType;
-import io.arimadb.sql.query.syntax.Node;
-import io.arimadb.sql.query.translate.BuiltInFunctions;
 import io.arimadb.storage.Column;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,25 +69,9 @@ final class PlanPrinter {
     }
 
     private void describeSelect(CompiledSelect select, String indent) {
-        Node query = select.query();
-        query.findAll(node -> node.hasValue("source_name")).stream()
-                .map(table -> table.getText("source_name"))
-                .distinct()
-                .forEach(name -> describeSource(requireNonNull(sources.get(name)), indent));
-        Map<String, Predicate<Node>> testsByStep = ImmutableMap.of(
-                "join", node -> node.hasType("JOIN"),
-                "filter", node -> node.hasValue("where_clause") || node.hasValue("having"),
-                "subquery", node -> node.hasClass("SUBQUERY"),
-                "aggregate", node -> node.hasValue("group_sets") || BuiltInFunctions.isAggregate(node),
-                "window", node -> node.hasClass("WINDOW"),
-                "distinct", node -> node.hasType("DISTINCT_MODIFIER"),
-                "set operation", node -> node.hasValue("setop_type"),
-                "sort", node -> node.hasType("ORDER_MODIFIER") && node.hasValue("orders"),
-                "limit", node -> node.hasType("LIMIT_MODIFIER"));
+        select.outline().sourceNames().forEach(name -> describeSource(requireNonNull(sources.get(name)), indent));
         lines.add(indent + "Coordinator: "
-                + Stream.concat(
-                                Maps.filterValues(testsByStep, query::containsMatch).keySet().stream(),
-                                Stream.of("select list"))
+                + Stream.concat(select.outline().steps().stream(), Stream.of("select list"))
                         .collect(joining(", ")));
     }
 

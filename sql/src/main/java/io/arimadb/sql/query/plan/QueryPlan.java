@@ -5,6 +5,7 @@ import io.arimadb.coordinator.table.UpsertEditor;
 import io.arimadb.expression.bound.Value;
 import io.arimadb.expression.copy.ColumnSelection;
 import io.arimadb.expression.type.PgType;
+import io.arimadb.sql.query.PlanningMemory;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.SignalUse;
@@ -34,21 +35,23 @@ public final class QueryPlan {
     /**
      * Compiles {@code sql} without side effects.
      *
-     * @param scalesByParameter a result of {@link #findParameterScales}, or empty if the parameter values are unknown
+     * @param scalesByParameter a result of {@link ParameterScales#findScales}, or empty if the parameter values are unknown
      */
     public QueryPlan(
             String sql,
             List<PgType> declaredTypes,
             Map<Integer, Integer> scalesByParameter,
             Database database,
-            StatementScope scope) {
-        Node query = new SqlParser(database).parseQuery(sql);
+            StatementScope scope,
+            PlanningMemory memory) {
+        Node query = new SqlParser(database, memory).parseQuery(sql);
         signalUse = SignalCalls.checkPositions(query);
         Compiler compiler = new Compiler(
                 database,
                 scope,
+                memory,
                 query,
-                Compiler.inferParameterTypes(database, scope, query, declaredTypes),
+                Compiler.inferParameterTypes(database, scope, memory, query, declaredTypes),
                 scalesByParameter);
         parameterScales = new ParameterScales(query);
         Analyzer.resolveQuery(query, compiler, /* pushesDown= */ true);
@@ -60,9 +63,8 @@ public final class QueryPlan {
         bindings = compiler.getNames().getBindings();
     }
 
-    /** Returns the scales, by parameter number, with which a plan computes exactly on {@code parameters}. */
-    public Map<Integer, Integer> findParameterScales(List<@Nullable Object> parameters) {
-        return parameterScales.findScales(parameterTypes, parameters);
+    public ParameterScales getParameterScales() {
+        return parameterScales;
     }
 
     public SignalUse getSignalUse() {
@@ -144,9 +146,7 @@ public final class QueryPlan {
         boolean removesRepeatedKeys = upsert != null && upsert.needsDistinctKeys();
         // The first row of a key depends on an ORDER BY, which the workers ignore.
         if (!canInsertOnWorkers(selection)
-                || (removesRepeatedKeys
-                        && select.query()
-                                .containsMatch(node -> node.hasType("ORDER_MODIFIER") && node.hasValue("orders")))) {
+                || (removesRepeatedKeys && select.outline().hasSort())) {
             return OptionalLong.empty();
         }
         try (Execution execution = createExecution(parameters, database, scope)) {

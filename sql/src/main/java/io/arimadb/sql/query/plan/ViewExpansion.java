@@ -7,7 +7,6 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.rpc.proto.StoredView;
-import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.query.syntax.ViewLiterals;
@@ -27,11 +26,11 @@ final class ViewExpansion {
 
     private static final int MAX_EXPANSION_COUNT = 100;
 
-    private final Database database;
+    private final SqlParser parser;
     private final List<StoredView> expandedViews = new ArrayList<>();
 
-    ViewExpansion(Database database) {
-        this.database = database;
+    ViewExpansion(SqlParser parser) {
+        this.parser = parser;
     }
 
     /** Returns whether {@code node}, a table reference or a call, is part of a view's query. */
@@ -80,8 +79,7 @@ final class ViewExpansion {
                             .formatted(name, MAX_EXPANSION_COUNT));
         }
 
-        Node subquery = new SqlParser(database)
-                .parseQuery("SELECT * FROM (%s) AS v".formatted(formatQuery(view)))
+        Node subquery = parser.parseQuery("SELECT * FROM (%s) AS v".formatted(formatQuery(view)))
                 .getNode("from_table");
         if (subquery.containsMatch(node -> SignalCalls.isSignal(node)
                 || Analyzer.findFunction(node)

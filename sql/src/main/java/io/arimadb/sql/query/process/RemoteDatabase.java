@@ -1,6 +1,7 @@
 package io.arimadb.sql.query.process;
 
 import io.arimadb.common.MemoryBudget;
+import io.arimadb.sql.query.PlanningMemory;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.RowCursor;
@@ -16,9 +17,19 @@ import org.jspecify.annotations.Nullable;
  * Runs a session's statements in query processes.
  *
  * @param readsTables keeps a user's queries of tables apart from that user's searches and status queries
+ * @param planningMemory covers the results instead of {@code budget}, unless it is null
  */
-public record RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryContext context, boolean readsTables)
+public record RemoteDatabase(
+        QueryProcessPool pool,
+        MemoryBudget budget,
+        QueryContext context,
+        boolean readsTables,
+        @Nullable PlanningMemory planningMemory)
         implements Database {
+    public RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryContext context, boolean readsTables) {
+        this(pool, budget, context, readsTables, /* planningMemory= */ null);
+    }
+
     @Override
     public List<ResultColumn> describeQuery(String sql, Function<String, ScanSource> sourcesByName) {
         try (RetryingStatement statement =
@@ -72,6 +83,7 @@ public record RemoteDatabase(QueryProcessPool pool, MemoryBudget budget, QueryCo
                                 : pool.acquireProcess(context.getUserIdentity(), readsTables),
                         context,
                         budget,
+                        planningMemory,
                         parametersByName,
                         sourcesByName),
                 startRequest,

@@ -6,6 +6,7 @@ import io.arimadb.common.ErrorCode;
 import io.arimadb.common.MemoryBudget;
 import io.arimadb.expression.SqlLimits;
 import io.arimadb.sql.protocol.ConnectionException;
+import io.arimadb.sql.query.PlanningMemory;
 import io.arimadb.sql.query.QueryContext;
 import io.arimadb.sql.query.duckdb.Scan;
 import io.arimadb.sql.query.duckdb.ScanSource;
@@ -29,6 +30,9 @@ final class RemoteStatement implements AutoCloseable {
     /** Covers a message, its boxed values, and their copies in the client's format. */
     private static final int HEAP_BYTES_PER_MESSAGE_BYTE = 8;
 
+    /** Covers a message and the text that it holds, which no client receives. */
+    private static final int PLANNING_BYTES_PER_MESSAGE_BYTE = 3;
+
     private static final int MAX_UNRESERVED_MESSAGE_BYTES = 16 << 10;
 
     private static final AtomicLong LAST_ID = new AtomicLong();
@@ -37,6 +41,7 @@ final class RemoteStatement implements AutoCloseable {
     private final QueryProcessPool.Lease lease;
     private final QueryContext context;
     private final MemoryBudget.Reservation reservation;
+    private final @Nullable PlanningMemory planningMemory;
     private final Function<String, @Nullable String> parametersByName;
     private final Function<String, ScanSource> sourcesByName;
     private final List<ScanSource> sources = new ArrayList<>();
@@ -56,10 +61,12 @@ final class RemoteStatement implements AutoCloseable {
             QueryProcessPool.Lease lease,
             QueryContext context,
             MemoryBudget budget,
+            @Nullable PlanningMemory planningMemory,
             Function<String, @Nullable String> parametersByName,
             Function<String, ScanSource> sourcesByName) {
         this.lease = lease;
         this.context = context;
+        this.planningMemory = planningMemory;
         this.reservation = budget.openReservation(context.getUserIdentity(), "a query result");
         this.parametersByName = parametersByName;
         this.sourcesByName = sourcesByName;
@@ -135,7 +142,9 @@ final class RemoteStatement implements AutoCloseable {
 
     private void reserveMessage(int byteCount) {
         long heapBytes = (long) byteCount * HEAP_BYTES_PER_MESSAGE_BYTE;
-        if (byteCount > MAX_UNRESERVED_MESSAGE_BYTES && heapBytes > reservation.getByteCount()) {
+        if (planningMemory != null) {
+            planningMemory.reserveTemporaryBytes((long) byteCount * PLANNING_BYTES_PER_MESSAGE_BYTE);
+        } else if (byteCount > MAX_UNRESERVED_MESSAGE_BYTES && heapBytes > reservation.getByteCount()) {
             reservation.resize(heapBytes, SqlLimits.MEMORY_TIMEOUT);
         }
     }

@@ -195,6 +195,11 @@ public final class StatementScope implements AutoCloseable {
                 .reserveBytes(context.getUserIdentity(), purpose, byteCount, SqlLimits.MEMORY_TIMEOUT));
     }
 
+    /** Counts {@code byteCount} that is already allocated, until the statement ends. */
+    public void chargeBytes(MemoryBudget budget, String purpose, long byteCount) {
+        reservations.add(budget.chargeBytes(context.getUserIdentity(), purpose, byteCount));
+    }
+
     @Override
     public void close() {
         reservations.forEach(MemoryBudget.Reservation::close);

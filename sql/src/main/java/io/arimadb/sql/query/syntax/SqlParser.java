@@ -2,13 +2,15 @@ package io.arimadb.sql.query.syntax;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.gson.JsonParser;
-import com.google.gson.JsonSyntaxException;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
+import io.arimadb.expression.token.Token;
+import io.arimadb.expression.token.Tokenizer;
+import io.arimadb.sql.query.PlanningMemory;
 import io.arimadb.sql.query.RowCursor;
 import io.arimadb.sql.query.duckdb.Database;
 import io.arimadb.sql.query.duckdb.ScanSource;
+import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,15 +23,23 @@ public final class SqlParser {
     /** The type of the operator {@code operand op ANY (array)}, whose children are the operand and the array. */
     public static final String ARRAY_COMPARISON = "COMPARE_ANY_ELEMENT";
 
-    private final Database database;
+    /** About the JSON of a token and its copy, so that a shortage usually shows before DuckDB has parsed the query. */
+    private static final int JSON_BYTES_PER_TOKEN = 512;
 
-    public SqlParser(Database database) {
+    private final Database database;
+    private final PlanningMemory memory;
+
+    public SqlParser(Database database, PlanningMemory memory) {
         this.database = database;
+        this.memory = memory;
     }
 
     /** Parses one query in PostgreSQL's syntax. */
     public Node parseQuery(String sql) {
-        String rewritten = TokenRewriter.rewriteStatement(sql);
+        List<Token> tokens = Tokenizer.tokenize(sql);
+        QueryLimits.checkTokens(tokens);
+        memory.reserveTemporaryBytes((long) tokens.size() * JSON_BYTES_PER_TOKEN);
+        String rewritten = TokenRewriter.rewriteStatement(tokens);
         Node result = readTree(serializeStatement(rewritten));
         if (result.getText("error_message").startsWith("Max expression depth")) {
             throw createDepthError(null);
@@ -75,10 +85,11 @@ public final class SqlParser {
     }
 
     /** The JSON reader's nesting limit also bounds the recursion of every later pass over the tree. */
-    private static Node readTree(String json) {
+    private Node readTree(String json) {
+        memory.addBytes(json.length());
         try {
-            return new Node(JsonParser.parseString(json).getAsJsonObject());
-        } catch (JsonSyntaxException e) {
+            return TreeReader.readTree(json, memory);
+        } catch (IOException e) {
             throw createDepthError(e);
         }
     }

@@ -8,7 +8,6 @@ import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.token.Token;
-import io.arimadb.expression.token.Tokenizer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -96,9 +95,8 @@ public final class TokenRewriter {
         this.tokens = tokens;
     }
 
-    static String rewriteStatement(String sql) {
-        TokenRewriter rewriter = new TokenRewriter(Tokenizer.tokenize(sql));
-        QueryLimits.checkTokens(rewriter.tokens);
+    static String rewriteStatement(List<Token> tokens) {
+        TokenRewriter rewriter = new TokenRewriter(tokens);
         while (rewriter.index < rewriter.tokens.size()) {
             rewriter.index += rewriter.rewriteTokens();
         }

@@ -3,12 +3,15 @@ package io.arimadb.sql.query.translate;
 import com.google.common.collect.ImmutableMap;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
+import io.arimadb.sql.query.PlanningMemory;
 import io.arimadb.sql.query.ResultColumn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the translation of a statement needs to know beyond its syntax tree. */
 public interface Environment {
+    PlanningMemory getMemory();
+
     /** Returns the columns of a source, by name and in order. */
     ImmutableMap<String, SqlType> getSourceColumns(String sourceName);
 

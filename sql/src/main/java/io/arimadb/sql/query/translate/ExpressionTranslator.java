@@ -9,6 +9,7 @@ import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.query.PlanningMemory;
 import io.arimadb.sql.query.syntax.Node;
 import io.arimadb.sql.query.syntax.SqlParser;
 import io.arimadb.sql.query.syntax.TypeNames;
@@ -23,7 +24,10 @@ final class ExpressionTranslator {
     private ExpressionTranslator() {}
 
     static Expr translateExpression(Node node, Scope scope) {
+        PlanningMemory memory = scope.environment().getMemory();
+        long precedingLength = memory.getTranslatedLength();
         Expr value = translateNode(node, scope);
+        memory.setTranslatedLength(precedingLength + value.sql().length());
         // A cast has no interval constant of its own, and must give the same text as an untyped literal.
         return value.type().hasIntervals() && !node.hasClass("COLUMN_REF") && !node.hasClass("CAST")
                 ? tagIntervals(value).withTree(value.tree())

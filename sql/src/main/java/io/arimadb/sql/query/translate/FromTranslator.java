@@ -14,6 +14,7 @@ import io.arimadb.expression.token.SqlQuoting;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.PgCatalog;
+import io.arimadb.sql.query.PlanningMemory;
 import io.arimadb.sql.query.duckdb.ScanSource;
 import io.arimadb.sql.query.syntax.Node;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ public final class FromTranslator {
 
     /** A field of a FROM item in a view: the names of the columns that the view sees, if the item now has others. */
     public static final String VISIBLE_COLUMNS = "visible_columns";
+
+    /** A reference to a column of a FROM item, and its name in the item's alias. */
+    private static final int TRANSLATED_LENGTH_PER_COLUMN = 64;
 
     private static final String IS_JOIN_INPUT = "is_join_input";
 
@@ -125,6 +129,9 @@ public final class FromTranslator {
             Item whole = bindRelation(Node.create(), sql, query);
             return new Item(whole.sql(), nameColumns(table, whole.names().columns()), /* isJoin= */ false);
         }
+        PlanningMemory memory = scope.environment().getMemory();
+        memory.setTranslatedLength(
+                memory.getTranslatedLength() + (long) query.columns().size() * TRANSLATED_LENGTH_PER_COLUMN);
         String alias = addRelationAlias();
         List<Query.Column> renamed = QueryTranslator.renameColumns(query, table.getTexts("column_name_alias"))
                 .columns();

@@ -37,7 +37,9 @@ record Scope(
         }
     }
 
+    /** Starts a translation, which ends the previous one. */
     static Scope createRoot(Environment environment) {
+        environment.getMemory().setTranslatedLength(0);
         return new Scope(
                 environment,
                 null,

@@ -4,11 +4,13 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
+import io.arimadb.common.MemoryBudget;
 import io.arimadb.expression.bound.BoundExpression;
 import io.arimadb.expression.bound.BoundExpression.InputColumn;
 import io.arimadb.expression.type.PgType;
 import io.arimadb.expression.type.SqlType;
 import io.arimadb.sql.pgcatalog.base.BaseViews;
+import io.arimadb.sql.query.PlanningMemory;
 import io.arimadb.sql.query.ResultColumn;
 import io.arimadb.sql.query.duckdb.EmbeddedDatabase;
 import io.arimadb.sql.query.syntax.Node;
@@ -61,13 +63,14 @@ class ExpressionTranslatorTest {
                                         "t", column.getKey(), SqlType.of(column.getValue())),
                                 List.of())))
                 .toList();
-        Node node = new SqlParser(database)
-                .parseQuery("SELECT " + sql)
-                .getNodes("select_list")
-                .getFirst();
-
-        Expr translation = ExpressionTranslator.translateExpression(
-                node, Scope.createRoot(new BigintParameters()).withNames(new Namespace(Map.of(), columns)));
+        Expr translation = PlanningMemory.runCompilation(new MemoryBudget(1 << 30), "user", memory -> {
+            Node node = new SqlParser(database, memory)
+                    .parseQuery("SELECT " + sql)
+                    .getNodes("select_list")
+                    .getFirst();
+            return ExpressionTranslator.translateExpression(
+                    node, Scope.createRoot(new BigintParameters(memory)).withNames(new Namespace(Map.of(), columns)));
+        });
 
         assertThat(formatTree(translation.tree())).isEqualTo(expectedTree);
         assertThat(new DuckDbPrinter(new IdentityHashMap<>()).formatExpression(translation.tree()))
@@ -110,7 +113,12 @@ class ExpressionTranslatorTest {
     }
 
     /** An environment without sources, in which every parameter is declared bigint. */
-    private static final class BigintParameters implements Environment {
+    private record BigintParameters(PlanningMemory memory) implements Environment {
+        @Override
+        public PlanningMemory getMemory() {
+            return memory;
+        }
+
         @Override
         public ImmutableMap<String, SqlType> getSourceColumns(String sourceName) {
             throw new UnsupportedOperationException();
