@@ -1,5 +1,6 @@
 package io.arimadb.testing;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
@@ -9,6 +10,7 @@ import io.arimadb.cli.cluster.LocalCluster;
 import io.arimadb.cli.cluster.LocalNode;
 import io.arimadb.cli.cluster.NodeSpec;
 import io.arimadb.cli.server.Health;
+import io.arimadb.common.Blocking;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,6 +18,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +27,8 @@ import java.util.regex.Pattern;
 /** A coordinator or worker of a {@link ProcessCluster}, with the faults that a test can inject. */
 public final class ProcessNode {
     private static final int METRICS_TIMEOUT_MILLIS = 2000;
+    private static final Duration METRICS_RETRY_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration METRICS_RETRY_DELAY = Duration.ofMillis(100);
     private static final String JCMD =
             Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     private static final Pattern UNLABELED_METRIC = Pattern.compile("(?m)^(\\w+) ([-\\d.E]+)$");
@@ -63,15 +68,37 @@ public final class ProcessNode {
 
     /** Returns the metrics that have no labels, or empty if the process does not answer. */
     public Optional<Map<String, Double>> fetchMetrics() {
-        return fetchMetricsPage()
-                .map(page -> UNLABELED_METRIC
-                        .matcher(page)
-                        .results()
-                        .collect(toMap(match -> match.group(1), match -> Double.valueOf(match.group(2)))));
+        return fetchMetricsPage().map(ProcessNode::parseMetrics);
+    }
+
+    /** Returns a metric without labels of a running process, or 0 if it has not been recorded yet. */
+    public double waitForMetric(String name) {
+        return parseMetrics(waitForMetricsPage()).getOrDefault(name, 0.0);
+    }
+
+    /** Returns the text of {@code /metrics}. It repeats the request, which a busy process may not answer in time. */
+    public String waitForMetricsPage() {
+        long startNanos = System.nanoTime();
+        Optional<String> page;
+        while ((page = fetchMetricsPage()).isEmpty()) {
+            checkState(
+                    isRunning() && System.nanoTime() - startNanos < METRICS_RETRY_TIMEOUT.toNanos(),
+                    "%s does not answer /metrics",
+                    this);
+            Blocking.sleep(METRICS_RETRY_DELAY);
+        }
+        return page.get();
+    }
+
+    private static Map<String, Double> parseMetrics(String page) {
+        return UNLABELED_METRIC
+                .matcher(page)
+                .results()
+                .collect(toMap(match -> match.group(1), match -> Double.valueOf(match.group(2))));
     }
 
     /** Returns the text of {@code /metrics}, or empty if the process does not answer. */
-    public Optional<String> fetchMetricsPage() {
+    private Optional<String> fetchMetricsPage() {
         try {
             URLConnection connection = URI.create(
                             "http://" + LocalCluster.HOST + ":" + getSpec().httpPort() + "/metrics")

@@ -74,9 +74,7 @@ final class ResourceReport {
 
     /** A counter is absent until its first event. */
     private static double sumMetric(List<ProcessNode> nodes, String name) {
-        return nodes.stream()
-                .mapToDouble(node -> node.fetchMetrics().orElseThrow().getOrDefault(name, 0.0))
-                .sum();
+        return nodes.stream().mapToDouble(node -> node.waitForMetric(name)).sum();
     }
 
     private static long sumFileSizes(Path directory) {

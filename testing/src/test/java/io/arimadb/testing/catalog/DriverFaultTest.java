@@ -96,11 +96,7 @@ class DriverFaultTest {
     }
 
     private static double fetchMetric(int coordinatorId, String name) {
-        return cluster.getCoordinators()
-                .get(coordinatorId)
-                .fetchMetrics()
-                .map(metrics -> metrics.getOrDefault(name, 0.0))
-                .orElse(Double.NaN);
+        return cluster.getCoordinators().get(coordinatorId).waitForMetric(name);
     }
 
     private static void generateTable(String name) throws SQLException {

@@ -66,7 +66,7 @@ class FragmentFaultTest {
             connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
             List<String> expected = queryRows(connection, QUERY);
             ProcessNode worker = cluster.getWorkers().getFirst();
-            double taskCount = getMetric(worker, "arimadb_fragment_tasks_total");
+            double taskCount = worker.waitForMetric("arimadb_fragment_tasks_total");
             AtomicBoolean isKilled = new AtomicBoolean();
             Future<?> queries = executor.submit(() -> {
                 while (!isKilled.get()) {
@@ -76,7 +76,7 @@ class FragmentFaultTest {
             });
             await().atMost(TIMEOUT)
                     .pollInterval(Duration.ofMillis(5))
-                    .until(() -> queries.isDone() || getMetric(worker, "arimadb_fragment_tasks_total") > taskCount);
+                    .until(() -> queries.isDone() || worker.waitForMetric("arimadb_fragment_tasks_total") > taskCount);
             worker.kill();
             isKilled.set(true);
             queries.get();
@@ -94,7 +94,7 @@ class FragmentFaultTest {
             connection.setAutoCommit(false);
             statement.setFetchSize(10_000);
             // A worker that has missed the release of an earlier test's spool keeps that for minutes.
-            double earlierBytes = getMetric(cluster.getWorkers().getFirst(), "arimadb_spool_bytes");
+            double earlierBytes = cluster.getWorkers().getFirst().waitForMetric("arimadb_spool_bytes");
             BitSet keys = new BitSet();
             long rowCount = 0;
             try (ResultSet result =
@@ -115,7 +115,7 @@ class FragmentFaultTest {
             connection.commit();
             await().atMost(TIMEOUT)
                     .until(() -> cluster.getWorkers().stream()
-                            .allMatch(worker -> getMetric(worker, "arimadb_spool_bytes") <= earlierBytes));
+                            .allMatch(worker -> worker.waitForMetric("arimadb_spool_bytes") <= earlierBytes));
         }
     }
 
@@ -171,12 +171,6 @@ class FragmentFaultTest {
         } finally {
             cluster.startStoppedNodes();
         }
-    }
-
-    private static double getMetric(ProcessNode node, String name) {
-        return node.fetchMetrics()
-                .map(metrics -> metrics.getOrDefault(name, 0.0))
-                .orElse(Double.NaN);
     }
 
     private static List<String> queryRows(Connection connection, String sql) throws SQLException {

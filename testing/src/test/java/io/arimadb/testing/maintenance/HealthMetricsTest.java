@@ -32,8 +32,7 @@ class HealthMetricsTest {
             statement.execute("CREATE TABLE load (ts bigint); INSERT INTO load VALUES (1)");
             waitForLines(coordinator, "arimadb_leader 1.0", "arimadb_workers{state=\"live\",zone=\"zone-1\"} 1.0");
             ProcessNode worker = cluster.getWorkers().getFirst();
-            assertThat(worker.fetchMetrics().orElseThrow().get("arimadb_disk_used_bytes"))
-                    .isPositive();
+            assertThat(worker.waitForMetric("arimadb_disk_used_bytes")).isPositive();
             assertThat(fetchPage(coordinator) + fetchPage(worker)).contains(listMetricsOfRules());
 
             cluster.getWorkers().getLast().kill();
@@ -63,6 +62,6 @@ class HealthMetricsTest {
     }
 
     private static String fetchPage(ProcessNode node) {
-        return node.fetchMetricsPage().orElseThrow();
+        return node.waitForMetricsPage();
     }
 }

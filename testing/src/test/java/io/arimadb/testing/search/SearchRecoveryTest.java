@@ -152,8 +152,7 @@ class SearchRecoveryTest {
 
     private static double countBuiltRows(ProcessCluster cluster) {
         return cluster.getCoordinators().stream()
-                .mapToDouble(coordinator ->
-                        coordinator.fetchMetrics().orElseThrow().getOrDefault("arimadb_chunk_built_rows_total", 0.0))
+                .mapToDouble(coordinator -> coordinator.waitForMetric("arimadb_chunk_built_rows_total"))
                 .sum();
     }
 

@@ -118,7 +118,7 @@ record SearchSession(Connection connection, String table) implements AutoCloseab
     }
 
     static double fetchMetric(ProcessCluster cluster, String name) {
-        return cluster.getCoordinators().getFirst().fetchMetrics().orElseThrow().getOrDefault(name, 0.0);
+        return cluster.getCoordinators().getFirst().waitForMetric(name);
     }
 
     List<Fit> runSearch(String orders, String... options) throws SQLException {

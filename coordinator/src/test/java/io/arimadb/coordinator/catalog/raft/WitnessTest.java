@@ -23,7 +23,9 @@ class WitnessTest extends RaftCatalogTestBase {
         cluster.stopNodes(LAGGING_ID);
         createUser(0, "kept");
         assertUserExists("kept", 0, 1);
-        Map<Path, byte[]> oldDisk = await().ignoreExceptions().until(() -> cluster.copyDisk(OLD_DISK_ID), _ -> true);
+        Map<Path, byte[]> oldDisk = await().atMost(CatalogCluster.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> cluster.copyDisk(OLD_DISK_ID), _ -> true);
         createUser(LATEST_ID, "lost");
         cluster.stopNodes(LATEST_ID, OLD_DISK_ID);
         cluster.restoreDisk(OLD_DISK_ID, oldDisk);

@@ -219,7 +219,9 @@ class WitnessedCommitTest extends RaftCatalogTestBase {
         } else {
             cluster.stopNodes(2);
             createUser(0, "kept");
-            oldDisk = await().ignoreExceptions().until(() -> cluster.copyDisk(1), _ -> true);
+            oldDisk = await().atMost(CatalogCluster.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> cluster.copyDisk(1), _ -> true);
         }
         createUser(0, "acknowledged");
 
