@@ -18,4 +18,4 @@ they count the stored rows of the blocks that are not wholly deleted. Rows that 
 
 **Tests.** `UndoFunctionsTest.pointsOfATableOfManySeriesHaveTheRowCountsOfTheirStatements` and `deleteWithoutRowsLeavesNoPoint`; `UndoHistoryTest` for the race, TRUNCATE and ADD COLUMN.
 
-**Cost.** About 10 bytes for each statement. It changes which points a record creates, so it applies from cluster version 3.
+**Cost.** About 10 bytes for each statement. Applying an append took 4.2 to 4.8 µs of CPU, against 3.7 to 5.1 before (three alternating runs on a busy machine). It changes which points a record creates, so it applies from cluster version 3.
