@@ -12,4 +12,4 @@ learns of an uncommitted block only when it is added.
 
 **Test.** `CanceledInsertTest` cancels the statement inside `addBlock`, and delays any other thread there until after the rollback.
 
-**Cost.** Two thread switches for each task's result.
+**Cost.** Two thread switches for each task's result. Copying 5 million rows took a median of 0.44 s against 0.48 s before (13 alternating runs on a busy machine).

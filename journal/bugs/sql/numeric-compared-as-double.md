@@ -18,4 +18,5 @@ repeats the operand, and thousands of parameters would exceed the limit on an ex
 **Test.** `NumericComparisonTest`, against PostgreSQL, in scans, fragments and DuckDB.
 
 **Cost.** Only a comparison of a stored numeric with a `bigint`, an exact numeric expression or a literal of over 15 digits changes. Its exact operand appears several times in the
-expression, so a subquery there can run several times, and a row's value of over 15 digits passes through text.
+expression, so a subquery there can run several times, and a row's value of over 15 digits passes through text. A join of 3 million rows with a `bigint` took 0.17 to 0.20 s against
+0.13 to 0.16 s before (three alternating runs on a busy machine).

@@ -33,4 +33,8 @@ ranges. A key in a closed gap of those ranges, or one whose upsert was rolled ba
 **Tests.** `InterleavedTransactionsTest` (a model; its first version wrongly dated a write by an earlier statement that had only covered the key),
 `StoredDuplicateKeyTest`, three tests of `PrimaryKeyTest`, and `ConcurrentRemovalTest.queryFailsInsteadOfHidingACommittedRow`.
 
-**Cost.** A conflict now fails the next statement that reads tables, even a SELECT of another table, instead of the COMMIT. No format changes.
+**Cost.** A conflict now fails the next statement that reads tables, even a SELECT of another table, instead of the COMMIT. No format changes. A transaction of 300
+upserts took 1.5 to 2.6 s against 1.6 to 2.8 s before, and 2.1 to 3.5 s against 2.5 to 3.6 s beside a writer of the same partition (three alternating runs on a busy machine).
+
+**Checked on processes.** Duplicates that 0.6.0 committed in tables of one series, of many, and a lookup table survived the upgrade, a large UPDATE, merging, backup and restore,
+and a DELETE then removed one row of each. A fit reported the duplicate time. The error of ADD COLUMN names the right key, but its internal copy of the table.
