@@ -46,7 +46,7 @@ The autumn hour now takes 362 lines. `cli/load` went from 9,400 to 8,700, includ
   makes them inapplicable.
 - That the exact interval is never wrong. In 4 of 1,505 generated files it was, and each covered only about that hour: two undeclared
   series with one occurrence each, or a resent row, had the local times of one complete series. 0.5.2 refused them by looking at other
-  cells. `RepeatedHourPropertyTest` skips such files.
+  cells. They are [refused again](bugs/loader/short-repeated-hour.md).
 
 ## Results and cost
 
@@ -65,5 +65,3 @@ The check of ranges parses both ends of every row on one thread, and holds each 
 ## Limits
 
 - `1.10` and `1.1` from separate loads still become one series in a floating-point column.
-- An append of weeks 1 to 12 without `--iso-weeks` is read as months, with a notice.
-- Candidate times are compared in the first 1,000 rows. A date with a period number is compared only by its date.

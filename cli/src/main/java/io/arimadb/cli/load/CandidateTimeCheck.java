@@ -1,7 +1,12 @@
 package io.arimadb.cli.load;
 
 import static io.arimadb.cli.load.LoadOptions.formatOption;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import io.arimadb.cli.client.ColumnNames;
+import io.arimadb.cli.client.InvalidInputException;
+import io.arimadb.cli.load.TimeComparison.Time;
 import io.arimadb.cli.load.TimeParser.ParsedTime;
 import io.arimadb.cli.load.file.Row;
 import io.arimadb.cli.load.text.DateFormats;
@@ -12,150 +17,221 @@ import io.arimadb.storage.ColumnType;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
-import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses the default time column of a new table if the sampled rows have another candidate with different times. A candidate is
- * a column of timestamps or dates without missing values. Beside timestamps, a column of times of day completes the dates. The ends of adjacent
- * intervals and a constant timestamp do not count as different.
+ * Refuses the default time column of a new table if any row of the files has another candidate with a different time. A candidate is a column of
+ * timestamps or dates without missing values in the first file's sample. Beside timestamps, a column of times of day or of periods completes the dates.
  */
 final class CandidateTimeCheck {
-    /** {@code instant} is null for a time without an offset. */
-    private record Time(LocalDateTime local, @Nullable Instant instant) {}
+    /** {@code options} choose the candidate, which reads the columns {@code names}. An error refers to the first. */
+    private record Candidate(String options, List<String> names, TimeComparison comparison) {}
 
-    /** {@code times} has an element for each sampled row, and {@code options} choose the candidate. */
-    private record Candidate(String options, boolean isDate, List<Time> times) {
-        boolean agreesWith(Candidate other, int index) {
-            Time time = times.get(index);
-            Time otherTime = other.times.get(index);
-            ChronoUnit unit = isDate || other.isDate ? ChronoUnit.DAYS : ChronoUnit.MINUTES;
-            return time.local.truncatedTo(unit).equals(otherTime.local.truncatedTo(unit))
-                    || (time.instant != null && time.instant.equals(otherTime.instant));
-        }
-
-        List<LocalDateTime> sortDistinctTimes() {
-            return times.stream().map(Time::local).distinct().sorted().toList();
-        }
-    }
-
-    private final SourceFile file;
+    private final SourceFile firstFile;
     private final List<ColumnType> types;
-    private final List<Row> rows;
+    private final int timeColumn;
+    private final List<Row> sample;
+    private final List<Candidate> candidates = new ArrayList<>();
 
-    private CandidateTimeCheck(SourceFile file, List<ColumnType> types, int timeColumn) {
-        this.file = file;
+    /** The error for the first row in which a candidate differs. */
+    private final Map<Candidate, InvalidInputException> differences = new IdentityHashMap<>();
+
+    private CandidateTimeCheck(SourceFile firstFile, List<ColumnType> types, int timeColumn) {
+        this.firstFile = firstFile;
         this.types = types;
-        rows = file.sample().stream()
+        this.timeColumn = timeColumn;
+        sample = firstFile.sample().stream()
                 .filter(row -> !row.getCell(timeColumn).isEmpty())
                 .toList();
     }
 
-    /** {@code types} are the inferred types of the file's columns. */
-    static void checkTimeColumn(SourceFile file, List<ColumnType> types, int timeColumn) {
-        CandidateTimeCheck check = new CandidateTimeCheck(file, types, timeColumn);
-        List<Integer> otherColumns = IntStream.range(0, types.size())
-                .filter(column -> column != timeColumn && types.get(column).isTemporal())
+    /** {@code types} are the inferred types of the first file's columns. Reads all files once if there is another candidate. */
+    static void checkTimeColumn(List<SourceFile> files, List<ColumnType> types, int timeColumn) {
+        CandidateTimeCheck check = new CandidateTimeCheck(files.getFirst(), types, timeColumn);
+        List<Runnable> columnChecks = IntStream.range(0, types.size())
+                .filter(column -> column != timeColumn && types.get(column).isTemporal() && !check.sample.isEmpty())
                 .filter(column -> DateFormats.findPeriod(
-                                file.sample().getFirst().getCell(column))
+                                check.firstFile.sample().getFirst().getCell(column))
                         .isZero())
-                .boxed()
+                .mapToObj(check::addColumn)
                 .toList();
-        if (!otherColumns.isEmpty() && !check.rows.isEmpty()) {
-            check.findCandidate(timeColumn)
-                    .ifPresent(chosen -> otherColumns.forEach(column -> check.checkColumn(chosen, column)));
+        if (!check.candidates.isEmpty()) {
+            files.forEach(check::compareRows);
+            columnChecks.forEach(Runnable::run);
         }
     }
 
-    /** A date column agrees if one of the columns with times of day makes it agree. */
-    private void checkColumn(Candidate chosen, int column) {
-        List<Candidate> completedDates = types.get(column) == ColumnType.DATE && !chosen.isDate
-                ? IntStream.range(0, types.size())
-                        .boxed()
-                        .flatMap(clockColumn -> findCandidate(column, clockColumn).stream())
-                        .toList()
+    /** Adds the candidates that read {@code column}, and returns their check, which is to run after the last row. */
+    private Runnable addColumn(int column) {
+        boolean needsTimeOfDay = types.get(column) == ColumnType.DATE && types.get(timeColumn) != ColumnType.DATE;
+        List<Candidate> clockCandidates =
+                needsTimeOfDay ? findCandidates(other -> findClockCandidate(column, other)) : List.of();
+        if (!clockCandidates.isEmpty()) {
+            candidates.addAll(clockCandidates);
+            return () -> checkOneAgrees(clockCandidates);
+        }
+        String name = getName(column);
+        List<Candidate> plainCandidates = findTimeCandidate(
+                        formatOption("--time-column", name),
+                        List.of(name),
+                        types.get(column) == ColumnType.DATE,
+                        file -> createTimeParser(file, name))
+                .stream()
+                .toList();
+        List<Candidate> periodCandidates = needsTimeOfDay && !plainCandidates.isEmpty()
+                ? findCandidates(other -> findPeriodCandidate(column, other))
                 : List.of();
-        List<Candidate> candidates =
-                completedDates.isEmpty() ? findCandidate(column).stream().toList() : completedDates;
-        if (candidates.isEmpty()
-                || candidates.stream()
-                        .anyMatch(other -> findDifference(chosen, other).isEmpty())) {
+        candidates.addAll(plainCandidates);
+        candidates.addAll(periodCandidates);
+        return () -> {
+            checkOneAgrees(periodCandidates.stream()
+                    .filter(candidate -> !candidate.comparison.isExempt())
+                    .toList());
+            checkOneAgrees(plainCandidates);
+        };
+    }
+
+    private void checkOneAgrees(List<Candidate> alternatives) {
+        if (!alternatives.isEmpty()
+                && alternatives.stream()
+                        .allMatch(
+                                candidate -> differences.containsKey(candidate) && !candidate.comparison.isExempt())) {
+            throw requireNonNull(differences.get(alternatives.getFirst()));
+        }
+    }
+
+    /** An invalid cell, or a file without the time column, is reported when the rows are encoded. */
+    private void compareRows(SourceFile file) {
+        Predicate<String> hasColumn = name -> ColumnNames.findIndex(file.columnNames(), name) >= 0;
+        if (!hasColumn.test(getName(timeColumn))) {
             return;
         }
-        Candidate other = candidates.getFirst();
-        Row row = rows.get(findDifference(chosen, other).orElseThrow());
-        throw file.createCellError(
+        Function<Row, Optional<Time>> defaultParser = createTimeParser(file, getName(timeColumn));
+        List<Candidate> fileCandidates = candidates.stream()
+                .filter(candidate -> candidate.names.stream().allMatch(hasColumn))
+                .toList();
+        List<BiPredicate<Row, Time>> matchers = fileCandidates.stream()
+                .map(candidate -> candidate.comparison.createMatcher(file))
+                .toList();
+        file.scanRows(row -> defaultParser.apply(row).ifPresent(defaultTime -> {
+            for (int index = 0; index < matchers.size(); index++) {
+                if (!matchers.get(index).test(row, defaultTime)) {
+                    differences.computeIfAbsent(
+                            fileCandidates.get(index), candidate -> createError(file, row, candidate));
+                }
+            }
+        }));
+    }
+
+    private InvalidInputException createError(SourceFile file, Row row, Candidate candidate) {
+        return file.createCellError(
                 row,
-                column,
+                file.getColumnIndex(candidate.names.getFirst()),
                 "the file has two candidates for the time column, with different times; to choose one, pass %s or %s"
-                        .formatted(other.options, chosen.options));
+                        .formatted(candidate.options, formatOption("--time-column", getName(timeColumn))));
     }
 
-    /** Returns the index of the first row in which {@code other} contradicts {@code chosen}. */
-    private static Optional<Integer> findDifference(Candidate chosen, Candidate other) {
-        List<LocalDateTime> times = chosen.sortDistinctTimes();
-        List<LocalDateTime> otherTimes = other.sortDistinctTimes();
-        boolean isExportTime = times.size() > 1 && otherTimes.size() == 1 && !other.isDate;
-        boolean isIntervalEnd = times.size() > 1
-                && chosen.isDate == other.isDate
-                && otherTimes.getFirst().equals(times.get(1));
-        return IntStream.range(0, chosen.times.size())
-                .filter(index -> !isExportTime && !isIntervalEnd && !chosen.agreesWith(other, index))
+    private List<Candidate> findCandidates(Function<Integer, Optional<Candidate>> finder) {
+        return IntStream.range(0, types.size())
                 .boxed()
-                .findFirst();
+                .flatMap(column -> finder.apply(column).stream())
+                .toList();
     }
 
-    private Optional<Candidate> findCandidate(int column) {
-        TimeParser parser = createParser(column);
-        return parseTimes(row -> parseTime(parser, row.getCell(column)))
-                .map(times -> new Candidate(
-                        formatColumnOption("--time-column", column), types.get(column) == ColumnType.DATE, times));
+    private Optional<Candidate> findTimeCandidate(
+            String options,
+            List<String> names,
+            boolean isDate,
+            Function<SourceFile, Function<Row, Optional<Time>>> parserFactory) {
+        return sample.stream().map(parserFactory.apply(firstFile)).allMatch(Optional::isPresent)
+                ? Optional.of(new Candidate(
+                        options,
+                        names,
+                        new TimeComparison.OfTimes(parserFactory, isDate, types.get(timeColumn) == ColumnType.DATE)))
+                : Optional.empty();
     }
 
-    private Optional<Candidate> findCandidate(int dateColumn, int clockColumn) {
-        if (!rows.stream()
+    private Optional<Candidate> findClockCandidate(int dateColumn, int clockColumn) {
+        if (!sample.stream()
                 .allMatch(row -> DateFormats.isClockTime(TimeRanges.expandHourRange(row.getCell(clockColumn))))) {
             return Optional.empty();
         }
-        TimeParser parser = createParser(dateColumn);
-        String options = formatColumnOption("--time-column", dateColumn) + " "
-                + formatColumnOption("--time-of-day-column", clockColumn);
-        return parseTimes(row -> {
-                    String text = parser.parseDate(row.getCell(dateColumn)) + " "
-                            + TimeRanges.expandHourRange(row.getCell(clockColumn));
+        String dateName = getName(dateColumn);
+        String clockName = getName(clockColumn);
+        return findTimeCandidate(
+                formatOption("--time-column", dateName) + " " + formatOption("--time-of-day-column", clockName),
+                List.of(dateName, clockName),
+                /* isDate= */ false,
+                file -> createParser(file, List.of(dateName, clockName), (parser, cells) -> {
+                    String text =
+                            parser.parseDate(cells.getFirst()) + " " + TimeRanges.expandHourRange(cells.getLast());
                     return new Time(parser.parseLocalTime(TimeRanges.Kind.CLOCK.removeEnd(text)), null);
-                })
-                .map(times -> new Candidate(options, false, times));
+                }));
     }
 
-    /** Returns nothing if a cell is missing or invalid. An invalid cell is reported when its row is encoded. */
-    private Optional<List<Time>> parseTimes(Function<Row, Time> parser) {
-        try {
-            return Optional.of(rows.stream().map(parser).toList());
-        } catch (ArimadbException _) {
-            return Optional.empty();
-        }
+    private Optional<Candidate> findPeriodCandidate(int dateColumn, int periodColumn) {
+        String name = getName(periodColumn);
+        int minuteColumn = ColumnNames.findIndex(firstFile.columnNames(), "minute");
+        boolean hasMinutes =
+                minuteColumn >= 0 && periodColumn == ColumnNames.findIndex(firstFile.columnNames(), "hour");
+        return TimeColumnCheck.findPeriodOptions(name, Lists.transform(sample, row -> row.getCell(periodColumn)))
+                .map(options -> hasMinutes
+                        ? new Candidate(
+                                formatOption(
+                                        "--date-columns",
+                                        String.join(",", getName(dateColumn), name, getName(minuteColumn))),
+                                List.of(name, getName(minuteColumn)),
+                                new TimeComparison.OfPeriods(name, getName(minuteColumn)))
+                        : new Candidate(
+                                formatOption("--time-column", getName(dateColumn)) + " " + options,
+                                List.of(name),
+                                new TimeComparison.OfPeriods(name, null)));
     }
 
-    private Time parseTime(TimeParser parser, String text) {
-        ParsedTime time = parser.parseTime(text);
-        Instant instant = time.isInstant() ? DateTimes.toInstant(time.micros()) : null;
+    private String getName(int column) {
+        return firstFile.columnNames().get(column);
+    }
+
+    private static Function<Row, Optional<Time>> createTimeParser(SourceFile file, String name) {
         ZoneId zone = file.options().timeZone;
-        return new Time(
-                instant != null && zone != null ? LocalDateTime.ofInstant(instant, zone) : parser.parseLocalTime(text),
-                instant);
+        return createParser(file, List.of(name), (parser, cells) -> {
+            ParsedTime time = parser.parseTime(cells.getFirst());
+            if (!time.isInstant()) {
+                return new Time(DateTimes.toLocalDateTime(time.micros()), null);
+            }
+            Instant instant = DateTimes.toInstant(time.micros());
+            return new Time(
+                    zone != null ? LocalDateTime.ofInstant(instant, zone) : parser.parseLocalTime(cells.getFirst()),
+                    instant);
+        });
     }
 
-    private TimeParser createParser(int column) {
-        return new TimeParser(
-                ColumnType.TIMESTAMPTZ, FormatDetector.detectDateFormat(file, column, false), file.options().timeZone);
-    }
-
-    private String formatColumnOption(String option, int column) {
-        return formatOption(option, file.columnNames().get(column));
+    /** {@code converter} gets the parser of the first of the columns {@code names}, and their cells. The result is empty for a missing or invalid cell. */
+    private static Function<Row, Optional<Time>> createParser(
+            SourceFile file, List<String> names, BiFunction<TimeParser, List<String>, Time> converter) {
+        List<Integer> columns = names.stream().map(file::getColumnIndex).toList();
+        TimeParser parser = new TimeParser(
+                ColumnType.TIMESTAMPTZ,
+                FormatDetector.detectDateFormat(file, columns.getFirst(), false),
+                file.options().timeZone);
+        return row -> {
+            List<String> cells = Lists.transform(columns, row::getCell);
+            try {
+                return file.options().isMissing(cells.getFirst())
+                        ? Optional.empty()
+                        : Optional.of(converter.apply(parser, cells));
+            } catch (ArimadbException _) {
+                return Optional.empty();
+            }
+        };
     }
 }

@@ -18,9 +18,11 @@ import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.TableSchema;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the cells of one file, apart from its times, to the types of the table. Thread-safe. */
 final class CellConverter {
@@ -56,14 +58,14 @@ final class CellConverter {
                                                 && !row.getCell(field.source()).isEmpty())));
     }
 
-    /** Appends the value of {@code field} in {@code row} to {@code column}. An error names the row and the cell. */
-    void appendCell(Row row, Field field, ColumnVector column) {
+    /** Appends the value of {@code field} in {@code row} to {@code column}. An error names the row and the cell. For {@code rowTime}, see {@link SecondaryTimeParser#parseValue}. */
+    void appendCell(Row row, Field field, @Nullable Instant rowTime, ColumnVector column) {
         String cell = field.source() == ColumnMapping.ABSENT ? "" : getCell(row, field);
         if (field.source() != ColumnMapping.ABSENT) {
             checkCell(row, field, cell);
         }
         try {
-            appendValue(cell, field, getSeparator(row, field), column);
+            appendValue(cell, field, getSeparator(row, field), rowTime, column);
         } catch (ArimadbException e) {
             throw field.source() == ColumnMapping.ABSENT
                     ? new InvalidInputException(
@@ -83,7 +85,7 @@ final class CellConverter {
                 : file.getValue(row, field.source());
     }
 
-    /** Returns what {@link #appendCell} gives for all rows. It reads them as text only if an option or a cell needs that. */
+    /** Returns what {@link #appendCell} gives for all rows without their times. It reads them as text only if an option or a cell needs that. */
     ColumnVector convertColumn(CellTable cells, Field field) {
         boolean isSeries = field.index() == seriesColumnIndex;
         Optional<ColumnVector> values = findPlainValues(cells, field)
@@ -102,11 +104,11 @@ final class CellConverter {
             }
             SharedTexts.INSTANCE.shareTexts(texts);
             for (String text : texts) {
-                appendValue(text, field, decimalSeparator, column);
+                appendValue(text, field, decimalSeparator, null, column);
             }
         } else {
             for (int row = 0; row < cells.getRowCount(); row++) {
-                appendCell(cells.getRow(row), field, column);
+                appendCell(cells.getRow(row), field, null, column);
             }
         }
         return column;
@@ -120,7 +122,7 @@ final class CellConverter {
                 && !(field.isIdentifier() && field.type().isFloatingPoint())
                 && (!field.isDeclaredNumeric() || cells.hasOnlyShortNumbers(field.source()))
                 && (field.isKey() || file.options().nullMarkers.isEmpty())
-                && (field.timeParser() == null || field.timeParser().readsIsoTimes());
+                && (field.timeParser() == null || field.timeParser().parser().readsIsoTimes());
         return isPlain ? cells.findValues(field.source(), field.type(), decimalSeparator) : Optional.empty();
     }
 
@@ -193,7 +195,8 @@ final class CellConverter {
                 : file.options().isMissing(cell);
     }
 
-    private void appendValue(String cell, Field field, DecimalSeparator separator, ColumnVector column) {
+    private void appendValue(
+            String cell, Field field, DecimalSeparator separator, @Nullable Instant rowTime, ColumnVector column) {
         if (isMissing(cell, field, separator)) {
             if (field.index() == seriesColumnIndex) {
                 throw new InvalidInputException("the series is missing");
@@ -205,7 +208,7 @@ final class CellConverter {
             }
             column.appendText(cell);
         } else if (field.timeParser() != null) {
-            column.appendLong(field.timeParser().parseValue(cell));
+            column.appendLong(field.timeParser().parseValue(cell, rowTime));
         } else if (field.type().isNumeric()) {
             nullMarkers.checkIsNoMarker(cell, separator);
             String number = field.source() == periodColumn

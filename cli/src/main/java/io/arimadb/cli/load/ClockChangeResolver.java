@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +26,17 @@ final class ClockChangeResolver {
     private final KeyParser parser;
     private final ZoneId zone;
     private final Supplier<String> seriesOption;
+    private final Predicate<List<Row>> mayMixSeries;
     private final BiConsumer<Row, Instant> sink;
 
-    /** {@code seriesOption} supplies the --series-columns that an error proposes. */
+    /** {@code seriesOption} supplies the --series-columns that an error proposes. For {@code mayMixSeries}, see {@link RowEncoder#mayMixSeries}. */
     ClockChangeResolver(
-            SourceFile file, KeyParser parser, Supplier<String> seriesOption, BiConsumer<Row, Instant> sink) {
+            SourceFile file,
+            KeyParser parser,
+            Supplier<String> seriesOption,
+            Predicate<List<Row>> mayMixSeries,
+            BiConsumer<Row, Instant> sink) {
+        this.mayMixSeries = mayMixSeries;
         this.file = file;
         this.parser = parser;
         this.seriesOption = seriesOption;
@@ -111,7 +118,9 @@ final class ClockChangeResolver {
     private void resolveOverlap(RepeatedHour hour, List<Entry> entries, int startIndex, int endIndex) {
         List<Long> keys = Lists.transform(entries, Entry::key);
         boolean areAdjacent = endIndex - startIndex == hour.rows().size();
-        Optional<List<Instant>> intervalInstants = areAdjacent
+        boolean isEnclosed = (startIndex > 0 || hour.isAtEnd(hour.rows().getFirst()))
+                && (endIndex < entries.size() || hour.isAtEnd(hour.rows().getLast()));
+        Optional<List<Instant>> intervalInstants = areAdjacent && (isEnclosed || isOneSeries(hour))
                 ? hour.resolveByInterval(
                         keys.subList(Math.max(0, startIndex - DeferredRows.NEIGHBOR_COUNT), startIndex),
                         keys.subList(endIndex, Math.min(keys.size(), endIndex + DeferredRows.NEIGHBOR_COUNT)))
@@ -131,10 +140,16 @@ final class ClockChangeResolver {
         Streams.forEachPair(hour.rows().stream(), instants.stream(), this::emitRow);
     }
 
+    /** Without rows on both sides of the hour, two series or resent rows can have the local times of one exact series. */
+    private boolean isOneSeries(RepeatedHour hour) {
+        List<Row> rows = Lists.transform(hour.rows(), DeferredRow::row);
+        return rows.stream().map(Row::cells).distinct().count() == rows.size() && !mayMixSeries.test(rows);
+    }
+
     private InvalidInputException createAmbiguityError(RepeatedHour hour) {
         return createError(
                 hour.rows().getFirst(),
-                ("clocks in %s show this time twice, and its series does not have one exact interval through both occurrences in file order; "
+                ("clocks in %s show this time twice, and the file does not show that its series has one exact interval through both occurrences in file order; "
                                 + "if the file has several series, pass %s; "
                                 + "if the rows are in order of time, pass --repeated-hour ascending or --repeated-hour descending; "
                                 + "if the file has only one occurrence, pass --repeated-hour first or --repeated-hour second; "

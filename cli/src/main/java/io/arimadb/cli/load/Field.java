@@ -19,7 +19,7 @@ record Field(
         boolean isKey,
         boolean isIdentifier,
         boolean isDeclaredNumeric,
-        @Nullable TimeParser timeParser) {
+        @Nullable SecondaryTimeParser timeParser) {
     PgType getPgType() {
         return ColumnTypes.toPgType(type);
     }

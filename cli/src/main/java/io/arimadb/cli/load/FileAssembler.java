@@ -89,6 +89,7 @@ final class FileAssembler {
                     encoder.getFile(),
                     parser,
                     this::proposeSeriesOption,
+                    encoder::mayMixSeries,
                     (row, instant) ->
                             encoder.encodeRow(row, parser.getTimeParser().toStoredValue(instant), part));
             if (encoder.getFile().options().getPeriodColumn() == null) {

@@ -67,7 +67,7 @@ public final class LoadCommand implements Callable<Integer> {
             options.resolveLookup(existingSchema.orElse(null));
             List<SourceFile> files = openFiles(existingSchema.orElse(null));
             TableSchema schema = existingSchema.orElseGet(() -> SchemaInference.inferSchema(
-                    files.getFirst(), Lists.transform(replaceOptions.seriesColumns, files.getFirst()::getColumnIndex)));
+                    files, Lists.transform(replaceOptions.seriesColumns, files.getFirst()::getColumnIndex)));
             List<Integer> seriesColumns = replaceOptions.findSeriesColumns(table, schema);
             List<RowEncoder> encoders = files.parallelStream()
                     .map(file -> new RowEncoder(file, schema, seriesColumns))

@@ -3,6 +3,7 @@ package io.arimadb.cli.load;
 import static io.arimadb.cli.load.text.PeriodColumns.MINUTES_PER_DAY;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Booleans;
 import io.arimadb.cli.client.ColumnNames;
 import io.arimadb.cli.client.InvalidInputException;
 import io.arimadb.cli.load.file.FileOptions;
@@ -164,6 +165,13 @@ final class LoadOptions {
     List<RepeatedHour.Rule> repeatedHourRules = new ArrayList<>();
 
     @Option(
+            names = "--occurrence",
+            paramLabel = "COLUMN=first|second|before|same|after",
+            description =
+                    "For another column than the time column: which occurrence of the hour that repeats in autumn it means, or how that relates to the time of its row (default: refused). Repeatable.")
+    Map<String, SecondaryTimeParser.Occurrence> occurrences = new LinkedHashMap<>();
+
+    @Option(
             names = "--date-order",
             paramLabel = "dmy|mdy|ymd",
             description = "How to read a date such as 01/02/2024 (default: detected, or refused if ambiguous).")
@@ -177,6 +185,9 @@ final class LoadOptions {
 
     @Option(names = "--iso-weeks", description = "The time column holds ISO 8601 weeks without a W, such as 202405.")
     boolean isoWeeks;
+
+    @Option(names = "--compact-months", description = "The time column holds months without a dash, such as 202405.")
+    boolean compactMonths;
 
     @Option(
             names = "--unit",
@@ -236,8 +247,8 @@ final class LoadOptions {
                 throw new InvalidInputException("--where takes COLUMN=VALUE, but is %s", filter);
             }
         }
-        if (serialDates && isoWeeks) {
-            throw new InvalidInputException("--serial-dates and --iso-weeks cannot be combined");
+        if (Booleans.countTrue(serialDates, isoWeeks, compactMonths) > 1) {
+            throw new InvalidInputException("--serial-dates, --iso-weeks and --compact-months cannot be combined");
         }
         if (midnight != null && getPeriodColumn() != null) {
             throw new InvalidInputException("--midnight cannot be combined with --period-column or --unpivot");

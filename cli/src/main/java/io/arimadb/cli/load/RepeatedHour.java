@@ -149,7 +149,7 @@ record RepeatedHour(ZoneOffsetTransition transition, List<DeferredRow> rows) {
         return Duration.between(rows.get(index - 1).localTime(), rows.get(index).localTime());
     }
 
-    private boolean isAtEnd(DeferredRow row) {
+    boolean isAtEnd(DeferredRow row) {
         return row.localTime().equals(transition.getDateTimeBefore());
     }
 

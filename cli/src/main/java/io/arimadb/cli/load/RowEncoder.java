@@ -13,14 +13,20 @@ import io.arimadb.cli.load.text.DateFormats;
 import io.arimadb.cli.load.text.DecimalSeparator;
 import io.arimadb.cli.load.text.TimeRanges;
 import io.arimadb.common.ArimadbException;
+import io.arimadb.expression.type.DateTimes;
 import io.arimadb.storage.ColumnType;
 import io.arimadb.storage.ColumnVector;
 import io.arimadb.storage.TableSchema;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
@@ -48,13 +54,22 @@ final class RowEncoder {
         this.file = file;
         this.schema = schema;
         List<Integer> sources = ColumnMapping.mapColumns(file, schema);
+        Map<Integer, SecondaryTimeParser.Occurrence> occurrences = new HashMap<>();
+        file.options()
+                .occurrences
+                .forEach((name, occurrence) -> occurrences.put(file.getColumnIndex(name), occurrence));
         for (int index = 0; index < sources.size(); index++) {
             ColumnType type = schema.columns().get(index).type();
             int source = sources.get(index);
             boolean isKey = index == schema.timeColumnIndex();
-            TimeParser timeParser = type.isTemporal() && source != ColumnMapping.ABSENT && !isKey
-                    ? new TimeParser(
-                            type, FormatDetector.detectDateFormat(file, source, false), file.options().timeZone)
+            SecondaryTimeParser timeParser = type.isTemporal() && source != ColumnMapping.ABSENT && !isKey
+                    ? new SecondaryTimeParser(
+                            new TimeParser(
+                                    type,
+                                    FormatDetector.detectDateFormat(file, source, false),
+                                    file.options().timeZone),
+                            file.columnNames().get(source),
+                            occurrences.get(source))
                     : null;
             boolean isIdentifier = seriesColumns.contains(index) && !isDeclaredFloatingPoint(source);
             fields.add(new Field(
@@ -133,6 +148,27 @@ final class RowEncoder {
         return seriesSources;
     }
 
+    /** Returns whether {@code rows} can belong to several series: none is declared, and a column other than their times and their only reading varies. */
+    boolean mayMixSeries(List<Row> rows) {
+        if (!seriesSources.isEmpty() || schema.hasPrimaryKey()) {
+            return false;
+        }
+        Set<Integer> exemptColumns = new HashSet<>(
+                List.of(keyField.source(), requireNonNull(keyParser).getClockColumn()));
+        fields.stream().filter(field -> field.type().isTemporal()).forEach(field -> exemptColumns.add(field.source()));
+        List<Field> readings = listReadingFields();
+        if (readings.size() == 1) {
+            exemptColumns.add(readings.getFirst().source());
+        }
+        return IntStream.range(0, file.columnNames().size())
+                .filter(column -> !exemptColumns.contains(column))
+                .anyMatch(column -> rows.stream()
+                                .map(row -> row.getPaddedCell(column))
+                                .distinct()
+                                .count()
+                        > 1);
+    }
+
     private List<Field> listReadingFields() {
         return fields.stream()
                 .filter(field -> field.type().isNumeric()
@@ -191,9 +227,10 @@ final class RowEncoder {
 
     void encodeRow(Row row, long key, EncodedPart part) {
         part.startRow(row, key);
+        Instant rowTime = keyField.type() == ColumnType.TIMESTAMPTZ ? DateTimes.toInstant(key) : null;
         for (Field field : fields) {
             if (!field.isKey()) {
-                converter.appendCell(row, field, part.rows.getColumn(field.index()));
+                converter.appendCell(row, field, rowTime, part.rows.getColumn(field.index()));
             }
         }
         for (int index : summedColumns) {

@@ -32,15 +32,17 @@ final class SchemaInference {
     private static final Pattern CALENDAR_NAME =
             Pattern.compile(".*(date|datum|day|week|month)s?", Pattern.CASE_INSENSITIVE);
 
+    private final List<SourceFile> files;
     private final SourceFile file;
     private final List<Integer> seriesColumns;
     private final List<List<String>> samples = new ArrayList<>();
     private final List<ColumnType> types = new ArrayList<>();
     private final Map<Integer, ColumnType> givenTypes = new HashMap<>();
 
-    private SchemaInference(SourceFile file, List<Integer> seriesColumns) {
+    private SchemaInference(List<SourceFile> files, List<Integer> seriesColumns) {
         this.seriesColumns = seriesColumns;
-        this.file = file;
+        this.files = files;
+        file = files.getFirst();
         file.options()
                 .columnTypes
                 .forEach((name, type) -> givenTypes.put(file.getColumnIndex(name), LoadOptions.parseType(type)));
@@ -73,9 +75,9 @@ final class SchemaInference {
                 : ColumnType.TEXT;
     }
 
-    /** The file's columns at {@code seriesColumns} are text by default. A single one, of text or integers, forms a primary key with the time. */
-    static TableSchema inferSchema(SourceFile file, List<Integer> seriesColumns) {
-        return new SchemaInference(file, seriesColumns).createSchema();
+    /** The first of {@code files} decides. Its columns at {@code seriesColumns} are text by default. A single one, of text or integers, forms a primary key with the time. */
+    static TableSchema inferSchema(List<SourceFile> files, List<Integer> seriesColumns) {
+        return new SchemaInference(files, seriesColumns).createSchema();
     }
 
     private TableSchema createSchema() {
@@ -118,7 +120,7 @@ final class SchemaInference {
         if (timeColumn == null
                 && file.options().getSecondTimeColumn() == null
                 && types.get(timeIndex).isTemporal()) {
-            CandidateTimeCheck.checkTimeColumn(file, types, timeIndex);
+            CandidateTimeCheck.checkTimeColumn(files, types, timeIndex);
         }
         if (!givenTypes.containsKey(timeIndex)) {
             types.set(timeIndex, inferTimeType(timeIndex));
@@ -134,7 +136,7 @@ final class SchemaInference {
         if (types.get(column).isTemporal()) {
             return types.get(column);
         }
-        if (file.options().isoWeeks) {
+        if (file.options().isoWeeks || file.options().compactMonths) {
             return ColumnType.DATE;
         }
         if (file.options().serialDates) {

@@ -90,6 +90,17 @@ final class TimeColumnCheck {
                 .map(_ -> formatPeriodColumnOptions(columnName, OptionalInt.empty(), 1));
     }
 
+    /** Returns the options that add {@code columnName} to a date, if it is named like periods and {@code cells} can number them. */
+    static Optional<String> findPeriodOptions(String columnName, List<String> cells) {
+        return PERIOD_NAME.matcher(columnName).matches()
+                        && cells.stream()
+                                .allMatch(cell -> PeriodLabel.find(cell)
+                                        .filter(label -> label.number() <= MAX_PERIOD_NUMBER)
+                                        .isPresent())
+                ? Optional.of(formatPeriodColumnOptions(columnName, OptionalInt.empty(), 1))
+                : Optional.empty();
+    }
+
     private void checkPeriodColumns() {
         Optional<PeriodColumns> columns = PeriodColumns.find(names);
         if (isDaily && columns.isPresent()) {

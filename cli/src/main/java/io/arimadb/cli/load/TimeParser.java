@@ -51,11 +51,6 @@ record TimeParser(
         this(type, format, timeZone, new ZoneAbbreviations(timeZone), new RangeOffsets(timeZone));
     }
 
-    /** A local time that occurs twice means its second occurrence, as in PostgreSQL. */
-    long parseValue(String text) {
-        return toStoredValue(parseTime(text));
-    }
-
     /** Returns whether a time such as 2024-01-31 13:30:00 means only itself, as opposed to a range's start or an invalid serial number. */
     boolean readsIsoTimes() {
         return format.ranges() == TimeRanges.Kind.NONE && format.serialEpoch() == null;

@@ -51,6 +51,9 @@ class CandidateTimeCheckTest {
     @CsvSource(delimiter = '|', textBlock = """
             time,day          | %1$tF %1$tR,%1$tF
             day,clock,time    | %1$tF,%1$tR,%1$tF %1$tT
+            time,day,hour     | %1$tF %1$tR,%1$tF,%1$tk
+            time,day,interval | %1$tF %1$tR,%1$tF,60
+            time,day,hour,minute | %1$tF %1$tR,%1$tF,%1$tk,%1$tM
             time,month        | %1$tF %1$tR,%1$tY-%1$tm
             time,exported_at  | %1$tF %1$tR,2024-06-01 09:00
             start,end         | %1$tF %1$tR,%2$tF %2$tR
@@ -58,6 +61,44 @@ class CandidateTimeCheckTest {
             """)
     void acceptsColumnsThatDescribeTheSameTime(String header, String rowFormat) throws Exception {
         loadIntoNewTable(writeSeries(header, rowFormat, 60)).assertIsSeries(START.toString(), 60, ROW_COUNT);
+    }
+
+    @Test
+    void refusesDifferenceAfterTheSample() throws Exception {
+        List<String> lines = new ArrayList<>(List.of("received_at,start,v"));
+        for (int index = 0; index < 1500; index++) {
+            lines.add("%s,%s,%d"
+                    .formatted(
+                            START.plusHours(index < 1400 ? index : 2000 + index),
+                            index == 1200 ? "" : START.plusHours(index),
+                            index));
+        }
+        Path file = Files.write(directory.resolve("data.csv"), lines);
+
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContainingAll("line 1402", "--time-column start");
+    }
+
+    @Test
+    void refusesDifferenceInALaterFile() throws Exception {
+        List<SourceFile> files = new ArrayList<>();
+        for (String content : List.of(
+                "received_at,start,v\n2024-05-14 18:00,2024-05-14 18:00,0\n",
+                "start,received_at,v\n2024-05-14 19:00,2024-05-15 07:00,1\n")) {
+            Path path = Files.writeString(directory.resolve(files.size() + ".csv"), content);
+            files.add(SourceFile.open(path, new LoadOptions(), List.of(), List.of(), null, _ -> {}));
+        }
+
+        assertThatThrownBy(() -> SchemaInference.inferSchema(files, List.of()))
+                .hasMessageContainingAll("1.csv, line 2", "--time-column start");
+    }
+
+    @Test
+    void refusesAuditTimestampOnTheDateOfNumberedPeriods() throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("data.csv"),
+                "day,hour,received_at,v\n2024-05-14,1,2024-05-14 01:07,0\n2024-05-14,2,2024-05-14 02:11,1\n2024-05-14,3,2024-05-14 09:30,2\n");
+
+        loadWithAdvice(file).assertIsSeries("2024-05-14T00:00", 60, 3);
     }
 
     @Test

@@ -59,7 +59,7 @@ class CellConversionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"20240401", "202404", "2024-04", "2024/4", "04/2024", "2024M04", "2024-Q2", "Q2 2024"})
+    @ValueSource(strings = {"20240401", "2024-04", "2024/4", "04/2024", "2024M04", "2024-Q2", "Q2 2024"})
     void readsDateOrMonth(String text) throws Exception {
         assertThat(loadRows("start,v\n" + text + ",1\n")).containsExactly("2024-04-01|1");
     }

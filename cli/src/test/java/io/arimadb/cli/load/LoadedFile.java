@@ -52,7 +52,8 @@ record LoadedFile(TableSchema schema, List<String> rows, List<String> notices) {
         options.resolveLookup(existingSchema);
         Set<String> notices = new LinkedHashSet<>();
         SourceFile file = SourceFile.open(path, options, List.of(), seriesNames, existingSchema, notices::add);
-        TableSchema schema = existingSchema == null ? SchemaInference.inferSchema(file, seriesColumns) : existingSchema;
+        TableSchema schema =
+                existingSchema == null ? SchemaInference.inferSchema(List.of(file), seriesColumns) : existingSchema;
         LoadedFile result = new LoadedFile(schema, new ArrayList<>(), new ArrayList<>());
         RowEncoder encoder = new RowEncoder(file, schema, seriesColumns);
         ParallelEncoder.encodeFiles("Test", List.of(encoder), (_, rows) -> result.formatRows(rows.toBatch()));

@@ -11,7 +11,6 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -108,13 +107,6 @@ class RepeatedHourPropertyTest {
             Random random = new Random(seed);
             Scenario scenario = generateScenario(random);
             List<Reading> readings = generateReadings(scenario, random);
-            boolean separatesSeries = scenario.hasSeriesColumns && scenario.seriesCount > 1;
-            if (!separatesSeries
-                    && scenario.endMinute == 60
-                    && scenario.defect != Defect.NONE
-                    && resemblesCompleteSeries(readings)) {
-                continue;
-            }
             boolean areSeriesKnown = scenario.hasSeriesColumns || scenario.seriesCount == 1;
             Outcome outcome = loadReadings(readings, scenario.hasSeriesColumns, false);
             if (outcome == Outcome.INCORRECT
@@ -260,26 +252,6 @@ class RepeatedHourPropertyTest {
             assertThat(e).hasMessageContainingAll("show this time twice", "--series-columns", "UTC offsets");
             return Outcome.REFUSED;
         }
-    }
-
-    /**
-     * Returns whether the local times equal those of one exact series through both occurrences. Two series that each have one
-     * occurrence can, and so can a resent row, if the file has little else than this hour.
-     */
-    private static boolean resemblesCompleteSeries(List<Reading> readings) {
-        List<Long> steps = IntStream.range(1, readings.size())
-                .mapToObj(index -> ChronoUnit.SECONDS.between(
-                        readings.get(index - 1).time.toLocalDateTime(),
-                        readings.get(index).time.toLocalDateTime()))
-                .toList();
-        return steps.stream().distinct().count() == 2
-                && steps.stream()
-                                .map(step -> Math.floorMod(step, 3600))
-                                .distinct()
-                                .count()
-                        == 1
-                && (Collections.frequency(steps, Collections.min(steps)) == 1
-                        || Collections.frequency(steps, Collections.max(steps)) == 1);
     }
 
     /** Returns a reading that identifies {@code time}. */

@@ -155,6 +155,16 @@ class RepeatedHourTest {
         assertNeedsOffsets();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"A", "B"})
+    void refusesOnlyTheHourFromTwoSeriesOrSentTwice(String secondLabel) throws Exception {
+        for (String label : List.of("A", secondLabel)) {
+            readings.addAll(List.of(new Reading(label, 0), new Reading(label, 30)));
+        }
+
+        assertNeedsOffsets();
+    }
+
     @Test
     void refusesFileSortedByLocalTime() throws Exception {
         addSeries("A", 30, 0);

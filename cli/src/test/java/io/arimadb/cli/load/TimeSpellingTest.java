@@ -98,7 +98,20 @@ class TimeSpellingTest {
         LoadedFile weeks = loadIntoNewTable(file, "--iso-weeks");
 
         weeks.assertIsSeries("2024-01-01T00:00", 7 * 1440, 2);
-        assertThat(loadIntoTable(weeks.schema(), file).getNotice("as a month")).contains("--iso-weeks");
+        assertThatThrownBy(() -> loadIntoTable(weeks.schema(), file))
+                .hasMessageContainingAll("line 2", "--iso-weeks", "--compact-months");
+        assertThatThrownBy(() -> loadIntoNewTable(file)).hasMessageContaining("--compact-months");
+        assertThat(loadIntoTable(weeks.schema(), file, "--compact-months").rows())
+                .containsExactly("2024-01-01|0", "2024-02-01|1");
+    }
+
+    @Test
+    void januaryAfterTheTwelfthPeriodShowsMonths() throws Exception {
+        Path file = writeFile("start,v\n202312,0\n202401,1\n");
+        LoadedFile months = loadIntoNewTable(file);
+
+        assertThat(months.rows()).containsExactly("2023-12-01|0", "2024-01-01|1");
+        assertThatThrownBy(() -> loadIntoTable(months.schema(), file)).hasMessageContaining("--compact-months");
     }
 
     @ParameterizedTest
