@@ -1,5 +1,7 @@
 package io.arimadb.benchmarks.survey;
 
+import static io.arimadb.benchmarks.survey.FitOutcome.computeError;
+import static io.arimadb.benchmarks.survey.FitOutcome.listEstimates;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -43,35 +45,10 @@ record SurveyCase(
 
     private static final double STANDARD_ERROR_TOLERANCE = 1e-3;
 
-    /** The Hessian of a likelihood comes from finite differences. */
-    private static final double DIFFERENCED_STANDARD_ERROR_TOLERANCE = 1e-2;
-
     private static final double MIN_AR_GAIN = 1e-6;
 
     /** Without gaps, all orders have the same rows, whatever their rule. */
     private static final GapRule NO_GAPS = GapRule.of(Order.of(0, 0, 0));
-
-    /** Exactly one component is null. */
-    private record Outcome(
-            @Nullable FittedModel model, @Nullable ArimadbException failure) {
-        static Outcome of(Supplier<FittedModel> fit) {
-            try {
-                return new Outcome(fit.get(), null);
-            } catch (ArimadbException e) {
-                return new Outcome(null, e);
-            }
-        }
-
-        String describe() {
-            return model == null
-                    ? String.valueOf(failure)
-                    : "%s with SSE %s after %d steps"
-                            .formatted(
-                                    Arrays.toString(model.coefficients()),
-                                    model.sumOfSquares(),
-                                    model.iterationCount());
-        }
-    }
 
     void run(SurveyReport report) {
         double[] readings = gaps.removeReadings(values, seed);
@@ -84,26 +61,26 @@ record SurveyCase(
         LocalSeries defaultChunks = LocalSeries.ofChunks(
                 rows, ChunkBoundaries.countConsecutiveRows(rows.getRowCount(), ChunkBoundaries.DEFAULT_CHUNK_ROWS));
         Estimator estimator = new Estimator(options);
-        Map<Order, Outcome> references = Maps.toMap(
+        Map<Order, FitOutcome> references = Maps.toMap(
                 rowOrders,
-                order -> Outcome.of(() ->
+                order -> FitOutcome.of(() ->
                         estimator.fitOrderSequentially(MemorySegment.ofArray(rows.values()), defaultChunks, order)));
         chunkRowCounts.forEach(chunkRowCount -> runChunking(report, rows, references, chunkRowCount));
     }
 
-    private void runChunking(SurveyReport report, SeriesRows rows, Map<Order, Outcome> references, int chunkRowCount) {
+    private void runChunking(SurveyReport report, SeriesRows rows, Map<Order, FitOutcome> references, int chunkRowCount) {
         LocalSeries chunks = createLayout(rows, chunkRowCount);
         Estimator chunkedEstimator = new Estimator(options);
         List<FittedModel> models = new ArrayList<>();
-        for (Map.Entry<Order, Outcome> reference : references.entrySet()) {
+        for (Map.Entry<Order, FitOutcome> reference : references.entrySet()) {
             Order order = reference.getKey();
-            Outcome sequential = reference.getValue();
-            Outcome chunked = Outcome.of(() -> chunkedEstimator.fitOrder(chunks, order, FitListener.NONE));
+            FitOutcome sequential = reference.getValue();
+            FitOutcome chunked = FitOutcome.of(() -> chunkedEstimator.fitOrder(chunks, order, FitListener.NONE));
             recordFit(report, order, sequential, chunkRowCount);
             comparePair(report, order, sequential, chunked, chunkRowCount);
-            if (chunked.model != null) {
-                models.add(chunked.model);
-                checkStandardErrors(report, rows, chunked.model, chunkRowCount);
+            if (chunked.model() != null) {
+                models.add(chunked.model());
+                checkStandardErrors(report, rows, chunked.model(), chunkRowCount);
             }
         }
         if (options.initialValues() != FitOptions.InitialValues.ZERO) {
@@ -120,23 +97,23 @@ record SurveyCase(
                 .toList());
     }
 
-    private void recordFit(SurveyReport report, Order order, Outcome outcome, int chunkRowCount) {
-        if (outcome.failure != null && outcome.failure.getCode() == ErrorCode.INVALID_SERIES) {
+    private void recordFit(SurveyReport report, Order order, FitOutcome outcome, int chunkRowCount) {
+        if (outcome.failure() != null && outcome.failure().getCode() == ErrorCode.INVALID_SERIES) {
             report.recordRefusal();
             return;
         }
-        report.recordFit(source.allowsFailures(), outcome.model == null ? 0 : outcome.model.iterationCount());
-        if (outcome.failure != null) {
+        report.recordFit(source.allowsFailures(), outcome.model() == null ? 0 : outcome.model().iterationCount());
+        if (outcome.failure() != null) {
             Finding finding = source.allowsFailures() ? Finding.ALLOWED_FAILURE : Finding.FAILURE;
             report.recordFinding(finding, outcome.describe(), formatCommand(order.toString(), chunkRowCount));
         }
     }
 
-    private void comparePair(SurveyReport report, Order order, Outcome sequential, Outcome chunked, int chunkRowCount) {
+    private void comparePair(SurveyReport report, Order order, FitOutcome sequential, FitOutcome chunked, int chunkRowCount) {
         double error =
-                sequential.model == null || chunked.model == null ? 0 : computeError(chunked.model, sequential.model);
+                sequential.model() == null || chunked.model() == null ? 0 : computeError(listEstimates(chunked.model()), listEstimates(sequential.model()));
         report.recordPair(error);
-        boolean isOneSided = (sequential.model == null) != (chunked.model == null);
+        boolean isOneSided = (sequential.model() == null) != (chunked.model() == null);
         if (isOneSided || !(error <= SurveyReport.MAX_RELATIVE_ERROR)) {
             report.recordFinding(
                     isOneSided ? Finding.ONLY_ONE_COMPLETES : Finding.DIFFERENCE,
@@ -144,19 +121,6 @@ record SurveyCase(
                             .formatted(error, sequential.describe(), chunked.describe()),
                     formatCommand(order.toString(), chunkRowCount));
         }
-    }
-
-    /** Returns the largest relative difference in a coefficient, the mean or the log-likelihood. */
-    private static double computeError(FittedModel actual, FittedModel expected) {
-        double error = computeError(actual.getLogLikelihood(), expected.getLogLikelihood());
-        for (int i = 0; i < expected.coefficients().length; i++) {
-            error = Math.max(error, computeError(actual.coefficients()[i], expected.coefficients()[i]));
-        }
-        return error;
-    }
-
-    private static double computeError(double actual, double expected) {
-        return actual == expected ? 0 : Math.abs(actual / expected - 1);
     }
 
     /** The reference is the Hessian of the rows in compensated arithmetic. Standard errors on the boundary are unreliable. */
@@ -174,14 +138,10 @@ record SurveyCase(
         }
         double[] expected = StandardErrors.compute(
                 ReferenceExpansion.compute(model, rows, options), model.sums().observationCount());
-        double error = IntStream.range(0, expected.length)
-                .filter(i -> Double.compare(model.standardErrors()[i], expected[i]) != 0)
-                .mapToDouble(i -> computeError(model.standardErrors()[i], expected[i]))
-                .max()
-                .orElse(0);
+        double error = computeError(model.standardErrors(), expected);
         double tolerance = options.isSumOfSquares(rows.countFilledRows())
                 ? STANDARD_ERROR_TOLERANCE
-                : DIFFERENCED_STANDARD_ERROR_TOLERANCE;
+                : SurveyReport.MAX_DIFFERENCED_STANDARD_ERROR;
         if (!(error <= tolerance)) {
             report.recordFinding(
                     Finding.WRONG_STANDARD_ERROR,

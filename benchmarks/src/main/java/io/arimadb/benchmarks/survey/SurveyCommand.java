@@ -1,5 +1,11 @@
 package io.arimadb.benchmarks.survey;
 
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.stream.Stream;
+import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
+import io.arimadb.benchmarks.survey.DirtySeries.Defect;
 import io.arimadb.benchmarks.Tasks;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.InitialValues;
@@ -25,6 +31,13 @@ public final class SurveyCommand implements Callable<Integer> {
     private static final List<Integer> PERIODS = List.of(4, 7, 12, 24, 48);
     private static final int MIN_ROWS_PER_PERIOD = 10;
     private static final double SEASONAL_SHARE = 0.2;
+
+    /** The row counts at which the estimator changes a method: of its starts, of a regression, and of its chunks. */
+    private static final List<Integer> METHOD_ROW_COUNTS = List.of(1 << 12, 1 << 17, 1 << 18, 1 << 20);
+
+    private static final List<Order> DIRTY_ORDERS = OrderList.parse(
+            "(0..1,0,0); (1,0..1,1); (0,1,1); (2,1,0..1); (1,2,0); (1,0,0)(1,0..1,0)[4]; (1,0,0)(0,1,1)[4];"
+                    + " (0,1,1)(0,1,1)[4]; (2,0,0)(0,1,0)[7]; (1,0,0)(0,1,1)[12]; (1,1,0)(1,0,0)[12]");
 
     @Option(names = "--cases", description = "Number of series. By default each gives 12 pairs.")
     private int caseCount = 100;
@@ -71,6 +84,15 @@ public final class SurveyCommand implements Callable<Integer> {
                     "Any of ${COMPLETION-CANDIDATES}, which remove 0.01%% to 10%% of the readings. Default: NONE.")
     private List<GapPattern> gaps = List.of(GapPattern.NONE);
 
+    @Option(
+            names = "--dirty",
+            description = "Simulates one order for each case, on at least 3,000 rows, adds the defects of real meters, and also compares"
+                    + " with an independent likelihood. Half of the row counts are next to one at which a method changes.")
+    private boolean isDirty;
+
+    @Option(names = "--defects", split = ",", description = "With --dirty, any of ${COMPLETION-CANDIDATES}. Default: a random subset.")
+    private Set<Defect> defects = EnumSet.noneOf(Defect.class);
+
     @Option(names = "--threads", description = "Number of concurrent cases.")
     private int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -85,7 +107,11 @@ public final class SurveyCommand implements Callable<Integer> {
         List<Long> seeds =
                 LongStream.range(firstSeed, firstSeed + caseCount).boxed().toList();
         Tasks.mapConcurrently(seeds, threadCount, seed -> {
-            createCase(sources, seed).run(report);
+            if (isDirty) {
+                createDirtyCase(seed).run(report);
+            } else {
+                createCase(sources, seed).run(report);
+            }
             return seed;
         });
         report.printTotals();
@@ -107,7 +133,37 @@ public final class SurveyCommand implements Callable<Integer> {
                                 drawLogUniform(random, values.length / 12.0, values.length),
                                 drawLogUniform(random, values.length / 400.0, values.length / 12.0))
                         : chunkRowCounts,
-                FitOptions.DEFAULT.withInitialValues(initialValues).withMethod(method));
+                createOptions());
+    }
+
+    private DirtyCase createDirtyCase(long seed) {
+        RandomGenerator random = new SplittableRandom(seed).split();
+        List<Order> candidates = orders == null ? DIRTY_ORDERS : OrderList.parse(orders);
+        int rowCount = Math.max(DirtySeries.MIN_ROW_COUNT, drawDirtyRowCount(random));
+        Set<Defect> subset = EnumSet.allOf(Defect.class);
+        subset.removeIf(_ -> subset.size() > 1 && random.nextBoolean());
+        return new DirtyCase(
+                candidates.get(random.nextInt(candidates.size())),
+                rowCount,
+                defects.isEmpty() ? subset : defects,
+                seed,
+                chunkRowCounts.isEmpty() ? List.of(drawLogUniform(random, rowCount / 12.0, rowCount)) : chunkRowCounts,
+                createOptions());
+    }
+
+    private int drawDirtyRowCount(RandomGenerator random) {
+        // The long gaps take fewer rows than this.
+        List<Integer> rowCounts = METHOD_ROW_COUNTS.stream()
+                .flatMap(count -> Stream.of(count - 1, count + DirtySeries.MIN_ROW_COUNT))
+                .filter(count -> count >= minRowCount && count <= maxRowCount)
+                .toList();
+        return rowCounts.isEmpty() || random.nextBoolean()
+                ? drawLogUniform(random, minRowCount, maxRowCount)
+                : rowCounts.get(random.nextInt(rowCounts.size()));
+    }
+
+    private FitOptions createOptions() {
+        return FitOptions.DEFAULT.withInitialValues(initialValues).withMethod(method);
     }
 
     private static String drawOrders(RandomGenerator random, int rowCount) {

@@ -8,6 +8,9 @@ import io.arimadb.benchmarks.search.ModelRow;
 final class SurveyReport {
     static final double MAX_RELATIVE_ERROR = ModelRow.MAX_RELATIVE_ERROR;
 
+    /** The relative error of a standard error whose Hessian comes from finite differences. */
+    static final double MAX_DIFFERENCED_STANDARD_ERROR = 1e-2;
+
     private static final double MAX_ALLOWED_FAILURE_RATE = 0.005;
 
     enum Finding {
@@ -18,8 +21,10 @@ final class SurveyReport {
         /** The sequential fit failed on another series. */
         ALLOWED_FAILURE,
         ABOVE_NESTED_ORDER,
-        WRONG_STANDARD_ERROR
-    }
+        WRONG_STANDARD_ERROR,
+ DIFFERS_FROM_ORACLE,
+ DEPENDS_ON_JUMP
+ }
 
     private final Multiset<Finding> findings = EnumMultiset.create(Finding.class);
     private int fitCount;
