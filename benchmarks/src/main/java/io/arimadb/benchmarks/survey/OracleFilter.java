@@ -63,7 +63,8 @@ final class OracleFilter {
     }
 
     /**
-     * Filters the rows from {@code lagCount} on. The earlier ones are lags.
+     * Filters the rows from {@code lagCount} on. The earlier ones are lags. The state holds only the distances from the columns' values, whose
+     * differences act as an input, so that the level of an integrated series costs no digits.
      *
      * @param columns each is 0 after its last element
      * @param means of each column's differences
@@ -74,16 +75,19 @@ final class OracleFilter {
         double[][] covariance = isStationary ? computeStationaryCovariance() : addNoise(new double[size][size]);
         double[][] products = new double[columns.length][columns.length];
         double[] errors = new double[columns.length];
-        double[] gain = new double[size];
+        double[] inputs = new double[columns.length];
+ double[] gain = new double[size];
         double logDeterminant = 0;
         int count = 0;
         for (int row = lagCount; row < isReading.length; row++) {
-            if (isReading[row]) {
+            for (int column = 0; column < columns.length; column++) {
+ inputs[column] = means[column] - computeDifference(columns[column], row);
+ }
+ if (isReading[row]) {
                 Arrays.setAll(gain, i -> predictValue(covariance[i], 0));
                 double variance = predictValue(gain, 0);
                 for (int column = 0; column < columns.length; column++) {
-                    double value = row < columns[column].length ? columns[column][row] : 0;
-                    errors[column] = value - predictValue(states[column], means[column]);
+                    errors[column] = -predictValue(states[column], inputs[column]);
                     addMultiple(states[column], errors[column] / variance, gain);
                 }
                 for (int column = 0; column < columns.length; column++) {
@@ -96,7 +100,7 @@ final class OracleFilter {
                 count++;
             }
             for (int column = 0; column < columns.length; column++) {
-                advanceState(states[column], means[column]);
+                advanceState(states[column], inputs[column]);
             }
             advanceCovariance(covariance);
         }
@@ -106,15 +110,19 @@ final class OracleFilter {
     /** The lags beyond those of the differencing are AR lags, with residuals of 0. */
     private double[] computeStartState(double[] values, double mean, int lagCount) {
         double[] state = new double[size];
-        for (int row = 0; row < lagCount; row++) {
-            state[0] = 0;
-            state[0] = row < differencing.length - 1 ? 0 : values[row] - predictValue(state, mean);
-            advanceState(state, mean);
-            if (size > armaSize) {
-                state[armaSize] = values[row];
-            }
+        for (int row = differencing.length - 1; row < lagCount; row++) {
+            state[0] = computeDifference(values, row) - mean;
+            advanceState(state, -state[0]);
         }
         return state;
+    }
+
+    private double computeDifference(double[] values, int row) {
+        double difference = 0;
+        for (int lag = Math.max(0, row + 1 - values.length); lag < differencing.length; lag++) {
+            difference += differencing[lag] * values[row - lag];
+        }
+        return difference;
     }
 
     private double[][] computeStationaryCovariance() {

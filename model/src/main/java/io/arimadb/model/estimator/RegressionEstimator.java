@@ -1,5 +1,6 @@
 package io.arimadb.model.estimator;
 
+import io.arimadb.model.optimizer.LikelihoodIteration.Outcome;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.Memo;
@@ -177,9 +178,11 @@ final class RegressionEstimator {
         Result end = endsOnRows && corrected.map(CorrectedSearch.End::profile).isPresent()
                 ? iteration.maximize(maximum.end().point(), maximum.end().expansion(), false)
                 : iteration.confirm(maximum.end());
-        Maximum result = maximum.withEnd(
-                endsOnRows ? iteration.refineMaximum(end, requireNonNull(profile.get())::measureChange) : end,
-                iteration);
+        if (endsOnRows && end.outcome() != Outcome.FAILED) {
+            requireNonNull(profile.get()).confirmHistory(end.coefficients());
+            end = iteration.refineMaximum(end, profile.get()::measureChange);
+        }
+        Maximum result = maximum.withEnd(end, iteration);
         FittedModel model = LikelihoodEstimator.createModel(pilotErrors, order, options, summary, result);
         RegressionEstimate estimate = requireNonNull(profile.get())
                 .estimateRegression(model.coefficients(), factorCovariance(result, model), model.sums());

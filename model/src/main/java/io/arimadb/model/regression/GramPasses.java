@@ -1,5 +1,7 @@
 package io.arimadb.model.regression;
 
+import java.util.Optional;
+import com.google.common.math.IntMath;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.forecast.ColumnFilter;
@@ -9,13 +11,32 @@ import io.arimadb.model.series.GapRule;
 import java.util.List;
 import java.util.OptionalInt;
 
-/** Computes the {@link GramMatrix} of one order on a regression series. */
-record GramPasses(RegressionSeries series, LikelihoodSpec spec) {
+/**
+ * Computes the {@link GramMatrix} of one order on a regression series.
+ *
+ * @param historyFactor multiplies the rows on which each chunk starts its filter
+ */
+record GramPasses(RegressionSeries series, LikelihoodSpec spec, int historyFactor) {
     /** The most rows that one thread reads, where the chunks cannot start their own filters. */
     private static final long MAX_SEQUENTIAL_ROW_COUNT = 1 << 24;
 
     /** With a longer history for each row of a chunk, one thread does less work than the chunks. */
     private static final int MAX_HISTORY_RATIO = 16;
+
+    private static final int HISTORY_GROWTH = 4;
+
+    GramPasses(RegressionSeries series, LikelihoodSpec spec) {
+        this(series, spec, 1);
+    }
+
+    /** Returns these passes with a longer history, unless they have all earlier rows already, or cannot run with more. */
+    Optional<GramPasses> lengthenHistory(double[] armaCoefficients) {
+        GramPasses longer = new GramPasses(series, spec, HISTORY_GROWTH * historyFactor);
+        int length = computeHistoryLength(armaCoefficients);
+        boolean isPartial = series.rows().getChunkCount() > 1 && length < series.rows().getRowCount() && series.canSendHistory(length);
+        return Optional.of(longer)
+                .filter(_ -> isPartial && (canRunSequentially() || series.canSendHistory(longer.computeHistoryLength(armaCoefficients))));
+    }
 
     /** Takes the arguments of a {@link GramTask}. Runs on the chunks, unless the filter depends on too many earlier rows. */
     GramMatrix computeMatrix(double[] armaCoefficients, double[] coefficients, boolean hasConstant) {
@@ -71,6 +92,6 @@ record GramPasses(RegressionSeries series, LikelihoodSpec spec) {
                 ? 0
                 : 2 * GapRule.of(spec.order()).getMaxRowCount();
         OptionalInt warmUpLength = ColumnFilter.findWarmUpLength(spec.order(), armaCoefficients);
-        return warmUpLength.isPresent() ? warmUpLength.getAsInt() + gapLength : Integer.MAX_VALUE;
+        return warmUpLength.isPresent() ? IntMath.saturatedMultiply(historyFactor, warmUpLength.getAsInt() + gapLength) : Integer.MAX_VALUE;
     }
 }

@@ -73,11 +73,11 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
 
     private final Problem problem;
     private final Order order;
-    private final GramPasses passes;
     private final PassListener listener;
     private final Function<ChunkedSeries, Likelihood> evaluatorFactory;
     private final Queue<Solution> solutions = EvictingQueue.create(CACHED_SOLUTION_COUNT);
-    private Source source;
+    private GramPasses passes;
+ private Source source;
 
     /** @param evaluatorFactory creates the likelihood of a series of errors, which reports its own passes to {@code listener} */
     public ProfileLikelihood(
@@ -145,13 +145,38 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
      * their own: an uncentered regressor follows the mean, whose tolerance is relative to its value.
      */
     public double measureChange(double[] armaCoefficients, double[] nextArmaCoefficients) {
-        return findCoefficients(armaCoefficients)
-                .flatMap(before -> findCoefficients(nextArmaCoefficients)
-                        .map(after -> IntStream.range(0, before.length)
-                                .mapToDouble(
-                                        i -> Math.abs(after[i] - before[i]) / (MAX_RELATIVE_ERROR * Math.abs(after[i])))
-                                .reduce(0, Math::max)))
-                .orElse(Double.NaN);
+        return compareCoefficients(findCoefficients(armaCoefficients), findCoefficients(nextArmaCoefficients));
+    }
+
+    /**
+     * Lengthens the chunks' histories until that no longer moves a regressor's coefficient. Missing readings slow the decay of a filter's start, and
+     * the sums of squares show only a far larger error.
+     */
+    public void confirmHistory(double[] armaCoefficients) {
+        double lastChange = Double.POSITIVE_INFINITY;
+        while (source != Source.SEQUENTIAL && problem.series.rows().getFilledRowCount() > 0) {
+            Optional<GramPasses> longer = passes.lengthenHistory(armaCoefficients);
+            if (longer.isEmpty()) {
+                return;
+            }
+            Optional<double[]> before = findCoefficients(armaCoefficients);
+            passes = longer.get();
+            solutions.clear();
+            double change = compareCoefficients(before, findCoefficients(armaCoefficients));
+            if (!(change > 1 && change < lastChange)) {
+                return;
+            }
+            lastChange = change;
+        }
+    }
+
+    private static double compareCoefficients(Optional<double[]> before, Optional<double[]> after) {
+        if (before.isEmpty() || after.isEmpty()) {
+            return Double.NaN;
+        }
+        return IntStream.range(0, after.get().length)
+                .mapToDouble(i -> Math.abs(before.get()[i] / after.get()[i] - 1) / MAX_RELATIVE_ERROR)
+                .reduce(0, Math::max);
     }
 
     /** Returns the regressors' coefficients, without a pass if the summary is exact. */
@@ -167,7 +192,11 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
         return solutions.stream()
                 .filter(cached -> Arrays.equals(cached.armaCoefficients, armaCoefficients))
                 .findFirst()
-                .or(() -> solveOnRows(armaCoefficients));
+                .or(() -> {
+                    Optional<Solution> solution = solveOnRows(armaCoefficients);
+                    solution.ifPresent(solutions::add);
+                    return solution;
+                });
     }
 
     /** {@code solver} gives the regressors' coefficients at other ARIMA coefficients, with the same origin as {@code solution}. */
