@@ -94,7 +94,11 @@ record DirtySeries(double[] readings, double[] jumps, List<double[]> regressors)
                 int start = random.nextInt(rowCount / 2, 3 * rowCount / 4);
                 removeRows(start, start + longLength);
                 // Without a difference, the jump is data that no stationary order describes.
-                Arrays.fill(jumps, start, rowCount, order.getDifferencingLag() == 0 ? 1 : SurveyCommand.drawLogUniform(random, 10, 1e4));
+                Arrays.fill(
+                        jumps,
+                        start,
+                        rowCount,
+                        order.getDifferencingLag() == 0 ? 1 : SurveyCommand.drawLogUniform(random, 10, 1e4));
                 Arrays.setAll(readings, row -> readings[row] + jumps[row]);
             }
             case STRAY_READINGS -> {
@@ -139,6 +143,8 @@ record DirtySeries(double[] readings, double[] jumps, List<double[]> regressors)
 
     private static double[] simulateOrder(Order order, double[] coefficients, int rowCount, RandomGenerator random) {
         return new OracleFilter(order, coefficients)
-                .simulateValues(DoubleStream.generate(random::nextGaussian).limit(rowCount).toArray());
+                .simulateValues(DoubleStream.generate(random::nextGaussian)
+                        .limit(rowCount)
+                        .toArray());
     }
 }

@@ -33,9 +33,11 @@ final class OracleFilter {
         int offset = 0;
         for (Order.Factor factor : order.factors()) {
             int period = factor.period();
-            arProduct = multiplyFactor(arProduct, Arrays.copyOfRange(coefficients, offset, offset + factor.p()), -1, period);
+            arProduct = multiplyFactor(
+                    arProduct, Arrays.copyOfRange(coefficients, offset, offset + factor.p()), -1, period);
             offset += factor.p();
-            maProduct = multiplyFactor(maProduct, Arrays.copyOfRange(coefficients, offset, offset + factor.q()), 1, period);
+            maProduct =
+                    multiplyFactor(maProduct, Arrays.copyOfRange(coefficients, offset, offset + factor.q()), 1, period);
             offset += factor.q();
             for (int i = 0; i < factor.d(); i++) {
                 differenceProduct = multiplyFactor(differenceProduct, new double[] {1}, -1, period);
@@ -76,14 +78,14 @@ final class OracleFilter {
         double[][] products = new double[columns.length][columns.length];
         double[] errors = new double[columns.length];
         double[] inputs = new double[columns.length];
- double[] gain = new double[size];
+        double[] gain = new double[size];
         double logDeterminant = 0;
         int count = 0;
         for (int row = lagCount; row < isReading.length; row++) {
             for (int column = 0; column < columns.length; column++) {
- inputs[column] = means[column] - computeDifference(columns[column], row);
- }
- if (isReading[row]) {
+                inputs[column] = means[column] - computeDifference(columns[column], row);
+            }
+            if (isReading[row]) {
                 Arrays.setAll(gain, i -> predictValue(covariance[i], 0));
                 double variance = predictValue(gain, 0);
                 for (int column = 0; column < columns.length; column++) {

@@ -2,11 +2,11 @@ package io.arimadb.benchmarks.survey;
 
 import static io.arimadb.benchmarks.survey.FitOutcome.computeError;
 import static io.arimadb.benchmarks.survey.FitOutcome.listEstimates;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import io.arimadb.benchmarks.survey.SurveyReport.Finding;
-import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
 import io.arimadb.model.FitListener;
 import io.arimadb.model.FitOptions;
@@ -27,9 +27,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** One series, whose {@code orders} are fitted sequentially and in chunks, with each of {@code chunkRowCounts}. */
 record SurveyCase(
@@ -68,7 +66,8 @@ record SurveyCase(
         chunkRowCounts.forEach(chunkRowCount -> runChunking(report, rows, references, chunkRowCount));
     }
 
-    private void runChunking(SurveyReport report, SeriesRows rows, Map<Order, FitOutcome> references, int chunkRowCount) {
+    private void runChunking(
+            SurveyReport report, SeriesRows rows, Map<Order, FitOutcome> references, int chunkRowCount) {
         LocalSeries chunks = createLayout(rows, chunkRowCount);
         Estimator chunkedEstimator = new Estimator(options);
         List<FittedModel> models = new ArrayList<>();
@@ -102,16 +101,20 @@ record SurveyCase(
             report.recordRefusal();
             return;
         }
-        report.recordFit(source.allowsFailures(), outcome.model() == null ? 0 : outcome.model().iterationCount());
+        report.recordFit(
+                source.allowsFailures(),
+                outcome.model() == null ? 0 : outcome.model().iterationCount());
         if (outcome.failure() != null) {
             Finding finding = source.allowsFailures() ? Finding.ALLOWED_FAILURE : Finding.FAILURE;
             report.recordFinding(finding, outcome.describe(), formatCommand(order.toString(), chunkRowCount));
         }
     }
 
-    private void comparePair(SurveyReport report, Order order, FitOutcome sequential, FitOutcome chunked, int chunkRowCount) {
-        double error =
-                sequential.model() == null || chunked.model() == null ? 0 : computeError(listEstimates(chunked.model()), listEstimates(sequential.model()));
+    private void comparePair(
+            SurveyReport report, Order order, FitOutcome sequential, FitOutcome chunked, int chunkRowCount) {
+        double error = sequential.model() == null || chunked.model() == null
+                ? 0
+                : computeError(listEstimates(chunked.model()), listEstimates(sequential.model()));
         report.recordPair(error);
         boolean isOneSided = (sequential.model() == null) != (chunked.model() == null);
         if (isOneSided || !(error <= SurveyReport.MAX_RELATIVE_ERROR)) {

@@ -1,22 +1,22 @@
 package io.arimadb.benchmarks.survey;
 
-import java.util.EnumSet;
-import java.util.Set;
-import java.util.stream.Stream;
-import io.arimadb.model.Order;
-import io.arimadb.model.OrderList;
-import io.arimadb.benchmarks.survey.DirtySeries.Defect;
 import io.arimadb.benchmarks.Tasks;
+import io.arimadb.benchmarks.survey.DirtySeries.Defect;
 import io.arimadb.model.FitOptions;
 import io.arimadb.model.FitOptions.InitialValues;
+import io.arimadb.model.Order;
+import io.arimadb.model.OrderList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -86,11 +86,15 @@ public final class SurveyCommand implements Callable<Integer> {
 
     @Option(
             names = "--dirty",
-            description = "Simulates one order for each case, on at least 3,000 rows, adds the defects of real meters, and also compares"
-                    + " with an independent likelihood. Half of the row counts are next to one at which a method changes.")
+            description =
+                    "Simulates one order for each case, on at least 3,000 rows, adds the defects of real meters, and also compares"
+                            + " with an independent likelihood. Half of the row counts are next to one at which a method changes.")
     private boolean isDirty;
 
-    @Option(names = "--defects", split = ",", description = "With --dirty, any of ${COMPLETION-CANDIDATES}. Default: a random subset.")
+    @Option(
+            names = "--defects",
+            split = ",",
+            description = "With --dirty, any of ${COMPLETION-CANDIDATES}. Default: a random subset.")
     private Set<Defect> defects = EnumSet.noneOf(Defect.class);
 
     @Option(names = "--threads", description = "Number of concurrent cases.")

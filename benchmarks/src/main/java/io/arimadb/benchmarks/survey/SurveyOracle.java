@@ -1,19 +1,19 @@
 package io.arimadb.benchmarks.survey;
 
-import java.util.stream.Stream;
-import io.arimadb.model.LagPolynomials;
 import com.google.common.primitives.Doubles;
 import io.arimadb.model.FittedModel;
+import io.arimadb.model.LagPolynomials;
 import io.arimadb.model.Order;
 import io.arimadb.model.series.GapRule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.hipparchus.linear.SingularValueDecomposition;
+import java.util.stream.Stream;
 import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.RealMatrix;
 import org.hipparchus.linear.RealVector;
+import org.hipparchus.linear.SingularValueDecomposition;
 import org.hipparchus.util.MathArrays;
 
 /**
@@ -36,7 +36,7 @@ final class SurveyOracle {
     private final double[] linearCoefficients;
 
     private final int observationCount;
- private final double step;
+    private final double step;
 
     /** In the layouts of {@link FitOutcome#listEstimates} and {@link FitOutcome#listStandardErrors}. */
     record Estimate(double[] values, double[] standardErrors) {}
@@ -61,7 +61,10 @@ final class SurveyOracle {
     SurveyOracle(FittedModel model, double[] readings, List<double[]> regressors, boolean hasStationaryStart) {
         this.model = model;
         order = model.order();
-        step = Stream.concat(order.getArPolynomials().stream().map(ar -> MathArrays.scale(-1, ar.copyFrom(model.coefficients()))), order.getMaPolynomials().stream().map(ma -> ma.copyFrom(model.coefficients())))
+        step = Stream.concat(
+                        order.getArPolynomials().stream()
+                                .map(ar -> MathArrays.scale(-1, ar.copyFrom(model.coefficients()))),
+                        order.getMaPolynomials().stream().map(ma -> ma.copyFrom(model.coefficients())))
                 .flatMap(terms -> LagPolynomials.findInverseRoots(terms).stream())
                 .mapToDouble(root -> RELATIVE_STEP * (1 - root.norm()))
                 .reduce(MAX_STEP, Math::min);
@@ -80,7 +83,8 @@ final class SurveyOracle {
         GapRule rule = GapRule.of(order);
         for (int first = 0, end = 1; first < rows.length; end++) {
             if (end == rows.length || rule.isLong(rows[end] - rows[end - 1] - 1L)) {
-                segments.add(createSegment(columns, Arrays.copyOfRange(rows, first, end), hasStationaryStart || first > 0));
+                segments.add(
+                        createSegment(columns, Arrays.copyOfRange(rows, first, end), hasStationaryStart || first > 0));
                 first = end;
             }
         }
@@ -129,14 +133,17 @@ final class SurveyOracle {
             if (i < dimension) {
                 return inverse[i][i];
             }
-            double[] slope = Arrays.stream(slopes).mapToDouble(row -> row[i - dimension]).toArray();
+            double[] slope =
+                    Arrays.stream(slopes).mapToDouble(row -> row[i - dimension]).toArray();
             return best.sse * best.inverseDiagonal[i - dimension] + computeDot(slope, multiplyVector(inverse, slope));
         });
         double logLikelihood =
                 -(observationCount * (1 + Math.log(2 * Math.PI * best.sse / best.count)) + best.logDeterminant) / 2;
         return new Estimate(
                 Doubles.concat(end, MathArrays.ebeAdd(linearCoefficients, best.changes), new double[] {logLikelihood}),
-                Arrays.stream(variances).map(variance -> Math.sqrt(variance / observationCount)).toArray());
+                Arrays.stream(variances)
+                        .map(variance -> Math.sqrt(variance / observationCount))
+                        .toArray());
     }
 
     private Profile evaluateNear(double[] coefficients, int firstIndex, int secondIndex, double stepCount) {
@@ -192,18 +199,22 @@ final class SurveyOracle {
         if (last < size) {
             return new SegmentSums(sums, 0);
         }
-        SingularValueDecomposition directions = new SingularValueDecomposition(sums.products().getSubMatrix(size, last, size, last));
- double[] eigenvalues = directions.getSingularValues();
+        SingularValueDecomposition directions =
+                new SingularValueDecomposition(sums.products().getSubMatrix(size, last, size, last));
+        double[] eigenvalues = directions.getSingularValues();
         RealMatrix products = sums.products().getSubMatrix(0, size - 1, 0, size - 1);
         double logDeterminant = sums.logDeterminant();
         int rank = 0;
         for (; size + rank <= last && eigenvalues[rank] > MIN_EIGENVALUE; rank++) {
             double precision = eigenvalues[rank] + LAG_PRECISION;
-            RealVector coupling = sums.products().getSubMatrix(0, size - 1, size, last).operate(directions.getV().getColumnVector(rank));
+            RealVector coupling = sums.products()
+                    .getSubMatrix(0, size - 1, size, last)
+                    .operate(directions.getV().getColumnVector(rank));
             products = products.subtract(coupling.outerProduct(coupling).scalarMultiply(1 / precision));
             logDeterminant += Math.log(precision);
         }
-        return new SegmentSums(new OracleFilter.Sums(products, logDeterminant, sums.count() - rank), last + 1 - size - rank);
+        return new SegmentSums(
+                new OracleFilter.Sums(products, logDeterminant, sums.count() - rank), last + 1 - size - rank);
     }
 
     /** {@code rows} are those of the segment's readings. */

@@ -22,9 +22,9 @@ final class SurveyReport {
         ALLOWED_FAILURE,
         ABOVE_NESTED_ORDER,
         WRONG_STANDARD_ERROR,
- DIFFERS_FROM_ORACLE,
- DEPENDS_ON_JUMP
- }
+        DIFFERS_FROM_ORACLE,
+        DEPENDS_ON_JUMP
+    }
 
     private final Multiset<Finding> findings = EnumMultiset.create(Finding.class);
     private int fitCount;

@@ -1,6 +1,5 @@
 package io.arimadb.model.estimator;
 
-import io.arimadb.model.optimizer.LikelihoodIteration.Outcome;
 import static java.util.Objects.requireNonNull;
 
 import io.arimadb.common.Memo;
@@ -23,6 +22,7 @@ import io.arimadb.model.kernel.DerivativeOrder;
 import io.arimadb.model.likelihood.Likelihood;
 import io.arimadb.model.likelihood.filter.UndeterminedLags;
 import io.arimadb.model.optimizer.LikelihoodIteration;
+import io.arimadb.model.optimizer.LikelihoodIteration.Outcome;
 import io.arimadb.model.optimizer.LikelihoodIteration.Result;
 import io.arimadb.model.optimizer.StandardErrors;
 import io.arimadb.model.regression.ErrorSeries;

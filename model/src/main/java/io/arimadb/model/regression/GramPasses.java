@@ -1,6 +1,5 @@
 package io.arimadb.model.regression;
 
-import java.util.Optional;
 import com.google.common.math.IntMath;
 import io.arimadb.common.ArimadbException;
 import io.arimadb.common.ErrorCode;
@@ -9,6 +8,7 @@ import io.arimadb.model.likelihood.LikelihoodSpec;
 import io.arimadb.model.series.ChunkedSeries;
 import io.arimadb.model.series.GapRule;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
@@ -33,9 +33,13 @@ record GramPasses(RegressionSeries series, LikelihoodSpec spec, int historyFacto
     Optional<GramPasses> lengthenHistory(double[] armaCoefficients) {
         GramPasses longer = new GramPasses(series, spec, HISTORY_GROWTH * historyFactor);
         int length = computeHistoryLength(armaCoefficients);
-        boolean isPartial = series.rows().getChunkCount() > 1 && length < series.rows().getRowCount() && series.canSendHistory(length);
+        boolean isPartial = series.rows().getChunkCount() > 1
+                && length < series.rows().getRowCount()
+                && series.canSendHistory(length);
         return Optional.of(longer)
-                .filter(_ -> isPartial && (canRunSequentially() || series.canSendHistory(longer.computeHistoryLength(armaCoefficients))));
+                .filter(_ -> isPartial
+                        && (canRunSequentially()
+                                || series.canSendHistory(longer.computeHistoryLength(armaCoefficients))));
     }
 
     /** Takes the arguments of a {@link GramTask}. Runs on the chunks, unless the filter depends on too many earlier rows. */
@@ -92,6 +96,8 @@ record GramPasses(RegressionSeries series, LikelihoodSpec spec, int historyFacto
                 ? 0
                 : 2 * GapRule.of(spec.order()).getMaxRowCount();
         OptionalInt warmUpLength = ColumnFilter.findWarmUpLength(spec.order(), armaCoefficients);
-        return warmUpLength.isPresent() ? IntMath.saturatedMultiply(historyFactor, warmUpLength.getAsInt() + gapLength) : Integer.MAX_VALUE;
+        return warmUpLength.isPresent()
+                ? IntMath.saturatedMultiply(historyFactor, warmUpLength.getAsInt() + gapLength)
+                : Integer.MAX_VALUE;
     }
 }

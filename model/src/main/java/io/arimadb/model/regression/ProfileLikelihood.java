@@ -77,7 +77,7 @@ public final class ProfileLikelihood implements LikelihoodIteration.ReportingLik
     private final Function<ChunkedSeries, Likelihood> evaluatorFactory;
     private final Queue<Solution> solutions = EvictingQueue.create(CACHED_SOLUTION_COUNT);
     private GramPasses passes;
- private Source source;
+    private Source source;
 
     /** @param evaluatorFactory creates the likelihood of a series of errors, which reports its own passes to {@code listener} */
     public ProfileLikelihood(
