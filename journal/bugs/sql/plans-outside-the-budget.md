@@ -23,6 +23,7 @@ On a heap of 256 MiB, 99 uses of a view of 8,000 rows ended 0.6.0, and now fail 
 
 **Tests.** In `OverloadTest`: `shortQueryOfALargeViewQueuesWithoutHoldingMemory`, `planIsChargedWhileItsCursorIsOpen`, `shortPreparedQueriesWithManyColumnsAreReserved` and `idlePlanIsEvictedAndCompiledAgain`.
 
-**Cost.** An evicted plan is compiled again. Measuring a typical plan takes under 0.1 ms.
+**Cost.** An evicted plan is compiled again. Measuring a typical plan takes under 0.1 ms. In two alternating runs on a busy machine, a point query took 26 to 31 ms against 26 to 29 ms on 0.6.0,
+and a query of 2,000 expressions 1.2 to 1.3 s against 1.0 s. That difference was not profiled.
 
 **Open.** The reservation for the copies of a tree is a fixed factor of its measured size.

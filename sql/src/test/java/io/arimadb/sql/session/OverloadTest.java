@@ -105,14 +105,18 @@ class OverloadTest extends SqlTestBase {
     @Test
     void shortQueryOfALargeViewQueuesWithoutHoldingMemory() throws Exception {
         createLargeView();
-        FutureTask<List<String>> queued = new FutureTask<>(() -> queryRows(analyst, "SELECT count(*) FROM tariffs"));
+        String query = "SELECT count(*) FROM (TABLE tariffs" + " UNION ALL TABLE tariffs".repeat(5) + ") AS copies";
+        FutureTask<List<String>> queued = new FutureTask<>(() -> queryRows(analyst, query));
+        evictCaches();
         try (var filler = fillShare()) {
+            // This leaves room for one expansion of the view, but not for all.
+            filler.shrinkTo(filler.getByteCount() - (32 << 20));
             Thread.startVirtualThread(queued);
             await().atMost(TIMEOUT).until(() -> budget.getWaitingCount() == 1 || queued.isDone());
             assertThat(queued).isNotDone();
             assertThat(budget.getUserBytes(identity)).isEqualTo(filler.getByteCount());
         }
-        assertThat(queued.get()).containsExactly("3000");
+        assertThat(queued.get()).containsExactly("18000");
     }
 
     @Test
@@ -159,7 +163,9 @@ class OverloadTest extends SqlTestBase {
     private void evictCaches() {
         await().atMost(TIMEOUT).until(() -> {
             try (var reservation = budget.openReservation(identity, "a test")) {
-                var _ = reservation.tryResizeByEviction(budget.getMaxShareBytes());
+                long freeBytes =
+                        budget.getCapacityBytes() - budget.getReservedBytes() + budget.getUserBytes("(caches)");
+                var _ = reservation.tryResizeByEviction(freeBytes / 3 * 2);
                 return budget.getUserBytes("(caches)") == 0;
             }
         });

@@ -144,9 +144,7 @@ public final class QueryPlan {
             Database database,
             StatementScope scope) {
         boolean removesRepeatedKeys = upsert != null && upsert.needsDistinctKeys();
-        // The first row of a key depends on an ORDER BY, which the workers ignore.
-        if (!canInsertOnWorkers(selection)
-                || (removesRepeatedKeys && select.outline().hasSort())) {
+        if (!canInsertOnWorkers(selection)) {
             return OptionalLong.empty();
         }
         try (Execution execution = createExecution(parameters, database, scope)) {

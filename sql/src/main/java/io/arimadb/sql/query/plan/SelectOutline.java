@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  * @param steps the kinds of work that the coordinator does on the rows of the sources, as EXPLAIN names them
  */
 record SelectOutline(List<String> sourceNames, List<String> steps) {
-    private static final String SORT = "sort";
+
     private static final ImmutableMap<String, Predicate<Node>> TESTS_BY_STEP = ImmutableMap.of(
             "join",
             node -> node.hasType("JOIN"),
@@ -29,7 +29,7 @@ record SelectOutline(List<String> sourceNames, List<String> steps) {
             node -> node.hasType("DISTINCT_MODIFIER"),
             "set operation",
             node -> node.hasValue("setop_type"),
-            SORT,
+            "sort",
             node -> node.hasType("ORDER_MODIFIER") && node.hasValue("orders"),
             "limit",
             node -> node.hasType("LIMIT_MODIFIER"));
@@ -45,9 +45,5 @@ record SelectOutline(List<String> sourceNames, List<String> steps) {
                 List.copyOf(
                         Maps.filterValues(TESTS_BY_STEP, test -> nodes.stream().anyMatch(test))
                                 .keySet()));
-    }
-
-    boolean hasSort() {
-        return steps.contains(SORT);
     }
 }
